@@ -140,7 +140,9 @@ impl Backup {
         };
         let actual_heights = (backup.reader.get_first_height(), backup.reader.get_stored_height());
         // Earlier releases described a pruned log without a usable checkpoint as starting at height 1.
-        let is_set_back = backup.reader.get_final_height() + 1 < actual_heights.0;
+        let next_height = backup.reader.get_final_height() + 1;
+        let is_set_back = next_height < actual_heights.0
+            || backup.reader.read_block(next_height).is_ok_and(|block| block.is_unconfirmed());
         if actual_heights != heights && !(is_set_back && heights == (1, actual_heights.1)) {
             let cause = format!(
                 "it was created with heights {heights:?}, but has {actual_heights:?}; files are missing"

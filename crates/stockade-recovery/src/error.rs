@@ -68,6 +68,12 @@ pub enum RecoveryError {
     )]
     MissingServiceSnapshot { first_height: u64 },
     #[error(
+        "the log would end at height {last_height}, its last certified block below the damage, and no usable snapshot \
+         up to that height covers the pruned blocks, so no service could restore its state. Add a backup that has such \
+         a snapshot or the damaged block. If the services have already applied that block, pass --damaged-blocks keep"
+    )]
+    DiscardedSnapshot { last_height: u64 },
+    #[error(
         "this group file has a later recovery, which started epoch {epoch} and abandoned this plan; apply that recovery's plan"
     )]
     SupersededPlan { epoch: u64 },

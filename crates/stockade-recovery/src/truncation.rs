@@ -10,7 +10,7 @@ use stockade_storage::{LogImport, StorageConfig, UnreadEnds};
 use stockade_types::PublicKey;
 
 use crate::{
-    Backup, RecoveryError,
+    Backup, BackupReport, RecoveryError,
     backup::{check_output_directory, write_description},
     import::stage_blocks,
     snapshots::{read_manifests, verify_snapshots},
@@ -19,12 +19,17 @@ use crate::{
 impl Backup {
     /// Returns the lowest height above the newest usable snapshot whose messages are unreadable.
     pub fn find_unappliable_height(&self) -> Result<Option<u64>, RecoveryError> {
-        let report = self.verify()?;
+        self.find_unappliable_height_up_to(self.certified_height)
+    }
+
+    /// Like [`Self::find_unappliable_height`], for the log and the snapshots up to `certified_height`.
+    fn find_unappliable_height_up_to(&self, certified_height: u64) -> Result<Option<u64>, RecoveryError> {
+        let report = BackupReport { certified_height, ..self.verify()? };
         let snapshot_heights = report.usable_snapshots.iter().map(|snapshot| snapshot.id.height);
         let snapshot_height = (report.find_service_snapshot_height())
-            .or(snapshot_heights.filter(|&height| height <= self.certified_height).max());
+            .or(snapshot_heights.filter(|&height| height <= certified_height).max());
         Ok(report.damaged_heights.into_iter().flatten().find(|&height| {
-            (snapshot_height.unwrap_or(0) + 1..=self.certified_height).contains(&height)
+            (snapshot_height.unwrap_or(0) + 1..=certified_height).contains(&height)
                 && !self.rebuilt_blocks.contains_key(&height)
                 && self.reader.read_messages(height, 0..usize::MAX, usize::MAX).is_err()
         }))
@@ -58,6 +63,17 @@ impl Backup {
         let is_certified =
             |&height: &u64| self.read_block(height).is_ok_and(|block| block.certificate.is_some());
         let last_height = (first_height..end_height).rfind(is_certified).unwrap_or(first_height - 1);
+        // The newest snapshot can be above `last_height`, and then covers neither damaged nor pruned blocks.
+        if let Some(height) = self.find_unappliable_height_up_to(last_height)? {
+            return self.copy_blocks_below(height, output_directory);
+        }
+        let report = self.verify()?;
+        let has_service = report.find_service_snapshot_height().is_some();
+        let snapshot_height =
+            BackupReport { certified_height: last_height, ..report }.find_service_snapshot_height();
+        if has_service && snapshot_height.unwrap_or(0) + 1 < first_height {
+            return Err(RecoveryError::DiscardedSnapshot { last_height });
+        }
         let mut checkpoint = self.recovered.checkpoint.clone();
         if checkpoint.take_if(|checkpoint| checkpoint.height > last_height).is_some() {
             let usable_snapshots = self.verify()?.usable_snapshots;

@@ -151,6 +151,11 @@ impl Appender {
             let directory = self.blocks.disk.directory.clone();
             return Err(StorageError::ConflictingBlock { directory, height });
         }
+        // Damage has set a pruned log back to height 0.
+        if !is_repair && height == 1 && self.manifest.first_height > 1 {
+            (self.manifest.first_height, self.manifest.first_index) = (1, 0);
+            self.switch_segment(0)?;
+        }
         let locate_batch = |(batch_index, tip)| {
             let earlier_location = || earlier_copy.as_ref()?.batch_locations.get(batch_index);
             self.manifest

@@ -217,11 +217,15 @@ impl BlockStore {
         if height > extent.final_height {
             return ReadError::NotFinal { final_height: extent.final_height };
         }
+        self.list_damage(height);
+        ReadError::Damaged { height }
+    }
+
+    pub fn list_damage(&self, height: u64) {
         let mut damaged_heights = self.damaged_heights.lock();
         if damaged_heights.len() < MAX_DAMAGED_HEIGHTS && damaged_heights.insert(height) {
             tracing::warn!(height, "stored block is damaged");
         }
-        ReadError::Damaged { height }
     }
 
     pub fn read_entry(&self, height: u64) -> Result<HeightEntry, ReadError> {

@@ -17,7 +17,7 @@ use stockade_types::{Batch, BlockHeader, Checkpoint, FinalBlock, RecoveredState,
 use crate::{
     ReadError, StorageConfig, StorageError,
     appender::Appender,
-    block_store::{BlockStore, Extent},
+    block_store::{BlockStore, Extent, MAX_DAMAGED_HEIGHTS},
     commit::COMMIT_AREA_BYTES,
     earlier_log::EarlierLog,
     error::IoContext,
@@ -109,10 +109,21 @@ pub fn recover_log_with_snapshots(
     // The reader of a copy can still continue from a snapshot.
     if final_height + 1 < first_height && !blocks.disk.is_read_only {
         blocks.disk.check_reads()?;
-        (manifest.first_height, manifest.first_index) = (1, 0);
+        let replay_height =
+            manifest.checkpoints.last().map_or(first_height, |stored| stored.replay_from_height);
+        (replay_height.max(first_height)..=stored_height)
+            .filter(|&height| blocks.read_uncached_block(height).is_err())
+            .take(MAX_DAMAGED_HEIGHTS)
+            .for_each(|height| blocks.list_damage(height));
+        blocks.disk.find_bad_sector()?;
+        tracing::warn!(
+            first_height,
+            "the pruned log has no usable checkpoint or snapshot; unless peers supply a snapshot, restart the replica \
+             once damaged_block_count is 0"
+        );
+        // The manifest keeps its first height until block 1 is appended, so that a later start can continue the log.
+        blocks.update_extent(|extent| (extent.first_height, extent.first_index) = (1, 0));
     }
-    let Manifest { first_height, first_index, .. } = manifest;
-    blocks.update_extent(|extent| (extent.first_height, extent.first_index) = (first_height, first_index));
     let earlier_log = EarlierLog::recover(blocks.clone(), config.get_segment_bytes())?;
     publish_extent(blocks, final_height);
 

@@ -53,10 +53,18 @@ impl SummaryCopies {
         }
     }
 
-    /// Takes from `source` the summaries of `heights` that this file lacks.
+    /// Takes from `source` the summaries of `heights` that this file lacks, or of which only `source` has the one that the
+    /// next summary states.
     pub fn copy_missing_summaries(&self, source: &Self, heights: RangeInclusive<u64>) {
-        (heights.filter(|&height| self.read_unverified_summary(height).is_none()))
-            .filter_map(|height| source.read_unverified_summary(height))
+        let is_better = |summary: &DeliverySummary| {
+            self.read_unverified_summary(summary.height).is_none_or(|stored| {
+                stored != *summary
+                    && (self.read_unverified_summary(summary.height + 1))
+                        .is_some_and(|child| child.previous == summary.compute_digest())
+            })
+        };
+        (heights.rev().filter_map(|height| source.read_unverified_summary(height)))
+            .filter(is_better)
             .for_each(|summary| self.write_summary(&summary));
         // No scrub could write these copies again, because their records are damaged.
         if let Some(Err(error)) = self.file.as_ref().map(File::sync_data) {

@@ -367,3 +367,72 @@ fn gives_a_pruning_member_only_the_retained_blocks_of_a_state_synced_archive() {
 fn gives_a_pruning_member_only_the_retained_blocks_if_no_backup_has_a_snapshot() {
     assert!(recover_from_archive(&[], Some(0)) > 1, "the member gets the whole archive");
 }
+
+/// Block 6 has no certificate, so a log that ends below block 7 lacks the snapshot at height 6.
+fn build_chain_with_uncertified_block(fixture: &Fixture) -> Vec<TestBlock> {
+    let mut chain = fixture.build_expiring_chain(9);
+    std::sync::Arc::make_mut(&mut chain[5].block).certificate = None;
+    chain
+}
+
+#[test]
+fn refuses_to_discard_the_only_snapshot_of_a_pruned_log() {
+    let fixture = Fixture::new();
+    let (chain, directory) = (build_chain_with_uncertified_block(&fixture), fixture.get_backup_directory(0));
+    fixture.write_pruned_disk(0, &chain, 4);
+    append_service_state(&fixture.write_snapshot(&directory, &chain[..6]), b"state");
+    damage_pattern(&directory, b"message-7");
+    let result = fixture.open_backup(0).copy_blocks_below(7, &fixture.get_backup_directory(9));
+    assert!(result.is_err_and(|error| error.to_string().contains("would end at height 5")));
+}
+
+#[test]
+fn discards_a_damaged_block_that_only_a_discarded_snapshot_covers() {
+    let fixture = Fixture::new();
+    let (chain, directory) = (build_chain_with_uncertified_block(&fixture), fixture.get_backup_directory(0));
+    fixture.write_disk(0, list_records(&chain, &[]), None);
+    for height in [2, 6] {
+        append_service_state(&fixture.write_snapshot(&directory, &chain[..height]), b"state");
+    }
+    damage_pattern(&directory, b"message-4");
+    damage_pattern(&directory, b"message-7");
+    let copy = fixture.open_backup(0).copy_blocks_below(7, &fixture.get_backup_directory(9)).unwrap();
+    assert_eq!((copy.get_certified_height(), copy.find_unappliable_height().unwrap()), (3, None));
+}
+
+#[test]
+fn refuses_a_backup_whose_replay_needs_an_unconfirmed_record() {
+    let fixture = Fixture::new();
+    let (mut chain, directory) = (fixture.build_expiring_chain(9), fixture.get_backup_directory(0));
+    let checkpoint = fixture.create_checkpoint(&chain);
+    chain[0].block = chain[0].block.to_unconfirmed().into();
+    let records =
+        [list_records(&chain, &[]), vec![LogRecord::Checkpoint(checkpoint.clone().into())]].concat();
+    let backup = fixture.write_disk(0, records, None);
+    assert_eq!(backup.verify().unwrap().certified_height, 9);
+    assert!(backup.copy_blocks_below(7, &fixture.get_backup_directory(9)).is_err());
+    damage_pattern(&directory, &checkpoint.state);
+    assert!(Backup::open(&directory, &fixture.group.epochs).is_err());
+}
+
+#[test]
+fn takes_the_intact_summary_copy_of_a_block_that_every_backup_has_lost() {
+    for damaged_index in 0..2 {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let summary = chain[2].block.summary;
+        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+        for index in 0..2 {
+            fixture.write_disk(index, [list_records(&chain, &[]), vec![checkpoint.clone()]].concat(), None);
+            damage_pattern(&fixture.get_backup_directory(index), &encode(&summary));
+            damage_pattern(&fixture.get_backup_directory(index), format!("message-{}", 5 + index).as_bytes());
+        }
+        let path = fixture.get_backup_directory(damaged_index).join("summaries");
+        let mut content = std::fs::read(&path).unwrap();
+        content[3 * encode(&summary).len()] ^= 2;
+        std::fs::write(path, content).unwrap();
+        let backups = [0, 1].map(|index| fixture.open_backup(index));
+        let merged = merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9));
+        assert_eq!(merged.unwrap().unwrap().reader.read_parent_summary(&chain[3].block.summary), Ok(summary));
+    }
+}

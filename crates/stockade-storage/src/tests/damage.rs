@@ -479,3 +479,30 @@ fn reads_the_summary_from_a_damaged_record_of_a_directory_without_summary_copies
     assert_eq!(reader.read_block(5), Err(ReadError::Damaged { height: 5 }));
     assert_eq!(reader.read_parent_summary(&child.summary), Ok(block.summary));
 }
+
+#[test]
+fn reads_appends_and_copies_every_block_whatever_the_summaries_file_holds() {
+    let edits: [fn(&std::path::Path); 4] = [
+        |path| mutate_file(path, |content| Rng::with_seed(1).fill(content)),
+        |path| mutate_file(path, |content| content.iter_mut().step_by(124).for_each(|byte| *byte ^= 1)),
+        |path| mutate_file(path, |content| content.truncate(200)),
+        |path| fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap(),
+    ];
+    for edit in edits {
+        let (history, directory) = (History::generate(2, 43), create_directory());
+        let [config, copy_config] =
+            ["source", "copy"].map(|name| create_config(&directory.path().join(name), &history));
+        let fixture = Fixture::open(&config).unwrap();
+        history.records[..history.count_records_through(30)]
+            .iter()
+            .for_each(|record| fixture.writer.append(record.clone()));
+        drop(fixture);
+        edit(&config.directory.join("summaries"));
+        crate::copy_log(&config.directory, &copy_config).unwrap();
+        for config in [config, copy_config] {
+            let fixture = Fixture::open(&config).unwrap();
+            fixture.catch_up(&history);
+            fixture.check_all_reads(&history);
+        }
+    }
+}

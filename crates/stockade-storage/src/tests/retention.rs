@@ -177,3 +177,49 @@ fn continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_sn
     let reader = crate::open(&config, drop).unwrap().reader;
     assert!(reader.get_final_height() >= 117, "the log starts from height 0");
 }
+
+/// Returns a log that was pruned below height 112, and has run from height 0.
+fn start_without_a_checkpoint(config: &StorageConfig, history: &History) -> Fixture {
+    Fixture::create_filled(config, history).writer.prune_below(112);
+    damage_pattern(&config.directory, &stockade_types::encode(&history.get_block(118).block.summary));
+    let fixture = Fixture::open(config).unwrap();
+    fixture.sync_state(Some(create_state(2))).unwrap();
+    fixture
+}
+
+#[test]
+fn copy_of_a_log_that_started_from_height_zero_keeps_the_first_height() {
+    let (history, directory) = (History::generate(2, 123), create_directory());
+    let [config, copy_config] =
+        ["source", "copy"].map(|name| create_config(&directory.path().join(name), &history));
+    drop(start_without_a_checkpoint(&config, &history));
+    crate::copy_log(&config.directory, &copy_config).unwrap();
+    assert_eq!(
+        crate::open_copy(&copy_config.directory, config.group_id).unwrap().reader.get_first_height(),
+        112
+    );
+}
+
+#[test]
+fn repairs_a_log_that_started_from_height_zero_so_that_the_next_start_continues_it() {
+    let (history, directory) = (History::generate(2, 123), create_directory());
+    let config = create_config(directory.path(), &history);
+    let (fixture, model) = (start_without_a_checkpoint(&config, &history), history.get_block(118));
+    assert_eq!(fixture.reader.get_damaged_heights(), [118]);
+    fixture.writer.repair_block(model.block.clone(), model.batches.clone());
+    drop(fixture);
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!((fixture.reader.get_first_height(), fixture.reader.get_final_height()), (112, 123));
+    fixture.check_replay(&history);
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn keeps_the_blocks_that_a_pruned_log_has_fetched_from_height_one() {
+    let (history, directory) = (History::generate(2, 123), create_directory());
+    let config = create_config(directory.path(), &history);
+    start_without_a_checkpoint(&config, &history).catch_up(&history);
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!((fixture.reader.get_first_height(), fixture.reader.get_final_height()), (1, 123));
+    fixture.check_all_reads(&history);
+}
