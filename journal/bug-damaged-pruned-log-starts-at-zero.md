@@ -17,4 +17,9 @@ checkpoint needs the damaged one.
 **Attempt.** Pruning kept an older checkpoint below the newest one's replay range, so that no single damaged block spoils both. That passed
 `continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_snapshot` only by pruning less, and failed six tests that expect the requested first height. It doubles
 the least log to two message lifetimes, and helps neither after a restore nor while space is low. A log that is retained that long has such a checkpoint anyway. It was not kept.
-A full fix would repair the block from peers before the replay, for which a starting replica has no mode.
+
+**Partial fix.** The replica at height 0 lists the damaged blocks of the replay range, and the ordinary repair fetches them. Its manifest keeps the first height until block 1 is appended, so the next start continues the log.
+On real processes, four members without snapshots, each with every fourth message's block damaged, halted for good before. They now continue with every message after one restart.
+Tests: `repairs_a_log_that_started_from_height_zero_so_that_the_next_start_continues_it`, `keeps_the_blocks_that_a_pruned_log_has_fetched_from_height_one`.
+
+The restart is still manual. A replica that stopped itself after the repair would also stop in the commoner case, in which a peer's snapshot arrives a second later.
