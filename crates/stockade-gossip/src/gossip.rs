@@ -91,7 +91,7 @@ impl Link {
 struct Quotas {
     responses: TokenBucket,
     /// Indexed by [`CheckPurpose`].
-    signature_checks: [TokenBucket; 3],
+    signature_checks: [TokenBucket; CheckPurpose::Relay as usize + 1],
     symbol_count: u64,
 }
 
@@ -100,8 +100,9 @@ impl Quotas {
         let rate = limits.assured_response_bytes_per_s;
         Self {
             responses: TokenBucket::new(rate, rate / 2),
-            signature_checks: [(); 3]
-                .map(|()| TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST)),
+            signature_checks: std::array::from_fn(|_| {
+                TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST)
+            }),
             symbol_count: 0,
         }
     }
