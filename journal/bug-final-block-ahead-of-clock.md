@@ -27,5 +27,10 @@ clocks would avoid the lead, but would hold block time back after the hosts were
 The review could not refute this. A quorum's wrong step and its right one are the same execution until the clocks return. If block time follows neither, then after
 the right one every message with a correct expiry is more than `max_lifetime_ms` ahead, and is refused for good.
 
+For the execution of the expected failure, no admission rule is safe. Its setup asserts that a block with timestamp `T`, over 75 s ahead, is final, and its message `m` expires before `T`.
+Take a second execution, in which a client created `m` before the step and sent it only to a hostile member. It sees the certified block at `T` and gets the final `expired`. After the
+correction, the hostile member submits `m`. Take a third, in which `m` was saved before the step, and block `T` removed it from the deduplication table; then its client retries. The ledger state by which
+delivery decides about `m` is the same in all three. Saving it contradicts `expired` in the second, and delivers it twice in the third. A longer deduplication would repair only the third.
+
 **Tests.** `block_time.rs` in the simulator, which has the open case as an expected failure, the tests of `group_clock.rs`, and
 `expiry_counts_from_...` in both clients.

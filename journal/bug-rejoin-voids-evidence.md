@@ -10,7 +10,7 @@ epoch. The backoff doubles up to 23 hours, and is reset after a week.
 
 **Cost.** An honest member that loses its disk ten times in a week waits 21 minutes for the tenth rejoin. `--reinstate` ends the wait.
 
-**Not fixed.** Epochs are still kept for good. A lane that is forked under two start ids leaves no proof, because an honest start from an old disk produces the same pair.
+**Not fixed at first.** Epochs are still kept for good. A lane that is forked under two start ids leaves no proof, because an honest start from an old disk produces the same pair.
 
 A second model tried to refute the second point, and could not while an honest start from an old disk must stay unpunished. The first is no impossibility: old
 epochs could be kept on disk only, and a rejoin could need an approval after some number.
@@ -36,3 +36,26 @@ It fixed one consequence. Past that limit, `group update` and `fleet apply` repl
 `recovery apply` has no such check.
 
 **Tests.** `keeps_a_readable_file_if_the_epochs_exceed_the_size_limit`, `rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members`, `member_that_rejoins_whenever_it_may_causes_one_epoch_per_day`.
+
+## The bound on the growth
+
+A sixth model added a quota that is relative to the other members (`rejoin_quota.rs`). A rejoin increments its member's count, all counts are decremented while more than `f` are
+positive, and a member at 30 is refused until operators reinstate it. Every decrement includes a correct member, so hostile members alone add at most `30 f` epochs, which is
+about 4 MB of the group file with 40 members, and `f` more per rejoin of a correct one. A group whose members all have disposable disks is not refused, which was the objection to a plain count.
+
+**Cost.** At most `f` honest members that each lose their signing state 30 times more than the rest stay without a vote until `--reinstate`, and count as faulty meanwhile.
+They log that command. The log cannot tell them from hostile members, so any bound with a rejoin as an epoch has this cost. The governance state of rules version 2 has one more field.
+
+**Tests.** `epoch_chain_stops_growing_while_one_member_rejoins` and the three after it in `joins.rs`. The backoff makes 30 rejoins take 16 days, so there is no run on real processes.
+
+## Why no rule convicts the fork
+
+Let a rule convict member M on the evidence that the other members can hold after execution A.
+
+- **A.** M is hostile. It runs the correct program, which signs batch X at sequence `s` under start id 1, and sends it only to H. H is honest, and its frames are delayed. M
+  starts the program again from an earlier copy of the disk. The `q - 1` members that answer know nothing of X, so it signs Y at `s` under start id 2. Then H's frames arrive.
+- **B.** M is honest, and signs X for H, which leads. M crashes, and its operator starts it on that same copy. The rest is as in A.
+
+Every frame and signature is the same in both, so the rule convicts an honest member in B. No new field helps, since in A the correct program fills it in. B can be excluded only if a start
+hears from every member that might hold X, and then one crashed member blocks every start; or with a counter outside the disk, which the hosts do not have. Announcing each sequence to a quorum
+before signing it would exclude B too, but adds a round trip to every message, and the pair of the expected failure would then not come from a correct program at all. That is another data path, and was not built.
