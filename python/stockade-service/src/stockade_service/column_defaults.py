@@ -11,7 +11,7 @@ from collections.abc import Iterable
 
 from .connection import Connection, quote_name
 from .rows import Value, insert_row, read_columns
-from .schema import list_objects
+from .schema import allow_schema_writes, list_objects
 from .tokens import find_column_type
 
 # `sqlite3` has no name for this extended result code.
@@ -81,12 +81,9 @@ def has_kept_integers(database: Connection, tables: Iterable[str]) -> bool:
 
 def replace_table_statement(database: Connection, table: str, statement: str) -> None:
     """Stored rows stay unchanged, so `statement` must have the same columns and constraints."""
-    database.run_statement("PRAGMA writable_schema = ON")
-    try:
+    with allow_schema_writes(database):
         update = "UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?"
         database.run_statement(update, statement, table)
-    finally:
-        database.run_statement("PRAGMA writable_schema = RESET")
 
 
 def remove_column_type(database: Connection, table: str, name: str) -> None:

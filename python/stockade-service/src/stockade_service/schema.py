@@ -2,6 +2,9 @@
 
 `SCHEMA_TABLE` has a row for each object that messages have created, changed or dropped, so snapshots and the digest
 cover those changes like other rows. The other objects may differ between replicas, if the text of `schema` was edited.
+
+Invariant: the record omits whitespace and the positions of views and of initial indexes. `normalize_schema` therefore
+gives the database those of a restored one, so that no result depends on what the record omits.
 """
 
 import collections
@@ -22,7 +25,7 @@ from .connection import (
 )
 from .rows import read_columns
 from .service import Service
-from .tokens import normalize_statement
+from .tokens import normalize_statement, normalize_whitespace
 
 # The order in which objects can be created.
 OBJECT_TYPES = ["table", "index", "view", "trigger"]
@@ -97,8 +100,44 @@ def sort_objects(objects: Objects) -> Objects:
 
 
 def list_ordered_types(database: Connection) -> list[str]:
-    """Their order of creation is that in which SQLite checks indexes, fires triggers and runs foreign key actions."""
-    return ["table", "index", "trigger"] if database.read_pragma("foreign_keys") else ["index", "trigger"]
+    """Their order of creation is that in which SQLite fires triggers and runs foreign key actions."""
+    return ["table", "trigger"] if database.read_pragma("foreign_keys") else ["trigger"]
+
+
+def read_recorded_objects(database: Connection, initial: Objects) -> Objects:
+    """Return the objects that a restore of the current state creates."""
+    record = database.run_statement(f"SELECT type, name, sql FROM {SCHEMA_TABLE} ORDER BY id")
+    return apply_changes(initial, {(kind, name): statement for kind, name, statement in record})
+
+
+@contextlib.contextmanager
+def allow_schema_writes(database: Connection) -> Iterator[None]:
+    """SQLite parses `sqlite_schema` again afterwards, in the order of its row ids."""
+    database.run_statement("PRAGMA writable_schema = ON")
+    try:
+        yield
+    finally:
+        database.run_statement("PRAGMA writable_schema = RESET")
+
+
+def normalize_schema(database: Connection, initial: Objects) -> None:
+    """Give the objects the whitespace, and the indexes and views the positions, that they have after a restore."""
+    rows, expected = read_schema_rows(database), read_recorded_objects(database, initial)
+    positions = {key: position for position, key in enumerate(expected) if key[0] in ("index", "view")}
+    keys = sorted(rows, key=lambda key: (OBJECT_TYPES.index(key[0]), positions.get(key, len(expected))))
+    ((max_row_id,),) = database.run_statement("SELECT max(rowid) FROM main.sqlite_schema")
+    update = "UPDATE main.sqlite_schema SET rowid = ?, sql = ? WHERE rowid = ?"
+    with allow_schema_writes(database):
+        for new_row_id, key in enumerate(keys, max_row_id + 1):
+            row_id, statement = rows[key]
+            if is_equivalent(statement, expected.get(key, "")):
+                statement = expected[key]
+            # A table must still precede its automatic indexes.
+            database.run_statement(update, row_id if key[0] == "table" else new_row_id, statement, row_id)
+
+
+def is_equivalent(first: str, second: str) -> bool:
+    return first == second or normalize_whitespace(first) == normalize_whitespace(second)
 
 
 def recreate_sentinel(database: Connection) -> None:
@@ -115,9 +154,8 @@ def record_block_changes(database: Connection, initial: Objects, earlier_rows: S
     rows = read_schema_rows(database)
     changed_keys = {key for key, _ in earlier_rows.items() ^ rows.items()}
     keys_by_row_id = {row_id: key for key, (row_id, _) in rows.items()}
-    record = database.run_statement(f"SELECT type, name, sql FROM {SCHEMA_TABLE} ORDER BY id")
     objects = {}
-    for key, statement in apply_changes(initial, {(kind, name): sql for kind, name, sql in record}).items():
+    for key, statement in read_recorded_objects(database, initial).items():
         if key not in changed_keys:
             objects[key] = statement
         elif key in earlier_rows and (altered_key := keys_by_row_id.get(earlier_rows[key][0])):
@@ -138,28 +176,47 @@ def list_recorded_suffix(
     for index, key in enumerate(keys):
         has_seen_change |= key in changed_keys
         position = initial_positions.get(key, max_position)
-        if (key in changed_keys and objects[key] != initial.get(key)) or (has_seen_change and position < max_position):
+        has_other_text = key in changed_keys and not is_equivalent(objects[key], initial.get(key, ""))
+        if has_other_text or (has_seen_change and position < max_position):
             return keys[index:]
         max_position = max(max_position, position)
     return []
 
 
+def list_orphaned_objects(database: Connection, objects: Objects) -> set[tuple[str, str]]:
+    """Return the objects that `database` lacks and that no restore can create, as after the drop of their table."""
+    orphaned_keys = set()
+    if absent_keys := objects.keys() - read_schema_rows(database).keys():
+        with contextlib.closing(sqlite3.connect(":memory:")) as copy:
+            for key, statement in sort_objects(objects).items():
+                try:
+                    copy.execute(statement)
+                except sqlite3.OperationalError:
+                    orphaned_keys.add(key)
+    return orphaned_keys & absent_keys
+
+
 def record_changes(
     database: Connection, initial: Objects, objects: Objects, changed_keys: Iterable[tuple[str, str]]
 ) -> None:
-    """Update `SCHEMA_TABLE` after the objects in `changed_keys` have changed.
+    """Update `SCHEMA_TABLE` after the objects in `changed_keys` have changed, and normalize the schema.
 
-    Invariant: `apply_changes` of `initial` and the record gives `objects`, in their order where it affects
-    results. A restore creates the recorded objects last, so their successors are recorded too.
+    Invariant: `apply_changes` of `initial` and the record gives `objects`, those of `list_ordered_types` in their
+    order. A restore creates the recorded ones last, so their successors are recorded too.
     """
     keys = set(database.run_statement(f"SELECT type, name FROM {SCHEMA_TABLE}")).union(changed_keys)
-    ordered_keys: list[tuple[str, str]] = []
+    unchanged_objects = {key: statement for key, statement in initial.items() if key not in keys}
+    orphaned_keys = list_orphaned_objects(database, unchanged_objects | objects)
+    objects = {key: statement for key, statement in objects.items() if key not in orphaned_keys}
+    ordered_keys = [key for key in objects if key[0] == "index" and key in keys and key not in initial]
     for kind in list_ordered_types(database):
         ordered_keys += list_recorded_suffix([key for key in objects if key[0] == kind], objects, initial, keys)
-    keys = {key for key in keys if objects.get(key) != initial.get(key)}
+    keys = {key for key in keys | orphaned_keys if not is_equivalent(objects.get(key, ""), initial.get(key, ""))}
     database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
     for position, key in enumerate(sorted(keys.difference(ordered_keys)) + ordered_keys):
-        database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?, ?)", position, *key, objects.get(key, ""))
+        statement = normalize_whitespace(objects.get(key, ""))
+        database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?, ?)", position, *key, statement)
+    normalize_schema(database, initial)
 
 
 def list_released_changes(database: Connection, initial: Connection) -> set[tuple[str, str]]:
@@ -174,7 +231,16 @@ def list_released_changes(database: Connection, initial: Connection) -> set[tupl
     ambiguous_keys = {("index", name) for name, table in indexes if table in initial_columns}
     has_rename = any(columns.get(table, [])[: len(names)] != names for table, names in initial_columns.items())
     keys |= list_dropped_triggers(database, initial) | list_rewritten_triggers(database, initial, has_rename)
-    return keys | (list_objects(database).keys() - list_objects(initial).keys() - ambiguous_keys)
+    objects, initial_objects = list_objects(database), list_objects(initial)
+    # A rename rewrites the indexes and views that name the table or the column.
+    keys |= {
+        key
+        for key in objects.keys() & initial_objects.keys()
+        if has_rename
+        and key[0] in ("index", "view")
+        and normalize_statement(objects[key]) != normalize_statement(initial_objects[key])
+    }
+    return keys | (objects.keys() - initial_objects.keys() - ambiguous_keys)
 
 
 def list_dropped_triggers(database: Connection, initial: Connection) -> set[tuple[str, str]]:
@@ -215,7 +281,8 @@ def list_rewritten_triggers(database: Connection, initial: Connection, has_renam
 
 
 def apply_changes(initial: Objects, changes: Objects) -> Objects:
-    objects = {key: statement for key, statement in initial.items() if key not in changes} | changes
+    """An initial index keeps its position. Every other changed object follows the unchanged ones of its type."""
+    objects = {key: sql for key, sql in initial.items() if key not in changes or key[0] == "index"} | changes
     return sort_objects({key: statement for key, statement in objects.items() if statement})
 
 

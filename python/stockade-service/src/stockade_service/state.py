@@ -100,7 +100,9 @@ class State:
                 "`schema` on every replica, because it would change the results of the stored messages"
             )
         database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (id PRIMARY KEY, type, name, sql) WITHOUT ROWID")
-        if not is_new:
+        if is_new:
+            schema.normalize_schema(database, schema.list_objects(database))
+        else:
             with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
                 changed_keys = schema.list_released_changes(database, initial)
                 schema.record_changes(
@@ -189,9 +191,8 @@ class State:
                 outcomes.append(MessageOutcome(position, messages[position].message_id, result, is_reported))
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
-                changed_tables = refresh_digest(database)
                 schema.record_block_changes(database, self._initial_objects, self._listed_objects[1])
-                store_boolean_defaults(database, changed_tables)
+                store_boolean_defaults(database, refresh_digest(database))
                 schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
