@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from test_state import StatementRunner, apply_statements, encode_snapshot
 
-from stockade_service import RejectionError
+from stockade_service import Message, RejectionError
 from stockade_service.digest import hash_row, sum_hashes
 from stockade_service.state import State
 
@@ -469,8 +469,8 @@ def test_block_that_is_interrupted_after_a_rollback_conflict_is_hidden_and_conti
     for read_state in (lambda: state.answer_query(b"SELECT * FROM items"), lambda: encode_snapshot(state)):
         with pytest.raises(sqlite3.OperationalError, match="only a part"):
             read_state()
-    with pytest.raises(ValueError, match=r"another block.*Delete .*continued"):
-        apply_statements(state, 1)
+    with pytest.raises(ValueError, match="height 2 does not follow"):
+        apply_statements(state, 2)
     assert apply_statements(state, 1, *CONFLICTING_INSERTS) == expected
     restored = State(CountingRunner(), tmp_path / "restored")
     restored.restore_snapshot(1, io.BytesIO(encode_snapshot(complete)))
@@ -544,7 +544,6 @@ def test_restore_keeps_the_integers_and_the_constraints_of_a_text_column(tmp_pat
     assert apply_statements(copy, 4, *block) == apply_statements(state, 5, *block)
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
 def test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column(tmp_path):
     state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
     apply_statements(state, 2, "ALTER TABLE flags ADD COLUMN other; UPDATE flags SET other = 1")
@@ -590,10 +589,7 @@ def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released
     [
         "DROP INDEX by_value; CREATE INDEX by_value ON items (value)",
         "DROP INDEX by_value; CREATE INDEX by_value ON items (value DESC)",
-        pytest.param(
-            "CREATE INDEX IF NOT EXISTS by_pair ON items (value,key)",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError),
-        ),
+        "CREATE INDEX IF NOT EXISTS by_pair ON items (value,key)",
     ],
 )
 def test_created_index_keeps_the_digests_equal_if_the_schema_gained_one(tmp_path, script):
@@ -695,7 +691,6 @@ def test_recreated_trigger_keeps_the_digests_equal_if_the_schema_was_edited(tmp_
     assert outcomes[0] == outcomes[1]
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError)
 def test_partly_committed_block_that_a_recovery_lost_is_undone(tmp_path):
     with contextlib.suppress(OSError):
         interrupted = State(CountingRunner(CONFLICTING_INSERTS[7].encode()), tmp_path / "state")
@@ -1009,7 +1004,6 @@ def test_message_with_a_result_hashes_only_its_changed_rows(tmp_path, hashed_row
     check_copies(tmp_path, service, state, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite corrupts the table")
 def test_update_keeps_the_table_intact_if_a_trigger_ignores_the_delete_of_a_replace(tmp_path):
     service = ConflictIgnorer("""
         PRAGMA recursive_triggers = ON;
@@ -1033,7 +1027,6 @@ class ErrorReporter(ScriptRunner):
             return str(error).encode()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore changes the order of views")
 def test_error_of_a_rename_names_the_same_invalid_view_after_a_restore(tmp_path):
     state, copy = State(ErrorReporter(), tmp_path / "state"), State(ErrorReporter(), tmp_path / "copy")
     for height, name in enumerate(["second_view", "first_view"], 1):
@@ -1085,7 +1078,6 @@ INDEXED_SCHEMA = (
 GAINED_INDEX_SCHEMA = INDEXED_SCHEMA + "CREATE INDEX by_note ON items (note);"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize("edited_schema", [GAINED_INDEX_SCHEMA, INDEXED_SCHEMA.replace(" (value)", "(value)")])
 def test_rebuilt_index_keeps_the_digests_equal_while_an_edited_schema_is_deployed(tmp_path, edited_schema):
     earlier, _ = (State(ScriptRunner(INDEXED_SCHEMA), tmp_path / name) for name in ("earlier", "restarted"))
@@ -1094,7 +1086,6 @@ def test_rebuilt_index_keeps_the_digests_equal_while_an_edited_schema_is_deploye
     assert apply_statements(earlier, 1, rebuild) == apply_statements(restarted, 1, rebuild)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_altered_table_keeps_the_digests_equal_if_the_schema_has_other_whitespace(tmp_path):
     State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "earlier")
     service, script = ScriptRunner(INDEXED_SCHEMA.replace(", ", ",")), "ALTER TABLE items ADD COLUMN extra"
@@ -1102,9 +1093,146 @@ def test_altered_table_keeps_the_digests_equal_if_the_schema_has_other_whitespac
     assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError)
 def test_restore_keeps_a_renamed_column_whose_index_the_schema_gained(tmp_path):
     State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "state")
     state = State(service := ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / "state")
     apply_statements(state, 1, "ALTER TABLE items RENAME COLUMN note TO remark")
     check_copies(tmp_path, service, state, 1)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "DROP TABLE items",
+        pytest.param(
+            "ALTER TABLE items RENAME COLUMN note TO remark",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError),
+        ),
+    ],
+)
+def test_changed_table_keeps_the_digests_equal_if_the_schema_gained_its_index(tmp_path, script):
+    State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "earlier")
+    earlier, later = (State(ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / name) for name in ("earlier", "later"))
+    assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
+
+
+@pytest.mark.parametrize(
+    "script", ["ALTER TABLE items RENAME COLUMN value TO other", "ALTER TABLE items RENAME TO new"]
+)
+def test_restore_keeps_the_objects_that_a_rename_rewrote_in_a_released_database(tmp_path, script):
+    objects = """;
+        CREATE TABLE children (key PRIMARY KEY REFERENCES items (value)) WITHOUT ROWID;
+        CREATE UNIQUE INDEX by_value ON items (value);
+        CREATE VIEW item_values AS SELECT value FROM items;
+    """
+    service = ScriptRunner(StatementRunner.schema + objects)
+    state = State(service, create_released_database(tmp_path, objects + script))
+    query = b"SELECT sql FROM sqlite_schema WHERE name NOT LIKE 'stockade%' ORDER BY name"
+    assert check_copies(tmp_path, service, state, 1).answer_query(query) == state.answer_query(query)
+
+
+def test_normalized_schema_keeps_the_whitespace_that_results_contain(tmp_path):
+    state = State(service := ErrorReporter(), tmp_path / "state")
+    script = """
+        CREATE TABLE prices(key DECIMAL(10,2) PRIMARY KEY, -- comment
+            "a  b" DEFAULT ('x  '  ||  1) CHECK (key  <  4)) WITHOUT ROWID;
+        CREATE VIEW sums AS SELECT key  +  1 FROM prices;
+        CREATE TRIGGER copy_sum AFTER INSERT ON prices
+            BEGIN INSERT INTO items SELECT [key  +  1], [2  *  3] FROM sums, (SELECT 2  *  3); END
+    """
+    apply_statements(state, 1, script)
+    outcome = apply_statements(state, 2, *(f"INSERT INTO prices (key) VALUES ({key})" for key in (1, 4)))
+    assert outcome.results == [b"done", b"rejected: conflict"]
+    for replica in (state, check_copies(tmp_path, service, state, 2)):
+        assert replica.answer_query(b"SELECT * FROM items, prices") == b"[(2, 6, 1, 'x  1')]"
+        assert b"DECIMAL(10,2)" in replica.answer_query(b"SELECT type FROM pragma_table_info('prices')")
+        with pytest.raises(sqlite3.IntegrityError, match="key  <  4"):
+            replica.answer_query(b"INSERT INTO prices (key) VALUES (4)")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_undone_block_leaves_none_of_its_rows_or_schema_changes(tmp_path, monkeypatch, seed):
+    generator, service = random.Random(seed), ErrorReporter(CASCADE_SCHEMA + StatementRunner.schema)
+    monkeypatch.setattr("stockade_service.digest.MAX_KEY_COUNT", generator.choice([1, 1000]))
+    first_block = [COLLIDING_DEFAULT_SCRIPT, "INSERT INTO owners VALUES (1); INSERT INTO cards VALUES (1)"]
+    first_block += [f"INSERT INTO items VALUES ({key}, 0); CREATE INDEX i{key} ON items (value)" for key in range(12)]
+    scripts = [
+        "UPDATE items SET value = value + 1",
+        "DELETE FROM items WHERE key < 3",
+        "REPLACE INTO items VALUES (1, 0)",
+        "DELETE FROM owners",
+        "DROP TABLE flags",
+        "DROP INDEX i3",
+        "ALTER TABLE cards ADD COLUMN extra",
+        "ALTER TABLE cards RENAME TO renamed",
+        "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; INSERT INTO new VALUES (1)",
+    ]
+    conflict = "INSERT OR ROLLBACK INTO owners VALUES (NULL)"
+    state, control = State(service, tmp_path / "state"), State(service, tmp_path / "control")
+    assert apply_statements(state, 1, *first_block) == apply_statements(control, 1, *first_block)
+    with pytest.raises(OSError):
+        apply_statements(state, 2, *generator.sample(scripts + [conflict] * 4, 10), conflict, "SELECT 'fail'")
+    assert apply_statements(state, 2, "SELECT 1") == apply_statements(control, 2, "SELECT 1")
+    assert apply_statements(state, 3, *scripts) == apply_statements(control, 3, *scripts)
+    check_copies(tmp_path, service, state, 3)
+
+
+def test_partly_committed_block_is_applied_again_if_its_time_differs(tmp_path):
+    with pytest.raises(OSError):
+        apply_statements(State(CountingRunner(b"fail"), tmp_path / "state"), 1, *CONFLICTING_INSERTS[:2], "fail")
+    messages = [Message(b"", 0, b"", statement.encode(), 1, 0) for statement in CONFLICTING_INSERTS[:2]]
+    State(service := CountingRunner(), tmp_path / "state").apply_block(1, messages)
+    assert service.call_count >= len(messages)
+
+
+@pytest.mark.parametrize(
+    "index", ["(value)", "(value COLLATE NOCASE DESC, owner)", "(lower(value) DESC) WHERE items.value > '' -- end"]
+)
+def test_update_that_would_duplicate_a_unique_value_rejects_only_its_message(tmp_path, index):
+    service = StatementRunner()
+    service.schema = f"""
+        CREATE TABLE items (owner, key, value, PRIMARY KEY (key, owner)) WITHOUT ROWID;
+        CREATE TRIGGER keep_rows BEFORE DELETE ON items BEGIN SELECT RAISE(IGNORE); END;
+        INSERT INTO items VALUES (1, 1, 'a'), (1, 2, 'b'), (1, 3, NULL), (1, 4, 'c');
+        CREATE UNIQUE INDEX by_value ON items {index}
+    """
+    state, update = State(service, tmp_path / "state"), "UPDATE OR REPLACE items SET value = {} WHERE key = {}".format
+    results = apply_statements(state, 1, update("'a'", 2), update("NULL", 4), update("'d'", 2)).results
+    assert results[0].startswith(b"rejected: stockade-service refuses this UPDATE") and results[1:] == [b"done"] * 2
+    check_copies(tmp_path, service, state, 1)
+    assert apply_statements(state, 4, "DROP INDEX by_value", update("'a'", 2)).results == [b"done"] * 2
+
+
+def test_row_with_a_colliding_boolean_default_can_be_replaced_or_get_another_value(tmp_path):
+    script = f"{COLLIDING_DEFAULT_SCRIPT}; ALTER TABLE flags ADD COLUMN other"
+    state = State(StatementRunner(), create_released_database(tmp_path, script))
+    copy = check_copies(tmp_path, StatementRunner(), state, 1)
+    repairs = ["UPDATE flags SET is_set = 0 WHERE key = 1", "REPLACE INTO flags VALUES (1, 0, NULL)"]
+    for replica, height, repair in zip((state, copy), (4, 3), repairs, strict=True):
+        refusal, result = apply_statements(replica, height, "UPDATE flags SET other = 1", repair).results
+        assert refusal.startswith(b"rejected: stockade-service refuses this UPDATE") and result == b"done"
+        assert replica.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
+def test_restore_keeps_a_colliding_boolean_default_that_one_block_adds_and_updates(tmp_path):
+    state = State(ScriptRunner(), tmp_path / "state")
+    apply_statements(state, 1, COLLIDING_DEFAULT_SCRIPT, "ALTER TABLE flags ADD other; UPDATE flags SET other = 1")
+    check_copies(tmp_path, ScriptRunner(), state, 1)
+
+
+class UnicodeLowerRunner(ScriptRunner):
+    def apply_message(self, database, message):
+        database.create_function("lower", 1, str.lower)
+        return super().apply_message(database, message)
+
+
+def test_overridden_lower_function_fails_no_block(tmp_path):
+    service = UnicodeLowerRunner(CASCADE_SCHEMA + CHECKED_SCHEMA.replace("CHECK", "UNIQUE CHECK"))
+    cycle = """
+        CREATE TEMP TABLE nodes (key PRIMARY KEY, up REFERENCES nodes ON DELETE CASCADE, root REFERENCES Roots);
+        CREATE TEMP TABLE roots (key PRIMARY KEY);
+        INSERT INTO nodes VALUES (1, 1, NULL)
+    """
+    outcome = apply_statements(State(service, tmp_path / "state"), 1, "UPDATE items SET value = 4", cycle)
+    assert outcome.results == [b"rejected: conflict", b"done"]

@@ -14,6 +14,7 @@ from typing import Any, Literal, Self
 PROGRESS_TABLE = "stockade_progress"
 SCHEMA_TABLE = "stockade_schema"
 PARTIAL_BLOCK_TABLE = "stockade_partial_block"
+UNDO_TABLE = "stockade_undo"
 SENTINEL_VIEW = "stockade_sentinel"
 DIGEST_TABLE = "stockade_digest"
 WRITTEN_KEYS_TABLE = "stockade_written_keys"
@@ -22,11 +23,13 @@ MESSAGE_SAVEPOINT = "stockade_message"
 DIGEST_TRIGGER_PREFIX = "stockade "
 # Also matches any RAISE with a comment before its first argument.
 RAISE_IGNORE_PATTERN = re.compile(r"raise\W*(ignore|--|/\*)", re.IGNORECASE)
+FAIL_PATTERN = re.compile(r"\bfail\b", re.IGNORECASE)
 
 RESERVED_NAMES = {
     PROGRESS_TABLE,
     SCHEMA_TABLE,
     PARTIAL_BLOCK_TABLE,
+    UNDO_TABLE,
     SENTINEL_VIEW,
     DIGEST_TABLE,
     WRITTEN_KEYS_TABLE,
@@ -63,6 +66,11 @@ READ_PRAGMAS = {
 
 def quote_name(name: str, quote: str = '"') -> str:
     return quote + name.replace(quote, 2 * quote) + quote
+
+
+def fold_name(name: str) -> str:
+    """SQLite ignores only the case of ASCII letters. A service can override the SQL function `lower`."""
+    return name.encode().lower().decode()
 
 
 def describe_unsupported_action(action: int, first: str, second: str | None) -> str | None:
@@ -119,6 +127,7 @@ class Connection(sqlite3.Connection):
         self._trigger_tables: set[str] = set()
         # The tables for which SQLite may have skipped the digest's AFTER triggers in this transaction.
         self.unlogged_tables: set[str] = set()
+        self.create_function("stockade_is_service_running", 0, lambda: self._is_service_running)
         self.set_authorizer(self._authorize_action)
 
     def _authorize_action(
@@ -229,13 +238,15 @@ class Connection(sqlite3.Connection):
         SQLite cannot compile a delete action on a table that has a foreign key to an absent table.
         """
         query = """
-            SELECT lower(key."table") AS parent, child.name, key.id, lower(key."to")
+            SELECT key."table" AS parent, child.name, key.id, key."to"
             FROM temp.sqlite_schema AS child, pragma_foreign_key_list(child.name, 'temp') AS key
-            WHERE child.type = 'table' AND parent NOT IN (SELECT lower(name) FROM temp.sqlite_schema)
+            WHERE child.type = 'table' AND parent COLLATE NOCASE NOT IN (SELECT name FROM temp.sqlite_schema)
         """
         parents: dict[str, dict[tuple[str, int], list[str | None]]] = {}
         for parent, child, key_id, column in self.run_statement(query):
-            parents.setdefault(parent, {}).setdefault((child, key_id), []).append(column)
+            parents.setdefault(fold_name(parent), {}).setdefault((child, key_id), []).append(
+                column and fold_name(column)
+            )
         for parent, keys in parents.items():
             columns, constraints = set(), set()
             for key in keys.values():
@@ -309,12 +320,12 @@ class Connection(sqlite3.Connection):
 
     def _has_fail_keyword(self, statement: str) -> bool:
         """Search `statement` and the schema for FAIL, the only resolution that keeps a failed statement's writes."""
-        query = """
-            SELECT count(*)
-            FROM (SELECT sql FROM main.sqlite_schema UNION ALL SELECT sql FROM temp.sqlite_schema UNION ALL SELECT ?)
-            WHERE instr(lower(sql), 'fail') AND lower(sql) || ' ' GLOB '*[^a-z_]fail[^a-z_]*'
-        """
-        return bool(self.run_statement(query, statement).fetchone()[0])
+        query = "SELECT sql FROM main.sqlite_schema UNION ALL SELECT sql FROM temp.sqlite_schema UNION ALL SELECT ?"
+        service_text_factory, self.text_factory = self.text_factory, str
+        try:
+            return any(FAIL_PATTERN.search(text or "") for (text,) in self.run_statement(query, statement).fetchall())
+        finally:
+            self.text_factory = service_text_factory
 
     def count_attempted_keys(self) -> dict[str, int]:
         return {table: len(keys) for table, keys in self.attempted_keys.items()}

@@ -11,9 +11,10 @@ per inserted or deleted row and twice per updated row. BEFORE triggers also run 
 
 import hashlib
 import marshal
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, WRITTEN_KEYS_TABLE, Connection, quote_name
+from .guards import format_guards
 from .rows import encode_row, encode_table, format_expressions, read_columns
 
 DIGEST_BYTES = 32
@@ -29,6 +30,8 @@ TRIGGER_EVENTS = [
 ]
 # The check of a foreign key can convert the key in OLD or NEW before an AFTER trigger reads it.
 FOREIGN_KEY_EVENTS = [("BEFORE", "INSERT", "NEW"), ("BEFORE", "UPDATE", "NEW")]
+# Receives an encoded row, and 1 if a transaction has added it or -1 if it has removed it.
+RowLogger = Callable[[bytes, int], object]
 
 
 def hash_row(encoded_row: bytes) -> int:
@@ -115,7 +118,10 @@ def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[
 
 
 def refresh_digest(database: Connection) -> list[str]:
-    """Discard the sum of each table whose triggers are absent or do not match it, and return those tables."""
+    """Discard the sum of each table whose triggers are absent or do not match it, and return those tables.
+
+    It also creates the guards again.
+    """
     columns = read_columns(database)
     collations = {table: read_key_collations(database, table) for table in columns}
     has_foreign_keys = bool(database.read_pragma("foreign_keys"))
@@ -129,23 +135,47 @@ def refresh_digest(database: Connection) -> list[str]:
         # SQLite renames a column in the triggers, but not in the lookup.
         if definitions or lookup != lookups.get(table):
             database.run_statement(f"REPLACE INTO {DIGEST_TABLE} VALUES (?, NULL, ?)", table, lookup)
-        for definition in sorted(definitions):
+        for definition in sorted(definitions) + format_guards(database, table, collations[table]):
             database.run_statement(f"CREATE TEMP TRIGGER {definition}")
     return [table for table in columns if triggers[table] & missing]
 
 
-def sum_rows(database: Connection, lookup: str, keys: Iterable[tuple[object, ...]]) -> int:
-    """Several keys can match one row, which counts once."""
-    return sum({hash_row(encode_row(*row)) for key in keys for row in database.run_statement(lookup, *key)})
+def sum_rows(encoded_rows: Iterable[bytes], sign: int, log_row: RowLogger | None) -> int:
+    total = 0
+    for row in encoded_rows:
+        total += hash_row(row)
+        if log_row:
+            log_row(row, sign)
+    return sign * total
 
 
-def update_digest(database: Connection, committed: Connection) -> None:
+def look_up_rows(database: Connection, lookup: str, keys: Iterable[tuple[object, ...]]) -> Iterator[bytes]:
+    """Several keys can match one row, which is yielded once."""
+    row_hashes = set()
+    for row in (encode_row(*row) for key in keys for row in database.run_statement(lookup, *key)):
+        if (row_hash := hashlib.sha256(row).digest()) not in row_hashes:
+            row_hashes.add(row_hash)
+            yield row
+
+
+def log_replaced_tables(database: Connection, committed: Connection, tables: set[str], log_row: RowLogger) -> None:
+    """Log the committed rows of `tables`, and of the tables that `database` has dropped, as removed."""
+    query = "SELECT name FROM main.sqlite_schema WHERE type = 'table'"
+    tables = tables.union(*set(committed.run_statement(query)).difference(database.run_statement(query)))
+    columns = read_columns(committed) if tables else {}
+    for table in tables & columns.keys():
+        for row in encode_table(committed, table, columns[table]):
+            log_row(row, -1)
+
+
+def update_digest(database: Connection, committed: Connection, log_row: RowLogger | None = None) -> None:
     """Add the writes of the transaction of `database`, which commits next. `committed` reads the state before it."""
     keys_query = f"SELECT DISTINCT key FROM {WRITTEN_KEYS_TABLE} WHERE name = ? LIMIT {MAX_KEY_COUNT + 1}"
     tables_query = (
         f"SELECT * FROM {DIGEST_TABLE} WHERE digest IS NULL OR name IN (SELECT name FROM {WRITTEN_KEYS_TABLE})"
     )
     columns: dict[str, list[str]] = {}
+    summed_tables = set()
     while database.unlogged_tables:
         table = database.unlogged_tables.pop()
         database.run_statement(f"UPDATE {DIGEST_TABLE} SET digest = NULL WHERE name = ?", table)
@@ -160,11 +190,15 @@ def update_digest(database: Connection, committed: Connection) -> None:
             keys = [marshal.loads(key) for key in encoded_keys]
             if digest is None or len(keys) > MAX_KEY_COUNT:
                 columns = columns or read_columns(database)
-                digest = sum_hashes(map(hash_row, encode_table(database, table, columns[table])))
+                digest = sum_hashes([sum_rows(encode_table(database, table, columns[table]), 1, log_row)])
+                summed_tables.add(table)
             else:
-                difference = sum_rows(database, lookup, keys) - sum_rows(committed, lookup, keys)
-                digest = sum_hashes([int.from_bytes(digest), difference])
+                added = sum_rows(look_up_rows(database, lookup, keys), 1, log_row)
+                removed = sum_rows(look_up_rows(committed, lookup, keys), -1, log_row)
+                digest = sum_hashes([int.from_bytes(digest), added, removed])
             database.run_statement(f"UPDATE {DIGEST_TABLE} SET digest = ? WHERE name = ?", digest, table)
+        if log_row:
+            log_replaced_tables(database, committed, summed_tables, log_row)
     database.run_statement(f"DELETE FROM {WRITTEN_KEYS_TABLE}")
 
 

@@ -20,6 +20,7 @@ from .connection import (
     READ_PRAGMAS,
     SCHEMA_TABLE,
     SENTINEL_VIEW,
+    UNDO_TABLE,
     Connection,
     quote_name,
 )
@@ -85,9 +86,9 @@ def create_initial_database(service: Service, pragmas: dict[str, str]) -> Connec
 def read_schema_rows(database: Connection) -> SchemaRows:
     query = """
         SELECT rowid, name, type, sql FROM main.sqlite_schema
-        WHERE name NOT IN (?, ?, ?, ?) AND name NOT GLOB 'sqlite_*' ORDER BY rowid
+        WHERE name NOT IN (?, ?, ?, ?, ?) AND name NOT GLOB 'sqlite_*' ORDER BY rowid
     """
-    rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE, PARTIAL_BLOCK_TABLE, SENTINEL_VIEW)
+    rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE, PARTIAL_BLOCK_TABLE, UNDO_TABLE, SENTINEL_VIEW)
     return {(kind, name): (row_id, statement) for row_id, name, kind, statement in rows}
 
 
@@ -232,12 +233,12 @@ def list_released_changes(database: Connection, initial: Connection) -> set[tupl
     has_rename = any(columns.get(table, [])[: len(names)] != names for table, names in initial_columns.items())
     keys |= list_dropped_triggers(database, initial) | list_rewritten_triggers(database, initial, has_rename)
     objects, initial_objects = list_objects(database), list_objects(initial)
-    # A rename rewrites the indexes and views that name the table or the column.
+    # A rename rewrites the objects that name the table or the column.
     keys |= {
         key
         for key in objects.keys() & initial_objects.keys()
         if has_rename
-        and key[0] in ("index", "view")
+        and key[0] != "trigger"
         and normalize_statement(objects[key]) != normalize_statement(initial_objects[key])
     }
     return keys | (objects.keys() - initial_objects.keys() - ambiguous_keys)

@@ -3,13 +3,16 @@
 Invariant: the schema, the rows, the height and the digest change in one transaction, except in a block with a conflict
 that resolves by ROLLBACK. Such a block is committed in parts, so that no message runs more than twice. Between them
 `PARTIAL_BLOCK_TABLE` has the results so far, nothing reads the state, and only the same block continues it.
+Another block at that height, as after a recovery, first undoes the parts with the changed rows in `UNDO_TABLE`.
 """
 
 import contextlib
 import functools
+import hashlib
 import itertools
 import queue
 import sqlite3
+import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -17,9 +20,10 @@ from typing import IO, NamedTuple
 
 from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
-from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
+from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, UNDO_TABLE, Connection
 from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, reset_last_row_id, update_digest
-from .rows import decode_row, encode_table, read_columns
+from .guards import GUARD_ERROR_PREFIX
+from .rows import decode_row, encode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
 SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
@@ -40,9 +44,18 @@ class BlockOutcome(NamedTuple):
 
 class MessageOutcome(NamedTuple):
     position: int
-    message_id: bytes
     result: bytes
     is_reported: bool
+
+
+def hash_message(message: Message) -> bytes:
+    """After a recovery, a block at the same height can have the same message with another time or entry replica."""
+    return hashlib.sha256(repr(message).encode()).digest()
+
+
+def clear_partial_block(database: Connection) -> None:
+    for table in (PARTIAL_BLOCK_TABLE, UNDO_TABLE):
+        database.run_statement(f"DELETE FROM {table}")
 
 
 def check_complete_block(database: Connection) -> None:
@@ -53,7 +66,7 @@ def check_complete_block(database: Connection) -> None:
 class State:
     def __init__(self, service: Service, path: Path) -> None:
         self._service, self._path, self._pragmas = service, path, schema.read_pragmas(service)
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         # The objects at a committed `PRAGMA schema_version`.
         self._listed_objects: tuple[object, schema.SchemaRows] = None, {}
         self._database = database = self._open_connection(is_read_only=False, stores_pragmas=True)
@@ -63,8 +76,9 @@ class State:
         with database:
             database.run_statement("BEGIN IMMEDIATE")
             self._create_tables()
-            columns = "position INTEGER PRIMARY KEY, message_id, result, is_reported"
+            columns = "position INTEGER PRIMARY KEY, result, is_reported, message_hash"
             database.run_statement(f"CREATE TABLE IF NOT EXISTS {PARTIAL_BLOCK_TABLE} ({columns})")
+            database.run_statement(f"CREATE TABLE IF NOT EXISTS {UNDO_TABLE} (encoded_row, sign)")
             schema.check_schema(database, self._pragmas)
             schema.recreate_sentinel(database)
             refresh_digest(database)
@@ -116,7 +130,7 @@ class State:
             return schema.list_objects(initial)
 
     @contextlib.contextmanager
-    def _open_transaction(self) -> Iterator[Connection]:
+    def _open_transaction(self, is_undoable: bool = False) -> Iterator[Connection]:
         """The caller holds the lock."""
         database = self._database
         with database:
@@ -128,9 +142,37 @@ class State:
                 refresh_digest(database)
             yield database
             if is_committed := database.in_transaction:
-                update_digest(database, self._committed)
+                update_digest(database, self._committed, self._log_row if is_undoable else None)
         if is_committed:
             self._data_version = data_version
+
+    def _log_row(self, encoded_row: bytes, sign: int) -> None:
+        self._database.run_statement(f"INSERT INTO {UNDO_TABLE} VALUES (?, ?)", encoded_row, sign)
+
+    def _undo_partial_block(self, height: int) -> None:
+        """Restore the state before the committed parts of block `height`. The caller holds the lock."""
+        database = self._database
+        if database.run_statement(f"SELECT height FROM {PROGRESS_TABLE}").fetchall() != [(height - 1,)]:
+            raise ValueError(f"height {height} does not follow the applied height")
+        with tempfile.TemporaryFile(dir=Path(self._path).parent) as snapshot:
+            snapshot.write(SNAPSHOT_HEADER)
+            database.run_statement("BEGIN IMMEDIATE")
+            try:
+                # With every current row logged as removed, exactly the earlier rows have a negative sum.
+                for table, columns in read_columns(database).items():
+                    for row in encode_table(database, table, columns):
+                        self._log_row(row, -1)
+                query = f"""
+                    SELECT encoded_row FROM {UNDO_TABLE} GROUP BY encoded_row HAVING sum(sign) < 0
+                    ORDER BY encoded_row NOT BETWEEN ? AND ?, encoded_row
+                """
+                schema_range = encode_row(SCHEMA_TABLE).removesuffix(b"]"), encode_row(SCHEMA_TABLE)
+                snapshot.writelines(row + b"\n" for (row,) in database.run_statement(query, *schema_range))
+            finally:
+                database.rollback()
+            snapshot.write(KEPT_INTEGERS_ROW)
+            snapshot.seek(0)
+            self.restore_snapshot(height - 1, snapshot)
 
     def bind_group(self, group_id: bytes) -> tuple[int, bytes]:
         """Store `group_id` unless the state has a group, and return the applied height and the state's group."""
@@ -142,13 +184,11 @@ class State:
     def apply_block(self, height: int, messages: Sequence[Message]) -> BlockOutcome:
         rejections: dict[int, RejectionError] = {}
         with self._lock:
-            rows = self._database.run_statement(f"SELECT * FROM {PARTIAL_BLOCK_TABLE} ORDER BY position")
-            outcomes = list(map(MessageOutcome._make, rows))
-            if [item.message_id for item in outcomes] != [item.message_id for item in messages[: len(outcomes)]]:
-                raise ValueError(
-                    f"the state has a part of another block than that of height {height}, probably one that a "
-                    f"recovery lost. Delete {self._path} and restart the service; the replica refills it"
-                )
+            rows = self._database.run_statement(f"SELECT * FROM {PARTIAL_BLOCK_TABLE} ORDER BY position").fetchall()
+            if [row[-1] for row in rows] != list(map(hash_message, messages[: len(rows)])):
+                self._undo_partial_block(height)
+                rows = []
+            outcomes = [MessageOutcome._make(row[:-1]) for row in rows]
             end_position = len(messages)
             while True:
                 part = self._apply_part(height, messages, range(len(outcomes), end_position), rejections)
@@ -169,8 +209,8 @@ class State:
 
         Skips the messages in `rejections`, and adds to it.
         """
-        with self._open_transaction() as database:
-            is_last = positions.stop == len(messages)
+        is_last = positions.stop == len(messages)
+        with self._open_transaction(is_undoable=not is_last) as database:
             # A call from a replica that has since restarted may still be running.
             statement = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?"
             if not database.run_statement(statement, height if is_last else height - 1, height - 1).rowcount:
@@ -188,7 +228,7 @@ class State:
                     result = (REJECTION_PREFIX + str(result).encode(errors="replace"))[:MAX_RESULT_BYTES]
                 if not database.in_transaction:
                     return position
-                outcomes.append(MessageOutcome(position, messages[position].message_id, result, is_reported))
+                outcomes.append(MessageOutcome(position, result, is_reported))
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 schema.record_block_changes(database, self._initial_objects, self._listed_objects[1])
@@ -198,9 +238,10 @@ class State:
                 refresh_digest(database)
             if not is_last:
                 for outcome in outcomes:
-                    database.run_statement(f"INSERT INTO {PARTIAL_BLOCK_TABLE} VALUES (?, ?, ?, ?)", *outcome)
+                    row = *outcome, hash_message(messages[outcome.position])
+                    database.run_statement(f"INSERT INTO {PARTIAL_BLOCK_TABLE} VALUES (?, ?, ?, ?)", *row)
             elif positions.start > 0:
-                database.run_statement(f"DELETE FROM {PARTIAL_BLOCK_TABLE}")
+                clear_partial_block(database)
             return outcomes
 
     def _apply_message(self, message: Message) -> bytes | RejectionError:
@@ -214,7 +255,7 @@ class State:
         except RejectionError as error:
             result = error
         except sqlite3.Error as error:
-            if database.in_transaction and str(error) != TRIGGER_DEPTH_ERROR:
+            if database.in_transaction and not str(error).startswith((TRIGGER_DEPTH_ERROR, GUARD_ERROR_PREFIX)):
                 raise
             result = RejectionError(str(error)) if database.in_transaction else b""
         if not database.in_transaction:
@@ -281,7 +322,7 @@ class State:
             try:
                 with self._open_transaction() as database:
                     self._restore_rows(snapshot)
-                    database.run_statement(f"DELETE FROM {PARTIAL_BLOCK_TABLE}")
+                    clear_partial_block(database)
                     database.run_statement(f"UPDATE {PROGRESS_TABLE} SET height = ?", height)
             finally:
                 self._database.run_statement(f"PRAGMA foreign_keys = {has_foreign_keys}")
@@ -293,7 +334,8 @@ class State:
             leading_rows.append((table, values))
             if table != SCHEMA_TABLE:
                 break
-        changes = {(str(row[1]), str(row[2])): str(row[3]) for table, row in leading_rows if table == SCHEMA_TABLE}
+        record = sorted(row for table, row in leading_rows if table == SCHEMA_TABLE)
+        changes = {(str(kind), str(name)): str(statement) for _, kind, name, statement in record}
         is_changed = database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone()
         initial_objects = self._initial_objects if is_changed else schema.list_objects(database)
         objects = [(kind, sql) for (kind, _), sql in schema.apply_changes(initial_objects, changes).items()]

@@ -25,20 +25,46 @@ def normalize_statement(statement: str) -> list[str]:
 def normalize_whitespace(statement: str) -> str:
     """Return an equivalent CREATE statement on one line and without comments.
 
-    Views and nested parentheses keep their text, because SQLite copies it into column names and CHECK errors.
+    Views, subqueries, and CHECK and DEFAULT expressions keep their text, because SQLite copies it into results.
     """
     if statement.startswith("CREATE VIEW"):
         return statement
-    tokens, depth = list_tokens(statement), 0
+    tokens = list_tokens(statement)
     parts = [token[0] for token in tokens[:1]]
+    # Whether the text is kept, for the statement and each open parenthesis.
+    verbatim_flags, precedes_columns = [False], not statement.startswith("CREATE TRIGGER")
     for previous, token in itertools.pairwise(tokens):
-        depth += (previous[0] == "(") - (previous[0] == ")")
         separator = statement[previous.end() : token.start()]
-        if depth <= 1:
-            has_space = separator or previous[0] == "," or (depth == 0 and (token[0] == "(" or previous[0] == ")"))
+        if not verbatim_flags[-1]:
+            has_space = separator or (previous[0] == "," and not token[0].isdigit())
+            has_space = has_space or (precedes_columns and token[0] == "(")
             separator = " " if has_space and previous[0] != "(" and token[0] not in (")", ",", ";") else ""
         parts += [separator, token[0]]
+        if token[0] == "(":
+            verbatim_flags.append(verbatim_flags[-1] or previous[0].lower() in ("check", "default"))
+            precedes_columns = False
+        elif token[0] == ")":
+            verbatim_flags.pop()
+        elif token[0].lower() == "select" and len(verbatim_flags) > 1:
+            verbatim_flags[-1] = True
     return "".join(parts)
+
+
+def split_index(statement: str) -> tuple[list[str], str]:
+    """Return the indexed expressions and the predicate of the CREATE INDEX `statement`."""
+    tokens, depth, start = list_tokens(statement), 0, 0
+    expressions: list[str] = []
+    for index, token in enumerate(tokens):
+        if depth == 0 and token[0].lower() == "where":
+            return expressions, statement[token.end() : tokens[-1].end()]
+        depth += token[0] == "("
+        if depth == 1 and token[0] in (",", ")"):
+            has_direction = tokens[index - 1][0].lower() in ("asc", "desc")
+            expressions.append(statement[start : tokens[index - 1 - has_direction].end()])
+        if depth == 1 and token[0] in ("(", ","):
+            start = token.end()
+        depth -= token[0] == ")"
+    return expressions, "1"
 
 
 def find_column_type(statement: str, column_index: int) -> tuple[int, int]:
