@@ -11,8 +11,8 @@ use std::{
 };
 
 use stockade_types::{
-    BlockProof, DeliverySummary, Digest, EpochChain, EpochChainError, EpochProof, Membership, ReceiptError,
-    ReplicaId,
+    BlockProof, BlockRef, DeliverySummary, Digest, EpochChain, EpochChainError, EpochProof, Membership,
+    RECOVERY_VIEW, ReceiptError, ReplicaId,
 };
 use tonic::{
     Request, Response, Status,
@@ -212,18 +212,29 @@ impl Group {
         self.verify_proof(replica, proof).await
     }
 
+    /// A recovery's certificate is of the epoch that it closes, and can prove blocks that replace verified ones.
+    fn has_epochs_for(&self, block: BlockRef) -> bool {
+        let newest = self.get_membership();
+        match block.view >= RECOVERY_VIEW {
+            true => newest.last_recovery.is_some_and(|recovery| recovery.epoch > block.epoch),
+            false => newest.epoch.number >= block.epoch,
+        }
+    }
+
     /// Returns a valid proof that starts with the summaries of `proof`, of which there is at least one.
     pub async fn verify_proof(
         &self,
         replica: ReplicaId,
         proof: BlockProof,
     ) -> Result<Arc<BlockProof>, ReplicaFailure> {
-        if proof.certificate.block.epoch > self.get_epoch_number() {
+        let block = proof.certificate.block;
+        if !self.has_epochs_for(block) {
             // The error code of this call says nothing about the request that `proof` answers.
-            let (epoch, result) = (proof.certificate.block.epoch, self.fetch_epochs(replica).await);
-            if epoch > self.get_epoch_number() {
+            let (epoch, result) = (block.epoch, self.fetch_epochs(replica).await);
+            if !self.has_epochs_for(block) {
                 let cause = result.err().map(|failure| format!(": {}", failure.detail)).unwrap_or_default();
-                let detail = format!("the replica did not prove epoch {epoch} of its certificate{cause}");
+                let subject = if epoch > self.get_epoch_number() { "epoch" } else { "the recovery of epoch" };
+                let detail = format!("the replica did not prove {subject} {epoch} of its certificate{cause}");
                 return Err(ReplicaFailure::from_invalid_answer(replica, detail));
             }
         }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, ReplicaId, Thresholds};
+use tokio::task::JoinSet;
 
 use crate::{
     ClientError, ErrorCode, ReplicaFailure,
@@ -21,13 +22,13 @@ pub(crate) struct LogPosition {
     pub summary: DeliverySummary,
 }
 
-/// Asks whether the members have this summary.
+/// Asks whether the members have this summary. `None` stands for a pruned block.
 #[derive(Clone)]
 struct SummaryQuery(DeliverySummary);
 
 impl Query for SummaryQuery {
-    type Output = bool;
-    type Claim = bool;
+    type Output = Option<bool>;
+    type Claim = Option<bool>;
 
     const HAS_PROOFS: bool = false;
 
@@ -35,27 +36,29 @@ impl Query for SummaryQuery {
         &self,
         group: &Group,
         replica: ReplicaId,
-    ) -> Result<Answer<bool, bool>, ReplicaFailure> {
+    ) -> Result<Answer<Option<bool>, Option<bool>>, ReplicaFailure> {
         let request = proto::BlockRequest { height: self.0.height };
         let call = |mut stub: Stub| async move { stub.get_block(request).await };
         let response = match group.call_replica(replica, call).await {
             Err(failure) if matches!(failure.get_code(), ErrorCode::NotFound | ErrorCode::Pruned) => {
-                return Ok(Answer::Claimed(false));
+                return Ok(Answer::Claimed((failure.get_code() == ErrorCode::NotFound).then_some(false)));
             }
             result => result?,
         };
         let proof = borsh::from_slice::<BlockProof>(&response.block_proof).ok();
-        (proof.and_then(|proof| proof.summaries.first().map(|summary| Answer::Claimed(*summary == self.0))))
-            .ok_or_else(|| ReplicaFailure::from_invalid_answer(replica, "block_proof is malformed"))
+        (proof.and_then(|proof| {
+            proof.summaries.first().map(|summary| Answer::Claimed(Some(*summary == self.0)))
+        }))
+        .ok_or_else(|| ReplicaFailure::from_invalid_answer(replica, "block_proof is malformed"))
     }
 
     /// `f + 1` members that have the summary could all be hostile or have missed the recovery.
-    fn evaluate_claims(claims: &[bool], thresholds: &Thresholds) -> Option<bool> {
-        let holder_count = claims.iter().filter(|&&has_summary| has_summary).count();
-        if claims.len() - holder_count >= thresholds.one_honest {
-            return Some(false);
+    fn evaluate_claims(claims: &[Option<bool>], thresholds: &Thresholds) -> Option<Option<bool>> {
+        let count_claims = |expected| claims.iter().filter(|&&claim| claim == Some(expected)).count();
+        if claims.len() - count_claims(true) >= thresholds.one_honest {
+            return Some((count_claims(false) >= thresholds.one_honest).then_some(false));
         }
-        (holder_count >= thresholds.quorum).then_some(true)
+        (count_claims(true) >= thresholds.quorum).then_some(Some(true))
     }
 
     fn get_max_claim_count(thresholds: &Thresholds) -> usize {
@@ -76,8 +79,26 @@ impl LogPosition {
         }
     }
 
-    /// Returns whether a quorum has this block. One that `f + 1` members have pruned counts as lost.
+    /// Returns whether a quorum has this block, or else members have pruned it and an archive proves that it was kept.
     pub async fn confirm_block(self, group: Arc<Group>) -> Result<bool, ClientError> {
-        run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await
+        match run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await? {
+            Some(is_kept) => Ok(is_kept),
+            None => Ok(self.check_archives(group).await == Some(true)),
+        }
+    }
+
+    /// Returns whether the block leads to the closing block of its epoch, or `None` if no member proves either.
+    async fn check_archives(self, group: Arc<Group>) -> Option<bool> {
+        let proof = group.get_epochs().get_proofs().get(self.epoch as usize)?.clone();
+        let start_check = |replica| {
+            let (group, proof) = (group.clone(), proof.clone());
+            async move { group.check_closing_ancestor(replica, &proof.certificate, self.summary).await }
+        };
+        let mut checks: JoinSet<_> = group.get_membership().members.iter().map(start_check).collect();
+        loop {
+            if let Ok(Some(is_ancestor)) = checks.join_next().await? {
+                return Some(is_ancestor);
+            }
+        }
     }
 }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, ReplicaId};
+use stockade_types::{BlockProof, Certificate, DeliverySummary, Digest, EpochChain, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::{
@@ -89,12 +89,8 @@ impl Group {
         summary: DeliverySummary,
     ) -> Option<bool> {
         let closing = &epochs.get_proofs().get(epoch as usize)?.certificate;
-        let keys = (closing.summary, summary.height)..=(closing.summary, u64::MAX);
-        let ancestor = lock(&self.closing_ancestors).range(keys).next().map(|(key, &digest)| (key.1, digest));
-        let (mut proven_height, mut proven_digest) =
-            ancestor.unwrap_or((closing.block.height, closing.summary));
         let distant_height = summary.height.checked_add(FINALITY_DEPTH)?;
-        if distant_height < proven_height
+        if distant_height < self.find_closing_ancestor(closing, summary.height).0
             && let Some(proof) = self.fetch_summaries(replica, summary.height, distant_height).await
             && proof.summaries[0] == summary
             && proof.certificate.block.height >= distant_height
@@ -103,6 +99,24 @@ impl Group {
         {
             return Some(true);
         }
+        self.check_closing_ancestor(replica, closing, summary).await
+    }
+
+    /// Returns the height and the digest of the lowest summary from `min_height` on that is known to lead to `closing`.
+    fn find_closing_ancestor(&self, closing: &Certificate, min_height: u64) -> (u64, Digest) {
+        let keys = (closing.summary, min_height)..=(closing.summary, u64::MAX);
+        let ancestor = lock(&self.closing_ancestors).range(keys).next().map(|(key, &digest)| (key.1, digest));
+        ancestor.unwrap_or((closing.block.height, closing.summary))
+    }
+
+    /// Returns whether `summary` leads to that of `closing`, or `None` if `replica` proves neither.
+    pub async fn check_closing_ancestor(
+        &self,
+        replica: ReplicaId,
+        closing: &Certificate,
+        summary: DeliverySummary,
+    ) -> Option<bool> {
+        let (mut proven_height, mut proven_digest) = self.find_closing_ancestor(closing, summary.height);
         while proven_height > summary.height {
             let height = summary.height.max(proven_height.saturating_sub(MAX_DESCENDANT_COUNT.into()));
             let summaries = self.fetch_summaries(replica, height, proven_height).await?.summaries;

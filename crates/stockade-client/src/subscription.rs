@@ -351,6 +351,8 @@ impl Subscription {
             || source.is_some_and(|source| source.progress.is_open.load(Ordering::Relaxed));
         if matches!(failure.kind, FailureKind::Timeout | FailureKind::Unproven) && !has_sent_page {
             self.silent_members.insert(failure.replica);
+            // The member may have moved or been replaced.
+            self.group.start_epoch_refresh();
         }
         if self.silent_members.len() >= self.membership.thresholds.one_honest {
             // A correct replica has timed out too, so the link may be too slow for a page.

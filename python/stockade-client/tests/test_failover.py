@@ -218,3 +218,23 @@ def test_batch_keeps_few_chunks_on_slow_uplink(create_mocked_client):
     client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.4)
     client.submit_messages(bytes(256 << 10) for _ in range(8))
     assert max(open_counts) <= 8
+
+
+def test_subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(create_mocked_client):
+    methods = []
+
+    def stall_stream(_forward, _request, context):
+        methods.append("Subscribe")
+        while context.is_active():
+            time.sleep(0.02)
+        return iter([])
+
+    def record_epoch_call(forward, request, _context):
+        methods.append("GetEpochs")
+        return forward(request)
+
+    client = create_mocked_client({"Subscribe": stall_stream, "GetEpochs": record_epoch_call}, range(4))
+    with client.subscribe() as subscription:
+        while "GetEpochs" not in methods:
+            assert methods.count("Subscribe") < 4
+            subscription.receive_messages(timeout_s=0.05)

@@ -5,9 +5,11 @@ import shutil
 import time
 
 import pytest
+from test_retired_keys import refuse_as_pruned
 
 from stockade_client import Client, HistoryReplacedError, UnavailableError
 from stockade_client import stockade_pb2 as pb
+from stockade_client.reads import confirm_block, verify_page
 
 
 def recover_group(group, backup):
@@ -132,3 +134,32 @@ def test_subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its
         with pytest.raises(HistoryReplacedError):
             subscription.receive_messages(timeout_s=60)
         assert client.submit_message(b"new").height < lost.height
+
+
+def test_certificate_of_a_recovery_reveals_it_and_an_archive_proves_a_kept_block(
+    create_group, create_mocked_client, tmp_path
+):
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    group.wait_until_ready()
+    with Client(group.group_file) as writer:
+        height = writer.submit_message(b"kept", entry=0).height
+        while writer.submit_message(b"later", entry=0).height < height + 4:
+            pass
+        page = writer._connections.call_method(0, "Read", pb.ReadRequest(limit=1), pb.Page, 60)
+        position = verify_page(writer._connections, 0, page, 0).position
+        group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+        recover_group(group, backup)
+        group.wait_until_ready()
+        writer.submit_message(b"new", entry=0)
+        request = pb.BlockRequest(height=writer.group.find_closing_summary(0)[0])
+        with Client(group.group_file) as reader:
+            closing_proof = reader._connections.call_method(0, "GetBlock", request, pb.BlockResponse, 60).block_proof
+            reader._connections.verify_block_proof(0, closing_proof)
+            assert reader.group.last_recovery == writer.group.last_recovery != (0, 0)
+
+    reader = create_mocked_client({"GetBlock": refuse_as_pruned, "GetBlockRange": refuse_as_pruned}, range(1, 4), group)
+    reader.refresh_epochs()
+    assert confirm_block(reader._connections, reader._checker, position)
+    replaced = position._replace(summary=position.summary._replace(digest=bytes(32)))
+    assert not confirm_block(reader._connections, reader._checker, replaced)

@@ -225,3 +225,15 @@ async fn upload_at_120_kb_per_s_is_not_hedged() {
     let hedge_count: usize = group.lock_log().submission_counts[1..].iter().sum();
     assert_eq!(hedge_count, 0, "a hedge competes with the upload");
 }
+
+#[tokio::test]
+async fn subscription_looks_for_a_later_epoch_before_every_member_has_timed_out() {
+    let group = MockGroup::start(&[Behavior::Stall; 4]);
+    group.lock_log().replace_last_member();
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    while group.lock_log().epoch_request_counts.iter().all(|&count| count == 0) {
+        assert!(group.lock_log().subscription_limits.len() < 4, "three members timed out before GetEpochs");
+        let poll = tokio::time::timeout(Duration::from_millis(50), subscription.receive_messages());
+        drop(poll.await);
+    }
+}

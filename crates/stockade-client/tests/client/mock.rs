@@ -78,7 +78,7 @@ pub struct Log {
     pub stale_replicas: Vec<usize>,
     /// The `format_version` of the epoch that a recovery starts. Earlier releases kept the version and the signing id.
     pub recovered_epoch_version: u16,
-    /// The replicas that answer `GetBlock` with `pruned`.
+    /// The replicas that answer `GetBlock` and `GetBlockRange` with `pruned`.
     pub pruned_replicas: Vec<usize>,
     /// The error with which each replica answers `GetEpochs`.
     pub epoch_refusals: [Option<ErrorCode>; SERVER_COUNT],
@@ -196,8 +196,10 @@ impl Log {
             cut: Vec::new(),
             next_epoch: Some(epoch.compute_digest()),
         };
-        let block = self.create_block(Vec::new(), closing_header.compute_digest());
-        let certificate = block.proof.certificate.clone();
+        let mut block = self.create_block(Vec::new(), closing_header.compute_digest());
+        let Certificate { block: reference, summary, .. } = block.proof.certificate;
+        let certificate = self.signers.create_certificate(BlockRef { view, ..reference }, summary);
+        block.proof.certificate = certificate.clone();
         self.blocks.push(block);
         self.signers
             .epochs
@@ -510,6 +512,9 @@ impl Stockade for MockReplica {
         self.check_retention()?;
         let (proto::BlockRangeRequest { height, descendant_count }, mut log) =
             (request.into_inner(), self.log.lock().unwrap());
+        if log.pruned_replicas.contains(&self.index) {
+            return Err(create_refusal(ErrorCode::Pruned));
+        }
         log.block_range_count += 1;
         let blocks: Vec<_> =
             log.blocks[height as usize - 1..].iter().take(descendant_count as usize + 1).collect();

@@ -113,18 +113,44 @@ async fn subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its
 }
 
 #[tokio::test]
-async fn subscription_fails_after_a_recovery_if_half_of_the_members_have_pruned_its_block() {
-    let group = MockGroup::start(&[]);
-    group.lock_log().append_block(1, &[]);
-    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
-    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
-    {
-        let mut log = group.lock_log();
-        (0..4).for_each(|_| log.append_block(0, &[]));
-        log.recover_from_height(5);
-        log.append_block(1, &[]);
-        log.pruned_replicas = vec![0, 1];
+async fn subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_archive_proves_it() {
+    for (pruned_count, is_replaced) in [(2, false), (2, true), (3, false), (3, true), (4, false)] {
+        let group = MockGroup::start(&[]);
+        group.lock_log().append_block(1, &[]);
+        let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+        assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+        {
+            let mut log = group.lock_log();
+            if is_replaced {
+                log.truncate_log(0);
+                log.append_block(0, &[]);
+            }
+            (0..4).for_each(|_| log.append_block(0, &[]));
+            log.recover_from_height(5);
+            log.append_block(2, &[]);
+            log.pruned_replicas = (0..pruned_count).collect();
+        }
+        let result = tokio::time::timeout(Duration::from_secs(60), subscription.receive_messages()).await;
+        let error = ClientError::HistoryReplaced { height: 1, next_index: 1 };
+        let expected = if is_replaced || pruned_count == 4 { Err(error) } else { Ok(2) };
+        assert_eq!(result.unwrap().map(|messages| messages.len()), expected, "pruned_count {pruned_count}");
     }
-    let result = tokio::time::timeout(Duration::from_secs(60), subscription.receive_messages()).await;
-    assert_eq!(result, Ok(Err(ClientError::HistoryReplaced { height: 1, next_index: 1 })));
+}
+
+#[tokio::test]
+async fn subscription_fails_if_the_certificate_of_a_recovery_proves_a_block_that_replaces_its_own() {
+    for epoch_version in EPOCH_VERSIONS {
+        let group = start_group(epoch_version);
+        group.lock_log().append_block(1, &[]);
+        let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+        assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+        {
+            let mut log = group.lock_log();
+            log.truncate_log(0);
+            log.append_block(3, &[]);
+            log.recover_from_height(1);
+        }
+        let result = subscription.receive_messages().await.map(|messages| messages.len());
+        assert_eq!(result, Err(ClientError::HistoryReplaced { height: 1, next_index: 1 }));
+    }
 }

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use hyper::body::Frame;
 use prost::Message as _;
@@ -28,6 +29,7 @@ use super::{
     grpc_health::HealthService,
     history::{Evidence, History, Section, choose_page_bytes},
     json::encode_json,
+    page_buffer::PageBuffer,
     queries::Lookup,
     quota::{Charge, ClientQuota},
     result_stream::ResultStream,
@@ -48,7 +50,7 @@ type StreamInput = Arc<Mutex<MessageReader>>;
 /// The pages of a subscription, which bypass the gRPC library as a response extension, because its encoder would
 /// keep the buffer of the largest page for the life of the stream.
 type StreamOutput = Arc<Mutex<PageStream>>;
-type PageStream = stream::BoxStream<'static, Result<EncodedPage, Status>>;
+type PageStream = stream::BoxStream<'static, Result<Bytes, Status>>;
 type BoxedService =
     BoxCloneSyncService<hyper::Request<Body>, hyper::Response<Body>, std::convert::Infallible>;
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -165,31 +167,10 @@ impl GrpcRouter {
     }
 }
 
-/// A length-prefixed gRPC message, with its charge to the client's `subscription_bytes`.
-struct EncodedPage {
-    message: Vec<u8>,
-    _charge: Charge,
-}
-
-impl AsRef<[u8]> for EncodedPage {
-    fn as_ref(&self) -> &[u8] {
-        &self.message
-    }
-}
-
-fn encode_page(page: &proto::Page, charge: Charge) -> EncodedPage {
-    let length = page.encoded_len();
-    let mut message = Vec::with_capacity(5 + length);
-    message.push(0);
-    message.extend((length as u32).to_be_bytes());
-    page.encode(&mut message).expect("a Vec grows as needed");
-    EncodedPage { message, _charge: charge }
-}
-
-/// Returns the page's message, or the trailers that end the stream.
-fn create_page_frame(page: Result<EncodedPage, Status>) -> Result<Frame<bytes::Bytes>, Status> {
-    match page {
-        Ok(page) => Ok(Frame::data(bytes::Bytes::from_owner(page))),
+/// Returns a chunk of a page, or the trailers that end the stream.
+fn create_page_frame(chunk: Result<Bytes, Status>) -> Result<Frame<Bytes>, Status> {
+    match chunk {
+        Ok(chunk) => Ok(Frame::data(chunk)),
         Err(status) => {
             let mut trailers = hyper::HeaderMap::new();
             status.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
@@ -261,16 +242,14 @@ impl Stockade for GrpcService {
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
         let (caller, request) = split_request(request);
-        let max_bytes = choose_page_bytes(&caller.client);
-        let read = move |history: &History, evidence: Evidence| {
+        let read = move |history: &History, evidence: Evidence, max_bytes| {
             let page = read_page(history, request, max_bytes)?;
             if page.sections.is_empty() {
                 history.check_end_of_log(request.from_index, evidence)?;
             }
             Ok(page)
         };
-        let page = self.0.read_large(&caller.client, read).await?;
-        caller.client.unsent_bytes.check_shared_room(page.encoded_len())?;
+        let page = self.0.read_fitting_page(&caller.client, read, proto::Page::encoded_len).await?;
         Ok(Response::new(page))
     }
 
@@ -278,12 +257,26 @@ impl Stockade for GrpcService {
         let (Caller { client, .. }, request) = split_request(request);
         let charge = client.subscriptions.try_charge(1)?;
         let pages = stream::try_unfold(
-            (self.0.clone(), client, request, charge),
-            async |(api, client, mut request, charge)| {
-                let (page, page_charge) = wait_for_page(&api, &client, request).await?;
-                request.from_index +=
-                    page.sections.iter().map(|section| section.messages.len() as u64).sum::<u64>();
-                Ok(Some((encode_page(&page, page_charge), (api, client, request, charge))))
+            (self.0.clone(), client, request, None, charge),
+            async |(api, client, mut request, buffer, charge)| {
+                let mut buffer = match buffer {
+                    Some(buffer) => buffer,
+                    None => {
+                        let (page, page_charge) = wait_for_page(&api, &client, request).await?;
+                        let buffer = PageBuffer::new(client.clone(), &page, page_charge);
+                        request.from_index += u64::from(buffer.request.limit);
+                        buffer
+                    }
+                };
+                loop {
+                    if let Some(chunk) = buffer.take_chunk() {
+                        let buffer = Some(buffer).filter(|buffer| !buffer.is_empty());
+                        return Ok(Some((chunk, (api, client, request, buffer, charge))));
+                    }
+                    let (page, page_charge) =
+                        load_page(&api, &client, buffer.request, |_| usize::MAX).await?;
+                    buffer.reload_page(&page, page_charge)?;
+                }
             },
         );
         let mut response = Response::new(stream::empty().boxed());
@@ -459,13 +452,23 @@ async fn wait_for_page(
         _ = head.wait_for(|head| head.message_count > request.from_index) => {}
         result = wait_for_heartbeat => result.map(drop)?,
     }
+    load_page(api, client, request, choose_page_bytes).await
+}
+
+/// Waits until the page fits the client's limits, and charges it to `subscription_bytes`.
+async fn load_page(
+    api: &Api,
+    client: &Arc<ClientQuota>,
+    request: proto::ReadRequest,
+    choose_max_bytes: fn(&ClientQuota) -> usize,
+) -> Result<(proto::Page, Charge), ApiError> {
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
     let (budget, mut required_bytes) = (&client.subscription_bytes, 0);
     loop {
         while budget.check_room(required_bytes, 100).is_err() {
             tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await;
         }
-        let max_bytes = choose_page_bytes(client);
+        let max_bytes = choose_max_bytes(client);
         match api.read_large(client, move |history, _| read_page(history, request, max_bytes)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
             Ok(page) if client.unsent_bytes.check_shared_room(page.encoded_len()).is_err() => {

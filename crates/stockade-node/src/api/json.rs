@@ -28,7 +28,7 @@ use super::{
     access::ClientRole,
     body::RequestBody,
     error::ApiError,
-    history::{Evidence, History, choose_page_bytes, create_receipt},
+    history::{Evidence, History, create_receipt},
     monitoring::{PAGE_POLICY, STATUS_PAGE, STATUS_SCRIPT},
     queries::Lookup,
     quota::ClientQuota,
@@ -457,8 +457,7 @@ async fn read_messages(api: &Api, client: &Arc<ClientQuota>, query: &Query<'_>) 
     let from_index = query.get_value("from_index")?.unwrap_or(0);
     let limit = query.get_value::<NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
     let has_proofs = query.get_value("proofs")?.unwrap_or(false);
-    let max_bytes = choose_page_bytes(client);
-    let read = move |history: &History, evidence: Evidence| {
+    let read = move |history: &History, evidence: Evidence, max_bytes| {
         let (json, next_index) = encode_page(history, from_index, limit, max_bytes, has_proofs)?;
         if next_index == from_index {
             history.check_end_of_log(from_index, evidence).map(|()| json)
@@ -466,8 +465,7 @@ async fn read_messages(api: &Api, client: &Arc<ClientQuota>, query: &Query<'_>) 
             Ok(json)
         }
     };
-    let json = api.read_large(client, read).await?;
-    client.unsent_bytes.check_shared_room(json.len()).map(|()| json)
+    api.read_fitting_page(client, read, |json| json.len()).await
 }
 
 /// Writes the document directly: no value needs escaping, and scanning payloads for escapes would double the cost.

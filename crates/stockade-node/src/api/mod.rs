@@ -16,6 +16,7 @@ mod json;
 mod live_counts;
 mod metered_stream;
 mod monitoring;
+mod page_buffer;
 mod queries;
 mod quota;
 mod read_pool;

@@ -17,7 +17,7 @@ use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, Receipt, Repli
 use super::{
     Api,
     error::ApiError,
-    history::{Evidence, History, Location, MAX_PAGE_BYTES, withhold_pruned},
+    history::{Evidence, History, Location, MAX_PAGE_BYTES, choose_page_bytes, withhold_pruned},
     lock,
     monitoring::LinkStatus,
     quota::ClientQuota,
@@ -173,6 +173,26 @@ impl Api {
             unsent_bytes.check_room(0, 100).and_then(|()| read(history, evidence))
         };
         self.read_history(client, read_within_limit).await
+    }
+
+    /// Like [`Self::read_large`], for a page whose `max_bytes` is the last argument of `read`. If other clients take
+    /// its room during the read, it is read again at half that size or less.
+    pub async fn read_fitting_page<T: Send + 'static>(
+        &self,
+        client: &Arc<ClientQuota>,
+        read: impl FnOnce(&History, Evidence, usize) -> Result<T, ApiError> + Copy + Send + 'static,
+        get_size_bytes: fn(&T) -> usize,
+    ) -> Result<T, ApiError> {
+        let mut max_bytes = choose_page_bytes(client);
+        loop {
+            let page =
+                self.read_large(client, move |history, evidence| read(history, evidence, max_bytes)).await?;
+            let next_max_bytes = choose_page_bytes(client);
+            match client.unsent_bytes.check_shared_room(get_size_bytes(&page)) {
+                Err(_) if next_max_bytes <= max_bytes / 2 => max_bytes = next_max_bytes,
+                result => return result.map(|()| page),
+            }
+        }
     }
 
     pub async fn lookup_message(

@@ -91,6 +91,16 @@ fn read_barriers_cause_few_blocks_while_space_is_low() -> Result<(), Violation> 
 }
 
 #[test]
+#[should_panic(expected = "blocks in 10 s of an idle log")]
+fn read_barriers_cause_few_blocks_in_an_idle_log() {
+    let mut simulation = start_group(create_wide_area_config(MEMBER_COUNT)).unwrap();
+    let height = get_final_header(&simulation).height;
+    run_readers(&mut simulation, 1_000).unwrap();
+    let block_count = get_final_header(&simulation).height - height;
+    assert!(block_count <= 40, "{block_count} blocks in 10 s of an idle log");
+}
+
+#[test]
 fn draining_leader_hands_over_to_its_predecessor_in_a_leader_order_of_two() -> Result<(), Violation> {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     let leader_order = vec![to_replica(0), to_replica(1)];

@@ -328,6 +328,23 @@ fn learner_does_not_vouch_for_an_artifact_until_it_is_a_member() {
 }
 
 #[test]
+fn promoted_learner_is_asked_to_restate_its_adverts() {
+    let (mut pool, now) = (create_pool(), Instant(0));
+    pool.reset_link(now, to_id(7), true);
+    pool.send_adverts(now, |_, _| true);
+    for expected_count in [1, 0] {
+        let mut subscription_count = 0;
+        pool.set_members((1..8).map(to_id).collect(), 3);
+        pool.send_adverts(now, |peer, frame| {
+            subscription_count +=
+                usize::from(peer == to_id(7) && matches!(frame, SyncFrame::Subscription(_)));
+            true
+        });
+        assert_eq!(subscription_count, expected_count);
+    }
+}
+
+#[test]
 fn artifact_that_returns_to_its_earlier_content_is_fetched_again() {
     let (mut pool, slot, later) = (create_pool(), get_slot(1), Instant(1_000));
     advertise_body(&mut pool, Instant(0), 1, slot, Some(b"first"));

@@ -20,7 +20,7 @@ from google.protobuf.message import Message as ProtobufMessage
 
 from . import stockade_pb2 as pb
 from .calls import CallSet
-from .codec import SUMMARY_BYTES, Certificate, Summary
+from .codec import RECOVERY_VIEW, SUMMARY_BYTES, Certificate, Summary
 from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError, VerificationError
 from .failures import (
     CONNECTION_CODES,
@@ -346,17 +346,23 @@ class Connections:
                 return
         self.group.replace_epochs(recovered)
 
+    def _is_of_unknown_recovery(self, certificate: Certificate) -> bool:
+        """A recovery's certificate is of the epoch that it closes, and can prove blocks that replace verified ones."""
+        return certificate.view >= RECOVERY_VIEW and self.group.last_recovery[1] <= certificate.epoch
+
     def verify_block_proof(self, replica: int, block_proof: bytes) -> tuple[list[Summary], bytes, int]:
         """Return the verified summaries, a valid proof of them and its epoch. Signatures are checked only once."""
         summaries, certificate = decode_block_proof(block_proof)
         certificate_offset = 4 + SUMMARY_BYTES * len(summaries)
-        if certificate.epoch > self.group.get_newest_epoch().number:
+        if certificate.epoch > self.group.get_newest_epoch().number or self._is_of_unknown_recovery(certificate):
             try:
                 self.fetch_epochs(replica, self.options.stall_timeout_s)
             except REPLICA_ERRORS as error:
                 # The error code of this call says nothing about the request that the proof answers.
                 detail = f"the replica did not prove epoch {certificate.epoch}: {convert_error(error)}"
                 raise ReplicaError("invalid_proof", detail) from error
+            if self._is_of_unknown_recovery(certificate):
+                raise VerificationError(f"the replica did not prove the recovery of epoch {certificate.epoch}")
         key, position = (certificate.epoch, certificate.summary), LogPosition(certificate.epoch, summaries[-1])
         with self._certificate_lock:
             if self._cached_recovery != self.group.last_recovery:
@@ -391,17 +397,18 @@ class Connections:
             raise VerificationError(f"the summaries do not cover heights {height} to {last_height}")
         return summaries, certificate
 
-    def _check_descendants(self, replica: int, position: LogPosition) -> bool:
-        """Return whether the replica's summaries lead from `position` to the closing block of its epoch, or to a
-        distant descendant that a correct member has attested. A later call continues where this one has timed out.
+    def check_descendants(self, replica: int, position: LogPosition, timeout_s: float, accepts_attested: bool) -> bool:
+        """Return whether the replica's summaries lead from `position` to the closing block of its epoch, or with
+        `accepts_attested` to a distant descendant that a correct member has attested. A later call continues where this
+        one has timed out.
         """
-        summary, deadline = position.summary, time.monotonic() + self.options.stall_timeout_s
+        summary, deadline = position.summary, time.monotonic() + timeout_s
         if (closing := self.group.find_closing_summary(position.epoch)) is None:
             return False
         with self._certificate_lock:
             ancestors = [(key[1], digest) for key, digest in self._closing_ancestors.items() if key[0] == closing[1]]
         proven_height, proven_digest = min((item for item in ancestors if item[0] >= summary.height), default=closing)
-        if (distant_height := summary.height + MAX_DESCENDANT_COUNT) < proven_height:
+        if accepts_attested and (distant_height := summary.height + MAX_DESCENDANT_COUNT) < proven_height:
             summaries, certificate = self._fetch_summaries(replica, summary.height, distant_height, deadline)
             if summaries[0] == summary and not self.group.rests_on_retired_keys(certificate):
                 self.group.verify_certificate(certificate)
@@ -441,7 +448,7 @@ class Connections:
                 return
             if confirmation_count + pruned_count >= epoch.get_quorum():
                 with suppress(*REPLICA_ERRORS):
-                    if self._check_descendants(sender, position):
+                    if self.check_descendants(sender, position, timeout_s, accepts_attested=True):
                         return
                 break
         raise ReplicaError(

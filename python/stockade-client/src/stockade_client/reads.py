@@ -6,6 +6,7 @@
 from typing import NamedTuple
 
 from . import stockade_pb2 as pb
+from .calls import CallSet
 from .codec import Epoch, Summary
 from .connections import Connections, LogPosition
 from .epochs import EpochChecker
@@ -95,38 +96,52 @@ class LogEndQuery(Query[int, int]):
         return Established(max(claims)) if len(claims) >= epoch.get_quorum() else None
 
 
-class SummaryQuery(Query[bool, bool]):
-    """Returns whether the members have a summary. That of an abandoned block may have a valid proof too."""
+class SummaryQuery(Query[bool | None, bool | None]):
+    """Returns whether the members have a summary, or None if it is pruned. An abandoned one may have a valid proof."""
 
     HAS_PROOFS = False
 
     def __init__(self, summary: Summary) -> None:
         self.description, self._summary = f"block at height {summary.height}", summary
 
-    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> bool:
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> bool | None:
         request = pb.BlockRequest(height=self._summary.height)
         try:
             response = connections.call_method(replica, "GetBlock", request, pb.BlockResponse, timeout_s)
         except REPLICA_ERRORS as error:
-            if convert_error(error).code in ("not_found", "pruned"):
-                return False
+            if (code := convert_error(error).code) in ("not_found", "pruned"):
+                return None if code == "pruned" else False
             raise
         return decode_block_proof(response.block_proof)[0][0] == self._summary
 
-    def evaluate_claims(self, claims: list[bool], epoch: Epoch) -> Established[bool] | None:
+    def evaluate_claims(self, claims: list[bool | None], epoch: Epoch) -> Established[bool | None] | None:
         """f + 1 members that have the summary could all be hostile or have missed the recovery."""
-        if claims.count(False) > epoch.get_max_faulty():
-            return Established(False)
+        if len(claims) - claims.count(True) > epoch.get_max_faulty():
+            return Established(False if claims.count(False) > epoch.get_max_faulty() else None)
         return Established(True) if claims.count(True) >= epoch.get_quorum() else None
 
     def get_max_claim_count(self, epoch: Epoch) -> int:
         return len(epoch.members)
 
 
+def check_archives(connections: Connections, position: LogPosition) -> bool:
+    """Return whether a member proves that the block leads to the closing block of its epoch."""
+    timeout_s = connections.options.timeout_s
+    calls = CallSet(lambda replica: connections.check_descendants(replica, position, timeout_s, accepts_attested=False))
+    for member in connections.group.get_newest_epoch().members:
+        calls.start_call(member.replica)
+    while calls.open_count and (received := calls.receive_result(timeout_s)):
+        if received[1] is True:
+            return True
+    return False
+
+
 def confirm_block(connections: Connections, checker: EpochChecker, position: LogPosition) -> bool:
-    """Return whether a quorum has the block. One that f + 1 members have pruned counts as lost."""
-    run = QueryRun(connections, checker, SummaryQuery(position.summary), 0)
-    return not connections.is_abandoned(position) and run.collect_result()
+    """Return whether a quorum has the block, or else members have pruned it and an archive proves that it was kept."""
+    if connections.is_abandoned(position):
+        return False
+    is_kept = QueryRun(connections, checker, SummaryQuery(position.summary), 0).collect_result()
+    return check_archives(connections, position) if is_kept is None else is_kept
 
 
 class LookupQuery(Query[Receipt | None, bool]):

@@ -160,6 +160,8 @@ class Subscription:
         self._failures[replica] = error
         if error.code == "stalled" and not self._has_received_page:
             self._silent_replicas.add(replica)
+            # The member may have moved or been replaced.
+            self._checker.refresh_epoch()
         if connections.includes_honest_member(self._silent_replicas):
             # An honest replica timed out as well, so the link may be too slow for a page.
             if self._timeout_factor == MAX_STALL_TIMEOUT_FACTOR:

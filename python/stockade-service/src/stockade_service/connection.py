@@ -127,7 +127,9 @@ class Connection(sqlite3.Connection):
         self._trigger_tables: set[str] = set()
         # The tables for which SQLite may have skipped the digest's AFTER triggers in this transaction.
         self.unlogged_tables: set[str] = set()
-        self.create_function("stockade_is_service_running", 0, lambda: self._is_service_running)
+        # The garbage collector cannot free a cycle through an SQL function.
+        proxy = weakref.proxy(self)
+        self.create_function("stockade_is_service_running", 0, lambda: proxy._is_service_running)
         self.set_authorizer(self._authorize_action)
 
     def _authorize_action(

@@ -151,7 +151,6 @@ async fn flooding_client_leaves_part_of_the_lane_window_to_others() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "stalled subscribers starve a reading one")]
 async fn subscriber_receives_pages_beside_stalled_ones_of_its_address() {
     let server = TestServer::start(ApiConfig::default());
     let client = server.create_client();
@@ -170,6 +169,34 @@ async fn subscriber_receives_pages_beside_stalled_ones_of_its_address() {
         let page = tokio::time::timeout(Duration::from_secs(5), pages.message()).await;
         assert!(page.expect("stalled subscribers starve a reading one").unwrap().is_some());
         tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn stalled_subscribers_receive_every_message_after_their_pages_were_evicted() {
+    let server = TestServer::start(ApiConfig::default());
+    let client = server.create_client();
+    let submit =
+        |_| client.submit_message(client.create_message(&[7; 30_000]).unwrap(), SubmitOptions::default());
+    futures_util::future::try_join_all((0..50).map(submit)).await.unwrap();
+    let endpoint = Endpoint::from_shared(format!("http://{}", server.address)).unwrap();
+    let mut stub = StockadeClient::new(endpoint.initial_stream_window_size(1 << 16).connect_lazy());
+    let mut subscriptions = Vec::new();
+    for _ in 0..10 {
+        subscriptions.push(stub.subscribe(proto::ReadRequest::default()).await.unwrap().into_inner());
+    }
+    // The last subscription has room only after an eviction.
+    for mut pages in subscriptions.into_iter().rev() {
+        let mut next_index = 0;
+        while next_index < 50 {
+            let page = tokio::time::timeout(Duration::from_secs(30), pages.message()).await;
+            let page = page.unwrap().unwrap().unwrap();
+            assert_eq!(page.first_index, next_index);
+            for message in page.sections.iter().flat_map(|section| &section.messages) {
+                assert!(message.payload[..] == [7; 30_000]);
+                next_index += 1;
+            }
+        }
     }
 }
 

@@ -46,8 +46,13 @@ impl Default for PeerState {
 }
 
 impl PeerState {
-    pub fn reset_kinds(&mut self) {
+    /// Makes the peer restate its adverts.
+    pub fn renew_subscription(&mut self) {
         self.subscribed_at = None;
+    }
+
+    pub fn reset_kinds(&mut self) {
+        self.renew_subscription();
         self.serving_quotas.clear();
     }
 }

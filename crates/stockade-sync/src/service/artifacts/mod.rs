@@ -138,6 +138,10 @@ impl ArtifactPool {
     /// Drops the artifacts of members that have left `members`.
     pub fn set_members(&mut self, members: MemberSet, threshold: usize) {
         let (departed, is_changed) = (self.members - members, self.members != members);
+        if !(members - self.members).is_empty() {
+            // The adverts of an added member were dropped while it was a learner.
+            self.peers.values_mut().for_each(PeerState::renew_subscription);
+        }
         (self.members, self.threshold) = (members, threshold);
         if is_changed {
             self.remove_slots(|id| departed.contains(id.origin));

@@ -1,0 +1,141 @@
+//! The part of a subscription's page that the HTTP library has not taken yet.
+//!
+//! Invariant: while other subscriptions lack room, one that is not read keeps only the chunks that the HTTP library has
+//! taken. The rest of its page is evicted, and read again when the subscriber continues.
+//! Memory: one page per subscription, charged to its client.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use prost::Message as _;
+use stockade_client::proto::{self, ErrorCode};
+use stockade_types::Digest;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use super::{
+    error::ApiError,
+    lock,
+    quota::{Charge, ClientQuota},
+};
+
+/// The HTTP library holds at most two chunks of a stream.
+const CHUNK_BYTES: usize = 16 << 10;
+/// A page can be evicted once no chunk of it was taken for this long.
+const EVICTION_TIMEOUT: Duration = Duration::from_millis(200);
+/// Pages are evicted while a limit of unsent bytes is used beyond this share.
+const EVICTION_PERCENT: usize = 50;
+
+/// Returns a length-prefixed gRPC message.
+fn encode_page(page: &proto::Page) -> Vec<u8> {
+    let length = page.encoded_len();
+    let mut message = Vec::with_capacity(5 + length);
+    message.push(0);
+    message.extend((length as u32).to_be_bytes());
+    page.encode(&mut message).expect("a Vec grows as needed");
+    message
+}
+
+fn hash_page(message: &[u8]) -> Digest {
+    Digest::of_parts("stockade/api/page", [message])
+}
+
+struct Chunk {
+    bytes: Vec<u8>,
+    /// To `subscription_bytes`. The response body charges `unsent_bytes`.
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+enum Content {
+    Loaded { message: Vec<u8>, used_at: Instant, _charges: [Charge; 2] },
+    Evicted(Digest),
+}
+
+impl Content {
+    fn new(client: &ClientQuota, message: Vec<u8>, subscription_charge: Charge) -> Self {
+        let _charges = [subscription_charge, client.unsent_bytes.force_charge(message.len())];
+        Self::Loaded { message, used_at: Instant::now(), _charges }
+    }
+}
+
+async fn evict_when_stalled(client: Arc<ClientQuota>, content: Arc<Mutex<Content>>) {
+    loop {
+        sleep(EVICTION_TIMEOUT / 2).await;
+        let mut content = lock(&content);
+        let Content::Loaded { message, used_at, .. } = &*content else { return };
+        let budgets = [&client.subscription_bytes, &client.unsent_bytes];
+        if used_at.elapsed() >= EVICTION_TIMEOUT
+            && budgets.iter().any(|budget| budget.check_room(0, EVICTION_PERCENT).is_err())
+        {
+            *content = Content::Evicted(hash_page(message));
+        }
+    }
+}
+
+pub(super) struct PageBuffer {
+    client: Arc<ClientQuota>,
+    /// Selects exactly the messages of the page.
+    pub request: proto::ReadRequest,
+    content: Arc<Mutex<Content>>,
+    remaining_bytes: usize,
+    eviction_task: JoinSet<()>,
+}
+
+impl PageBuffer {
+    /// `charge` is that of `page` to the client's `subscription_bytes`.
+    pub fn new(client: Arc<ClientQuota>, page: &proto::Page, charge: Charge) -> Self {
+        let limit = page.sections.iter().map(|section| section.messages.len() as u32).sum();
+        let message = encode_page(page);
+        Self {
+            request: proto::ReadRequest { from_index: page.first_index, limit },
+            remaining_bytes: message.len(),
+            content: Arc::new(Mutex::new(Content::new(&client, message, charge))),
+            client,
+            eviction_task: JoinSet::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.remaining_bytes == 0
+    }
+
+    /// Returns `None` if the page is evicted.
+    pub fn take_chunk(&mut self) -> Option<Bytes> {
+        let mut content = lock(&self.content);
+        let Content::Loaded { message, used_at, .. } = &mut *content else { return None };
+        let remainder = &message[message.len() - self.remaining_bytes..];
+        let bytes = remainder[..remainder.len().min(CHUNK_BYTES)].to_vec();
+        *used_at = Instant::now();
+        self.remaining_bytes -= bytes.len();
+        if !self.is_empty() && self.eviction_task.is_empty() {
+            self.eviction_task.spawn(evict_when_stalled(self.client.clone(), self.content.clone()));
+        }
+        let charge = self.client.subscription_bytes.force_charge(bytes.len());
+        Some(Bytes::from_owner(Chunk { bytes, _charge: charge }))
+    }
+
+    /// Fails unless `page` equals the evicted page, whose first chunks are already sent.
+    pub fn reload_page(&mut self, page: &proto::Page, charge: Charge) -> Result<(), ApiError> {
+        let (message, mut content) = (encode_page(page), lock(&self.content));
+        if !matches!(*content, Content::Evicted(digest) if digest == hash_page(&message)) {
+            let from_index = self.request.from_index;
+            let message =
+                format!("the stored page at from_index {from_index} changed while it was being sent");
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        *content = Content::new(&self.client, message, charge);
+        self.eviction_task = JoinSet::new();
+        Ok(())
+    }
+}
