@@ -23,7 +23,7 @@ use crate::{
     error::IoContext,
     eviction,
     height_index::HeightEntry,
-    manifest::Manifest,
+    manifest::{CheckpointLocation, CheckpointPrefix, Manifest},
     record::RecordKind,
     segments::Segment,
 };
@@ -87,7 +87,7 @@ pub fn recover_log_with_snapshots(
 
     let (mut checkpoint, mut final_height) = choose_replay_range(blocks, &manifest);
     if checkpoint.is_none()
-        && first_height > 1
+        && (first_height > 1 || is_unconfirmed(blocks, final_height + 1))
         && let Some(snapshot) = read_snapshot(first_height - 1..=stored_height)
             .add_context("read the snapshots in", &config.directory)?
         && !lacks_epoch_proof(blocks, &manifest, snapshot.height)
@@ -130,8 +130,7 @@ pub fn recover_log_with_snapshots(
     let unreplayed_headers = read_unreplayed_headers(blocks, &manifest, final_height);
     let unreplayed_checkpoints = (manifest.checkpoints.iter().rev())
         .take_while(|stored| stored.height > final_height)
-        .filter_map(|stored| blocks.segments.read_record(stored.location, RecordKind::Checkpoint))
-        .filter_map(|body| borsh::from_slice(&body).ok())
+        .filter_map(|stored| read_checkpoint(blocks, stored))
         .take(1)
         .collect();
     let batches = read_pending_batches(blocks, config, &mut manifest);
@@ -233,11 +232,15 @@ fn is_certified(blocks: &BlockStore, height: u64) -> bool {
     blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.certificate.is_some())
 }
 
-/// Returns whether the block at `height` is intact, and the proofs up to its epoch are stored.
+fn is_unconfirmed(blocks: &BlockStore, height: u64) -> bool {
+    blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.is_unconfirmed())
+}
+
+/// Returns whether the block at `height` is intact and confirmed, and the proofs up to its epoch are stored.
 fn is_replayable(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
-    blocks
-        .read_uncached_block(height)
-        .is_ok_and(|stored| has_epoch_proofs(manifest, stored.block.header.epoch))
+    blocks.read_uncached_block(height).is_ok_and(|stored| {
+        !stored.block.is_unconfirmed() && has_epoch_proofs(manifest, stored.block.header.epoch)
+    })
 }
 
 /// Returns whether a start from the state at `height` would be in an epoch whose proof is lost.
@@ -245,6 +248,12 @@ fn lacks_epoch_proof(blocks: &BlockStore, manifest: &Manifest, height: u64) -> b
     let mut adjacent_blocks =
         (height..=height + 1).filter_map(|height| blocks.read_uncached_block(height).ok());
     adjacent_blocks.any(|stored| !has_epoch_proofs(manifest, stored.block.header.epoch))
+}
+
+fn read_checkpoint(blocks: &BlockStore, stored: &CheckpointLocation) -> Option<Checkpoint> {
+    let body = blocks.segments.read_record(stored.location, RecordKind::Checkpoint)?;
+    let (CheckpointPrefix { height, replay_from_height, .. }, state) = CheckpointPrefix::split_body(&body)?;
+    Some(Checkpoint { height, replay_from_height, state: body.slice_ref(state) })
 }
 
 /// Returns the newest checkpoint whose replay range is intact, and the height up to which its successors are.
@@ -268,8 +277,7 @@ fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<
         };
         if stored.height <= final_height
             && is_proven()
-            && let Some(body) = blocks.segments.read_record(stored.location, RecordKind::Checkpoint)
-            && let Ok(checkpoint) = borsh::from_slice(&body)
+            && let Some(checkpoint) = read_checkpoint(blocks, stored).map(Arc::new)
         {
             verify_from(stored.replay_from_height, &mut final_height);
             if stored.height <= final_height && !lacks_epoch_proof(blocks, manifest, stored.height) {
@@ -331,6 +339,7 @@ fn publish_extent(blocks: &BlockStore, final_height: u64) {
             message_count,
             certified_height,
             stored_height,
+            ..Extent::default()
         };
     });
 }
