@@ -15,3 +15,6 @@ On real processes, the transfer is refused after two and three resets, and accep
 **Open.** Such a ledger still admits another account's transfer of version 2. That changes no state, but the outdated ledgers report its entry replica, whose lanes can be limited for 5 minutes.
 Expected failure: `test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2`.
 That of the unreachable outdated ledger is `test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer`.
+
+Neither was fixed, because each execution equals one of a new group. A reset ledger equals a new one that has not yet applied the issuer's first transfer, so it would refuse the funded account's next transfer.
+Three reset ledgers beside an unreachable one equal a new group with one member down, whose first transfer must succeed.

@@ -13,5 +13,9 @@ Tests: `test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index` an
 
 **Cost.** A snapshot scans each table with such a column once more.
 
-**Open.** When a message updates another column of the earlier row, SQLite 3.40 converts the integer without checking or updating the index. The table then violates its UNIQUE index, and no restore can create it.
-Expected failure: `test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column`.
+**Second find.** When a message updates another column of the earlier row, SQLite 3.40 converts the integer without checking or updating the index, and no restore can create that index.
+A temporary trigger now aborts such an UPDATE, which rejects the message unless the service catches the error. The row can be replaced, deleted or given another value.
+Test: `test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column`.
+
+**Open.** The trigger is created at the end of the block that adds the column. Creating it after each message would take time for all objects per message, and would still miss one script.
+Expected failure: `test_restore_keeps_a_colliding_boolean_default_that_one_block_adds_and_updates`.

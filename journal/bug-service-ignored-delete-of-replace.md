@@ -4,6 +4,10 @@ Found by a model tester's fuzzer, before the release: a restored state gave othe
 
 **Cause.** With `PRAGMA recursive_triggers = ON`, an UPDATE resolves a conflict by REPLACE, and a BEFORE DELETE trigger keeps the other row with `RAISE(IGNORE)`. SQLite 3.40.1 then stores the duplicate, and `PRAGMA integrity_check` reports a non-unique entry. Plain `sqlite3` does the same without this library. A restore replaces one of the two rows.
 
-**Open.** No fix was attempted. An INSERT cannot restore the duplicate, and refusing such a trigger would stop services that never use REPLACE.
+**Fix.** A table with a composite primary key, a DELETE trigger and a UNIQUE index gets a temporary trigger that looks for a duplicate after each updated row. It aborts the statement, and rejects the message unless the service catches the error.
 
-**Test.** `test_update_keeps_the_table_intact_if_a_trigger_ignores_the_delete_of_a_replace`, an expected failure.
+**Cost.** Two lookups per UNIQUE index and updated row of such a table.
+
+**Test.** `test_update_keeps_the_table_intact_if_a_trigger_ignores_the_delete_of_a_replace` and `test_update_that_would_duplicate_a_unique_value_rejects_only_its_message`.
+
+**Open.** The check starts after the block that creates those objects; see `bug-service-boolean-default-collision.md`.

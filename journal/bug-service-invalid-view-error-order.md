@@ -4,6 +4,11 @@ Found by a model tester's fuzzer, before the release: a restored state gave anot
 
 **Cause.** `ALTER TABLE ... RENAME` fails at the first view or trigger in `sqlite_schema` that references an absent table. A restore does not keep the creation order of views. With two invalid objects, a service that returns SQLite's error text has different results.
 
-**Open.** No fix was attempted. Snapshots would have to record that order, which changes the digest.
+**Fix.** `normalize_schema` sorts the rows of `sqlite_schema` by type, and gives the views the order of a restore. Recording their order was rejected, because replicas that had restored a snapshot under 66b9789 can have another one.
 
-**Test.** `test_error_of_a_rename_names_the_same_invalid_view_after_a_restore`, an expected failure.
+**Cost.** A block that changes the schema parses it once more.
+
+**Test.** `test_error_of_a_rename_names_the_same_invalid_view_after_a_restore`.
+
+**Open.** A restore also creates the changed tables in the order of their names, which a query of `sqlite_schema` without `ORDER BY` shows. Sorting the live tables was rejected: a service that drops its first table would drop another one.
+Expected failure: `test_restore_keeps_the_order_of_tables_in_the_schema_table`.

@@ -4,6 +4,9 @@ Found by a model tester of services. Services stopped within a block with `ROLLB
 
 **Cause.** Such a block is committed in parts, and no undo record is kept.
 
-**Open.** The error and the recovery's steps name the reset, but the service does not continue by itself. An undo record was not attempted.
+**Fix.** Each part stores the rows that it adds to the digest and removes from it in `stockade_undo`. Another block at that height first restores a snapshot that is computed from them.
+The parts are matched by all fields of their messages, since a recovered log can have the same ids with another time.
 
-**Test.** `test_partly_committed_block_that_a_recovery_lost_is_undone` is an expected failure.
+**Cost.** A part writes each changed row twice more. The undo takes time and disk space for the whole state. One more name is reserved.
+
+**Test.** `test_partly_committed_block_that_a_recovery_lost_is_undone`, `test_undone_block_leaves_none_of_its_rows_or_schema_changes` and `test_partly_committed_block_is_applied_again_if_its_time_differs`.

@@ -8,4 +8,4 @@ Found by a model tester of the recent fixes, before the release. Only databases 
 
 **Test.** `test_created_index_keeps_the_digests_equal_if_the_schema_gained_one`. The tester's case passes on real processes.
 
-**Open.** A statement whose effect depends on the gained index itself, such as `CREATE INDEX IF NOT EXISTS` with another text, changes only some databases. That case of the test is an expected failure.
+`CREATE INDEX IF NOT EXISTS` with other whitespace changed only some databases. The record now omits whitespace; see `bug-service-edited-schema.md`.

@@ -10,6 +10,8 @@ Found by a model tester of the operator's tools, before the release.
   A dropped trigger is now recorded if the row ids in `sqlite_schema` show that the database was created from the same `schema`.
   Row ids would also show a message's index or a dropped view, but that was rejected: the old snapshots omitted them, so with retention the replicas that had restored one differ
   from the others without harm, and `f + 1` on each side would stop all services at the upgrade. The index stays an expected failure.
+  No fix exists for it: that test and `test_index_that_the_schema_lost_does_not_change_the_digest` upgrade the same database, apart from the index's name. A replay does not know the height of the upgrade,
+  so it could equal both only if snapshots omitted the indexes that messages create.
   Tests: `test_upgraded_and_replayed_databases_have_the_same_digest` and `test_index_that_the_schema_gained_does_not_change_the_digest`.
 - A transfer of version 2 was reported as rejected by outdated ledgers, and executed by a later replay. The command now submits nothing
   unless `f + 1` ledgers know that version, and reports an outdated ledger's result as an unknown outcome.

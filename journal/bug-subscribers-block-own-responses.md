@@ -11,6 +11,8 @@ Found by a model tester of the clients and services. Sixteen workers of one addr
 **Test.** `stalled_subscribers_block_no_read_and_stalled_reads_only_those_of_their_client`. It replaces a test that expected the refusal, and now reaches the limit with unread `Read` responses.
 The tester's case passes on real processes with 16 and 24 workers.
 
-**Open.** A model tester of the fixes measured that cost in a group of four. Beside 12 stalled subscribers of one address, or 8 with messages of 2 MB, another one needs 57 s for a backlog of 40 MB instead of 1 s.
-Before the fix that took 16 and 12. The fix stays, because its deadlock needed no stalled subscriber. Shortening a page to the remaining room was not built: it cannot shorten one large message, and stalled subscribers could take that room too.
-Expected failure: `subscriber_receives_pages_beside_stalled_ones_of_its_address`.
+**Second find.** A model tester of the fixes measured that cost in a group of four. Beside 12 stalled subscribers of one address, or 8 with messages of 2 MB, another one needed 57 s for a backlog of 40 MB instead of 1 s.
+The HTTP library held each unread page whole. It now gets chunks of 16 KiB. While a limit is over half used, the rest of a page that was not read for 200 ms is evicted, and is read again when its subscriber continues.
+A stream ends as `unavailable` if that page then differs. A `Read` whose room another client takes meanwhile is repeated with a smaller page.
+The cost is one more copy of each page, and one more read per eviction.
+Tests: `subscriber_receives_pages_beside_stalled_ones_of_its_address` and `stalled_subscribers_receive_every_message_after_their_pages_were_evicted`.

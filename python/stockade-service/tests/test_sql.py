@@ -1236,3 +1236,19 @@ def test_overridden_lower_function_fails_no_block(tmp_path):
     """
     outcome = apply_statements(State(service, tmp_path / "state"), 1, "UPDATE items SET value = 4", cycle)
     assert outcome.results == [b"rejected: conflict", b"done"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_replay_keeps_the_digests_equal_if_the_schema_gained_the_index_of_an_earlier_message(tmp_path):
+    script = "CREATE INDEX IF NOT EXISTS by_note ON items (note)"
+    apply_statements(State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "earlier"), 1, script)
+    earlier, later = (State(ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / name) for name in ("earlier", "later"))
+    apply_statements(later, 1, script)
+    assert apply_statements(earlier, 2) == apply_statements(later, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_restore_keeps_the_order_of_tables_in_the_schema_table(tmp_path):
+    state, query = State(ScriptRunner(), tmp_path / "state"), b"SELECT name FROM sqlite_schema WHERE name GLOB 'new_*'"
+    apply_statements(state, 1, *(f"CREATE TABLE new_{number} (key PRIMARY KEY) WITHOUT ROWID" for number in (2, 1)))
+    assert check_copies(tmp_path, ScriptRunner(), state, 1).answer_query(query) == state.answer_query(query)
