@@ -11,3 +11,5 @@ Found by a model tester's fuzzer, before the release: a restored state gave othe
 **Test.** `test_update_keeps_the_table_intact_if_a_trigger_ignores_the_delete_of_a_replace` and `test_update_that_would_duplicate_a_unique_value_rejects_only_its_message`.
 
 **Open.** The check starts after the block that creates those objects; see `bug-service-boolean-default-collision.md`.
+If the conflict is in the primary key, SQLite overwrites the kept row and leaves its index entries, which only a scan of each index finds.
+Expected failure: `test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the_delete_of_a_replace`.

@@ -1252,3 +1252,15 @@ def test_restore_keeps_the_order_of_tables_in_the_schema_table(tmp_path):
     state, query = State(ScriptRunner(), tmp_path / "state"), b"SELECT name FROM sqlite_schema WHERE name GLOB 'new_*'"
     apply_statements(state, 1, *(f"CREATE TABLE new_{number} (key PRIMARY KEY) WITHOUT ROWID" for number in (2, 1)))
     assert check_copies(tmp_path, ScriptRunner(), state, 1).answer_query(query) == state.answer_query(query)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite keeps the index entry of the overwritten row")
+def test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the_delete_of_a_replace(tmp_path):
+    service = ConflictIgnorer("""
+        CREATE TABLE items (owner, key, value UNIQUE, PRIMARY KEY (key, owner)) WITHOUT ROWID;
+        CREATE TRIGGER keep_rows BEFORE DELETE ON items BEGIN SELECT RAISE(IGNORE); END;
+        INSERT INTO items VALUES (1, 1, 1), (1, 2, 2)
+    """)
+    state = State(service, tmp_path / "state")
+    apply_statements(state, 1, "UPDATE OR REPLACE items SET key = 1 WHERE key = 2")
+    assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
