@@ -12,5 +12,4 @@ library could then not tell such a conflict from an error that fails the block.
 
 **Test.** `test_rollback_conflicts_run_no_message_more_than_twice` and `test_block_that_is_interrupted_after_a_rollback_conflict_is_hidden_and_continues`.
 
-**After a recovery.** A model tester of services stopped services within such a block, and recovered the log without it. They reported the previous height, were not reset, and stayed `failing`. The committed part cannot be undone,
-so the service still refuses another block. Its error and the recovery's steps now name the reset.
+`bug-service-partial-block-after-recovery.md` describes how the parts of a lost block are undone.
