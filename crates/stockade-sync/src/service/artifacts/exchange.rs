@@ -46,7 +46,7 @@ impl Default for PeerState {
 }
 
 impl PeerState {
-    /// Makes both sides restate their adverts.
+    /// Makes the peer restate its adverts.
     pub fn renew_subscription(&mut self) {
         self.subscribed_at = None;
     }
