@@ -66,6 +66,7 @@ pub use orderer::{
 pub use pace::Pace;
 pub use peers::{Peer, Peers, Position, SuspicionKind};
 pub use timing::Timing;
+pub use tuning::HISTORY_LAG_ROUND_TRIPS;
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};
 pub use voter::*;
 pub use votes::*;

@@ -14,6 +14,11 @@ const fn from_ms(duration_ms: u64) -> Duration {
 pub(crate) const MAX_PIPELINE_DEPTH: usize = 32;
 /// Proposals and votes are accepted up to this many blocks above the final block or the start of the view.
 pub(crate) const MAX_HEIGHT_AHEAD: u64 = 96;
+/// The same for a replica whose own round trips keep history further behind. Two views of them fit the block store.
+pub(crate) const MAX_DISTANT_HEIGHT_AHEAD: u64 =
+    (crate::block_store::MAX_STORED_BLOCKS as u64 - crate::block_store::RETAINED_FINAL_BLOCKS) / 2 - 1;
+/// History trails the group by up to three round trips, and a stated height is another one old.
+pub const HISTORY_LAG_ROUND_TRIPS: u32 = 4;
 /// The leader's bound on the bytes that are not final is half a second of the capacity, up to this.
 pub(crate) const MAX_PIPELINE_BYTES: u64 = 36 << 20;
 /// A body carries at most this many block intervals of the capacity.

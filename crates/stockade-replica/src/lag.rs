@@ -8,6 +8,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use stockade_consensus::HISTORY_LAG_ROUND_TRIPS;
 use stockade_types::{Instant, MAX_MEMBERS, MemberSet};
 
 use crate::{group::Group, tuning::*};

@@ -68,8 +68,6 @@ pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
 pub(crate) const QUORUM_TIMEOUT: Duration = from_ms(2_000);
 /// The replica is ready while the blocks that it lacks span at most this time.
 pub(crate) const MAX_READY_LAG_MS: u64 = 2_560;
-/// History trails the group by up to three round trips, and a stated height is another one old.
-pub(crate) const HISTORY_LAG_ROUND_TRIPS: u32 = 4;
 pub(crate) const REJOIN_REQUEST_INTERVAL: Duration = from_ms(500);
 /// A replica that has lost one of its own unordered batches for this long starts a new incarnation.
 pub(crate) const OWN_LANE_GAP_TIMEOUT: Duration = from_ms(10_000);

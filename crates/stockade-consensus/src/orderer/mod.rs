@@ -121,6 +121,8 @@ pub struct Orderer {
     pipeline: Pipeline,
     /// Verified certificates above the final height, by height; bounded like the vote table's heights.
     certificates: BTreeMap<u64, Arc<Certificate>>,
+    /// The number of heights above the final block for which proposals and votes are accepted.
+    window_length: u64,
     /// The highest block of the current view that is known to have a prepare certificate.
     anchored_height: u64,
     /// The same for a commit certificate.
@@ -171,6 +173,7 @@ impl Orderer {
             bodies: BodyStore::default(),
             pipeline: Pipeline::new(&ledger),
             certificates: BTreeMap::new(),
+            window_length: MAX_HEIGHT_AHEAD,
             anchored_height: 0,
             committed_height: 0,
             has_new_data: true,
@@ -234,6 +237,7 @@ impl Orderer {
 
     /// Runs every rule that the inputs since the last call have enabled, except finality and proposing.
     pub fn make_progress(&mut self, context: &Context, suspicion: Suspicion) {
+        self.window_length = voting::get_window_length(context);
         self.advance_view(context, suspicion);
         self.form_certificates(context);
         self.update_pipeline(context);

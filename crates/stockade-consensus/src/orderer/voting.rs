@@ -36,10 +36,21 @@ pub(super) fn get_max_decoded_bytes(context: &Context) -> u64 {
     get_max_payload_bytes(context.get_parameters()) + 2 * MAX_BATCH_BODY_BYTES as u64
 }
 
+/// Returns a window that covers the lag of history, since each block that is dropped beyond it needs history again.
+/// One of `f + 1` links is to a correct member, so hostile ones cannot enlarge it.
+pub(super) fn get_window_length(context: &Context) -> u64 {
+    let interval_ms = context.get_parameters().block_interval_ms;
+    let lags = (context.peers.iter())
+        .map(|peer| (HISTORY_LAG_ROUND_TRIPS * peer.round_trip).as_millis() as u64 / interval_ms)
+        .filter(|&lag_blocks| lag_blocks > MAX_HEIGHT_AHEAD);
+    select_largest(lags, context.membership.thresholds.one_honest)
+        .map_or(MAX_HEIGHT_AHEAD, |lag_blocks| lag_blocks.min(MAX_DISTANT_HEIGHT_AHEAD))
+}
+
 impl Orderer {
     pub(super) fn is_height_in_window(&self, height: u64) -> bool {
         let base_height = self.views.base_height.max(self.get_final_height());
-        (VoteTable::get_lowest_height(base_height)..=base_height + MAX_HEIGHT_AHEAD).contains(&height)
+        (VoteTable::get_lowest_height(base_height)..=base_height + self.window_length).contains(&height)
     }
 
     /// Stores a vote from `signer`'s link. Returns its stored vote of this view if that names another block.

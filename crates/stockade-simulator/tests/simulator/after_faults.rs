@@ -88,9 +88,8 @@ fn member_does_not_fall_behind_when_its_round_trip_rises_above_four_seconds() ->
     check_distant_member(4_400, 0)
 }
 
-/// History trails the group by more heights than a replica keeps proposals and votes for.
+/// History trails the group by more heights than a nearby replica keeps proposals and votes for.
 #[test]
-#[should_panic(expected = "host 3 has not caught up after 30 s")]
 fn member_with_a_round_trip_above_two_seconds_catches_up_under_load() {
     check_distant_member(2_500, 3).unwrap();
 }
