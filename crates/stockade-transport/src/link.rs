@@ -131,6 +131,8 @@ impl Link {
         let [send_secret, receive_secret] = [*local_id, peer]
             .map(|sender| session.export_secret(DATAGRAM_SECRET_LABEL, &[sender.to_index() as u8]));
         let route = session.get_route();
+        // Nothing can be acknowledged within the first round trip.
+        let progressed_at = now + session.connection.rtt();
         let connection = &mut session.connection;
         connection.set_max_concurrent_streams(Dir::Uni, VarInt::from_u32(STREAM_COUNT as u32));
         Self {
@@ -158,7 +160,7 @@ impl Link {
             is_backlogged: false,
             timeout: None,
             checked_totals: PathTotals::default(),
-            progressed_at: now,
+            progressed_at,
             full_packets: FullPacketProgress::default(),
             session,
         }

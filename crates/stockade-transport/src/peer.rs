@@ -40,7 +40,9 @@ const DIAL_RESPONSE_TIMEOUT: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Both timeouts double, up to this factor, after a dial that timed out although the member's packets arrived.
 /// A partition therefore keeps the short timeouts, and heals quickly.
-const MAX_TIMEOUT_FACTOR: u32 = 4;
+const MAX_TIMEOUT_FACTOR: u32 = 8;
+/// Bounds the time for which a stalled handshake delays the next dial.
+const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(12);
 /// Bounds quinn's packet records. A handshake needs about ten packets.
 const MAX_HANDSHAKE_PACKETS: u64 = 128;
 /// After this many failed probes, an address is reported as unreachable and probed once per [`SLOW_PROBE_INTERVAL`].
@@ -73,7 +75,7 @@ impl Handshake {
         let connection = &self.session.connection;
         let is_unanswered = connection.side().is_client() && connection.stats().udp_rx.datagrams == 0;
         let timeout = if is_unanswered { DIAL_RESPONSE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
-        self.started_at + self.timeout_factor * timeout
+        self.started_at + (self.timeout_factor * timeout).min(MAX_HANDSHAKE_TIMEOUT)
     }
 }
 

@@ -61,15 +61,28 @@ fn link_starts_at_an_earlier_address_at_a_round_trip_of_two_seconds() {
     Group { replicas, members, relay: Some(relay) }.run_until(|group| group.is_connected());
 }
 
-/// A known bug: an unanswered dial is abandoned after at most 4.8 s.
-#[test]
-#[should_panic(expected = "no link starts")]
-fn link_starts_at_a_round_trip_of_five_seconds() {
+fn connect_distant_pair(one_way_ms: u64) -> Group {
     let configs = (0..2).map(|index| create_config(index, &Limits::default())).collect();
-    let mut group = Group::start(configs, create_delay(2500));
+    let mut group = Group::start(configs, create_delay(one_way_ms));
     let deadline = Instant::now() + Duration::from_secs(30);
     group.run_until(|group| group.is_connected() || Instant::now() >= deadline);
     assert!(group.is_connected(), "no link starts");
+    group
+}
+
+#[test]
+fn link_starts_at_a_round_trip_of_five_seconds() {
+    let mut group = connect_distant_pair(2_500);
+    group.run_for(Limits::default().idle_timeout, |_| {});
+    group.exchange_frames(0, 1);
+    assert_eq!([(0, 1), (1, 0)].map(|(observer, peer)| group.get_stats(observer, peer).link_count), [1, 1]);
+}
+
+/// A known bug: an unanswered dial is abandoned after at most 9.6 s.
+#[test]
+#[should_panic(expected = "no link starts")]
+fn link_starts_at_a_round_trip_of_ten_seconds() {
+    connect_distant_pair(5_000);
 }
 
 #[test]
