@@ -94,6 +94,13 @@ fn member_with_a_round_trip_above_two_seconds_catches_up_under_load() {
     check_distant_member(2_500, 3).unwrap();
 }
 
+/// History barely outruns the group at this round trip.
+#[test]
+#[should_panic(expected = "host 3 has not caught up after 30 s")]
+fn member_with_a_round_trip_above_four_seconds_catches_up_under_load() {
+    check_distant_member(4_400, 3).unwrap();
+}
+
 #[test]
 fn saves_messages_at_a_round_trip_above_four_seconds() {
     let mut config = create_idle_config(4);
