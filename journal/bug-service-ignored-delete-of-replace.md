@@ -9,6 +9,8 @@ Found by a model tester's fuzzer, before the release: a restored state gave othe
 **Cost.** Two lookups per UNIQUE index and updated row of such a table.
 
 **Test.** `test_update_keeps_the_table_intact_if_a_trigger_ignores_the_delete_of_a_replace` and `test_update_that_would_duplicate_a_unique_value_rejects_only_its_message`.
+A comparison with 66b9789 on 3,000 random schemas found a false refusal for a nested `COLLATE`, and a missed duplicate in a table named `new`. Both are fixed, and it now finds neither kind.
+Test: `test_update_is_refused_only_for_a_duplicate_in_the_collation_of_the_index`.
 
 **Open.** The check starts after the block that creates those objects; see `bug-service-boolean-default-collision.md`.
 If the conflict is in the primary key, SQLite overwrites the kept row and leaves its index entries, which only a scan of each index finds.

@@ -1264,3 +1264,15 @@ def test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the
     state = State(service, tmp_path / "state")
     apply_statements(state, 1, "UPDATE OR REPLACE items SET key = 1 WHERE key = 2")
     assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
+
+
+@pytest.mark.parametrize("table", ["items", "new"])
+def test_update_is_refused_only_for_a_duplicate_in_the_collation_of_the_index(tmp_path, table):
+    service = ScriptRunner(f"""
+        CREATE TABLE {table} (owner, key, value, PRIMARY KEY (key, owner)) WITHOUT ROWID;
+        CREATE UNIQUE INDEX by_value ON {table} ((value COLLATE NOCASE) || '');
+        CREATE TRIGGER keep_rows BEFORE DELETE ON {table} BEGIN SELECT RAISE(IGNORE); END;
+        INSERT INTO {table} VALUES (1, 0, '0'), (1, 1, 'a'), (1, 2, 'b')
+    """)
+    updates = (f"UPDATE OR REPLACE {table} SET value = '{value}' WHERE key = 2" for value in "Aa")
+    assert apply_statements(State(service, tmp_path / "state"), 1, *updates).results == [b"done", b"rejected: conflict"]

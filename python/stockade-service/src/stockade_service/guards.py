@@ -39,7 +39,10 @@ def format_unique_guard(database: Connection, table: str, key_collations: dict[s
     triggers = database.run_statement(query, table).fetchall() if len(key_collations) > 1 else []
     if not any("delete" in normalize_statement(statement) for (statement,) in triggers):
         return
-    key_condition = " AND ".join(f"{name} = NEW.{name} COLLATE {rule}" for name, rule in key_collations.items())
+    # The key is selected outside the scope of `table`, whose name can shadow NEW.
+    aliases = {name: f"stockade_key_{index}" for index, name in enumerate(key_collations)}
+    key_query = f"SELECT {', '.join(f'NEW.{name} AS {alias}' for name, alias in aliases.items())}"
+    key_condition = " AND ".join(f"{name} = {aliases[name]} COLLATE {rule}" for name, rule in key_collations.items())
     query = """
         SELECT name, sql FROM pragma_index_list(?, 'main') JOIN main.sqlite_schema USING (name)
         WHERE type = 'index' AND "unique" AND origin != 'pk' ORDER BY name
@@ -52,11 +55,11 @@ def format_unique_guard(database: Connection, table: str, key_collations: dict[s
         terms = [(quote_name(name) if name is not None else expressions[rank], rule) for rank, name, rule in columns]
         comparisons = []
         for rank, (term, rule) in enumerate(terms, 1):
-            value = f"(SELECT {term} {rows} AND {key_condition}) COLLATE {quote_name(rule)}"
+            value = f"(SELECT {term} {rows} AND {key_condition})"
             # With only equalities, SQLite would stop at the first row of a UNIQUE index.
             comparison = f"= {value}" if rank < len(terms) else f"BETWEEN {value} AND {value}"
-            comparisons.append(f"({term}) {comparison}")
-        condition = f"(SELECT count(*) > 1 {rows} AND {' AND '.join(comparisons)})"
+            comparisons.append(f"({term}) COLLATE {quote_name(rule)} {comparison}")
+        condition = f"(SELECT (SELECT count(*) > 1 {rows} AND {' AND '.join(comparisons)}) FROM ({key_query}))"
         if statement:
             # An earlier message of the block may have dropped the index.
             literal = quote_name(statement, "'")
