@@ -590,12 +590,12 @@ impl Link {
             self.is_dirty = true;
         }
         if totals.acknowledged_bytes > previous.acknowledged_bytes {
-            self.progressed_at = now;
+            self.progressed_at = self.progressed_at.max(now);
         } else if now > self.progressed_at + limits.idle_timeout {
             return Err(LinkError::TimedOut(limits.idle_timeout));
         }
         if self.full_packets.measure_stall(self.session.get_acknowledged_full_count(), now)
-            > limits.idle_timeout
+            > limits.idle_timeout + stats.rtt
         {
             return Err(LinkError::FullPacketsLost(limits.idle_timeout));
         }
