@@ -19,3 +19,5 @@ Sizing the windows for the links of the correct members alone, up to 16 MiB, pas
 It was not kept. It adds 15 to 48 MiB to the memory bound, which fails the test for 40 members. By calculation it would also not fix the bug: history sync
 requests at most 24 MiB ahead, which over two round trips of 400 ms is 31 MB/s, below the capacity. Both windows would have to follow the measured
 round trip, within a larger memory bound.
+
+Another model repeated that attempt with the smallest windows that pass. The test of 768 MiB for 40 members still failed, so it was not kept.

@@ -18,8 +18,12 @@ and 40 s after it at 4.5 s; before, they saved none in 150 s. The test is `saves
 
 **Cost.** Beside `f` members that inflate theirs, a cut-off replica reports ready for the longest correct round trip, instead of the quorum's.
 
-**Open.** Above 4.8 s no dial completes, and above `idle_timeout` no link would last: `link_starts_at_a_round_trip_of_five_seconds`.
+## Above 4.8 s
 
-That test passes if the dial timeouts grow eightfold, and the first `idle_timeout` starts a round trip later. In four runs each, links returned no later after heavy loss.
-The change was not kept. It only moves the limit to 9.6 s, and doubles the longest stalled handshake to 24 s of the 30 s that a heal may take. Within the added range, a
-simulated message takes 10 to 19 s, which exceeds the API's default timeout.
+No dial completed, and above `idle_timeout` no link would have lasted. An unanswered dial's timeout now grows to 9.6 s, while a stalled handshake still ends after 12 s.
+A new link's `idle_timeout` starts a round trip later, as does that for full packets. Four real processes were ready 40, 50 and 65 s after their start at 5, 7 and 9 s.
+The tests are `link_starts_at_a_round_trip_of_five_seconds` and `link_lasts_at_a_round_trip_above_the_idle_timeout`.
+
+**Cost.** During a one-way partition, the packets of one side's dials are up to 4.8 s apart instead of 2.4 s. In the added range a message takes longer than the API's default timeout.
+
+**Open.** The limit is now 9.6 s: `link_starts_at_a_round_trip_of_ten_seconds`. A higher one would lengthen the stalled handshakes that delay a heal.

@@ -61,13 +61,12 @@ fn link_starts_at_an_earlier_address_at_a_round_trip_of_two_seconds() {
     Group { replicas, members, relay: Some(relay) }.run_until(|group| group.is_connected());
 }
 
-fn connect_distant_pair(one_way_ms: u64) -> Group {
+fn connect_distant_pair(one_way_ms: u64) {
     let configs = (0..2).map(|index| create_config(index, &Limits::default())).collect();
     let mut group = Group::start(configs, create_delay(one_way_ms));
     let deadline = Instant::now() + Duration::from_secs(30);
     group.run_until(|group| group.is_connected() || Instant::now() >= deadline);
     assert!(group.is_connected(), "no link starts");
-    group
 }
 
 #[test]
@@ -77,7 +76,7 @@ fn link_starts_at_a_round_trip_of_five_seconds() {
 
 #[test]
 fn link_lasts_at_a_round_trip_above_the_idle_timeout() {
-    let mut group = connect_distant_pair(3_500);
+    let mut group = Group::connect(&[&Limits::default(); 2], create_delay(3_500));
     assert!(group.send_frame(0, 1, Channel::Bulk, create_frame(0, 200_000)));
     group.run_for(Duration::from_secs(8), |group| assert!(group.is_connected(), "the link ended"));
     group.run_until(|group| !group.get_frames(1, Channel::Bulk).is_empty());
