@@ -19,14 +19,19 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Returns whether a host whose event loop waits for a core for `waiting_share` of the time asks to shorten `interval`.
+    pub fn sustains_shorter_interval(interval: Duration, waiting_share: f64) -> bool {
+        // The share grows about in proportion to the number of blocks.
+        let faster_ratio = interval.saturating_sub(PACE_STEP).div_duration_f64(interval).max(0.5);
+        waiting_share < MAX_WAITING_SHARE * faster_ratio
+    }
+
     /// Records the share of the last second in which the event loop had work and waited for a core.
     pub fn record_cpu_wait(&mut self, waiting_share: f64) {
         self.is_short_of_cpu = waiting_share > MAX_WAITING_SHARE;
-        // The share grows about in proportion to the number of blocks.
-        let faster_ratio = self.agreed.saturating_sub(PACE_STEP).div_duration_f64(self.agreed).max(0.5);
         self.requested = if self.is_short_of_cpu {
             (self.agreed + PACE_STEP).min(MAX_PACE)
-        } else if waiting_share < MAX_WAITING_SHARE * faster_ratio {
+        } else if Self::sustains_shorter_interval(self.agreed, waiting_share) {
             self.agreed.saturating_sub(PACE_STEP)
         } else {
             self.agreed

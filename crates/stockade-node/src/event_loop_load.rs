@@ -8,6 +8,7 @@ use std::{collections::VecDeque, fmt, time::Duration};
 
 use procfs::{FromRead, process::Schedstat};
 use serde::{Deserialize, Serialize};
+use stockade_consensus::Pace;
 use stockade_types::Instant;
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +31,11 @@ impl EventLoopLoad {
     /// Returns whether the event loop is idle too rarely to keep its delays short.
     pub fn is_saturated(&self) -> bool {
         self.running_share + self.waiting_share >= MAX_BUSY_SHARE
+    }
+
+    /// Returns whether the host asks for a shorter block interval than `interval_ms`.
+    pub fn sustains_shorter_interval(&self, interval_ms: u64) -> bool {
+        Pace::sustains_shorter_interval(Duration::from_millis(interval_ms), self.waiting_share)
     }
 }
 

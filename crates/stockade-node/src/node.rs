@@ -178,6 +178,10 @@ pub fn run_wrapped_service<P: Protocol>(
     let mut limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
     limits.total_queue_bytes = memory.total_queue_bytes;
     let service = ServiceHost::start(config, epochs.get_newest(), service, reader.clone(), &notifier)?;
+    crate::setup::record_embedded_service(
+        &config.data_directory,
+        has_service && config.service.socket_path.is_none(),
+    );
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
     let _damage_monitor = crate::damage_monitor::start_damage_monitor(reader.clone(), notifier.clone())?;
     let _group_file_monitor = start_group_file_monitor(config.group_file.clone(), notifier.clone())?;

@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use stockade_storage::StorageError;
+use stockade_storage::{EMBEDDED_SERVICE_FILE, StorageError};
 use stockade_types::{
     Digest, Epoch, EpochChain, EpochError, FORMAT_VERSION, GroupFile, Member, Parameters, PublicKey,
     ReplicaId, ReplicaIdError, SecretKey, is_advertisable,
@@ -147,6 +147,19 @@ pub fn create_file(path: &Path, mode: u32, text: &str) -> Result<(), SetupError>
 pub(crate) fn record_first_start(data_directory: &Path) -> bool {
     let path = data_directory.join(STARTED_FILE);
     !path.exists() && create_file(&path, 0o600, "").is_ok()
+}
+
+/// Creates or deletes [`EMBEDDED_SERVICE_FILE`]. Only `recovery apply` reads it, so a failure does not prevent a start.
+pub(crate) fn record_embedded_service(data_directory: &Path, is_embedded: bool) {
+    let path = data_directory.join(EMBEDDED_SERVICE_FILE);
+    let error = match (is_embedded, path.exists()) {
+        (true, false) => create_file(&path, 0o600, "").err().map(|error| error.to_string()),
+        (false, true) => fs::remove_file(&path).err().map(|error| error.to_string()),
+        _ => None,
+    };
+    if let Some(error) = error {
+        tracing::warn!(error, path = %path.display(), "cannot record whether the service is embedded");
+    }
 }
 
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), SetupError> {

@@ -10,6 +10,8 @@ use crate::{Backup, RecoveryError, backup::WholeBlock, snapshots::verify_snapsho
 pub(crate) struct LockedDisk {
     pub storage: Storage,
     pub directory: PathBuf,
+    /// Whether a sector is unreadable. The signing state and every block that has its commit vote are readable.
+    pub has_bad_sector: bool,
     events: mpsc::Receiver<StorageEvent>,
 }
 
@@ -20,8 +22,10 @@ pub(crate) fn list_block_records((block, batches): WholeBlock) -> impl Iterator<
 impl LockedDisk {
     pub fn open(config: &StorageConfig) -> Result<Self, RecoveryError> {
         let (sender, events) = mpsc::channel();
+        let mut needs_snapshot = false;
         // As at the replica's start. A write would otherwise record a damaged, pruned log as starting at height 1.
         let read_snapshot = |heights: RangeInclusive<u64>| {
+            needs_snapshot = true;
             let snapshots = verify_snapshots(&config.directory).map_err(io::Error::other)?.into_iter().rev();
             let newest =
                 snapshots.filter(|(height, _)| heights.contains(height)).find_map(|(_, snapshot)| snapshot);
@@ -38,9 +42,12 @@ impl LockedDisk {
         })
         .map_err(add_remedy)?;
         storage.writer.disable_retries();
-        // A replica starts beside a bad sector because its peers have the blocks, which a recovery cannot assume.
-        storage.reader.check_reads().map_err(add_remedy)?;
-        Ok(Self { storage, events, directory: config.directory.clone() })
+        let has_bad_sector = match storage.reader.check_reads() {
+            // An import reads no snapshot, so it could not replace this log after the member has signed.
+            Err(error) if needs_snapshot => return Err(add_remedy(error)),
+            result => result.is_err(),
+        };
+        Ok(Self { storage, events, has_bad_sector, directory: config.directory.clone() })
     }
 
     pub fn sync_state(&self, signing_state: Option<SigningState>) -> Result<(), RecoveryError> {

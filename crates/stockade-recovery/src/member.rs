@@ -6,7 +6,7 @@
 
 use std::path::PathBuf;
 
-use stockade_storage::{Storage, StorageConfig, delete_id_runs_above};
+use stockade_storage::{EMBEDDED_SERVICE_FILE, Storage, StorageConfig, delete_id_runs_above};
 use stockade_types::{
     BlockRef, Digest, EpochChain, EpochProof, Member, RECOVERY_VIEW, ReplicaId, SecretKey, SigningState,
 };
@@ -33,7 +33,7 @@ pub struct LocalMember {
     pub storage: StorageConfig,
     /// The member's `snapshots.retention_s`, which permits the removal of old blocks from its log.
     pub retention_s: Option<u64>,
-    /// Whether the member has a `service.socket_path`.
+    /// Whether the member has a `service.socket_path`. Its data directory shows an embedded service.
     pub has_service: bool,
     /// The epochs of the member's group file.
     pub known_epochs: EpochChain,
@@ -231,15 +231,17 @@ pub fn apply_plan(
         .unwrap_or(base_height);
     // The log cannot be extended past a block that is pruned in the backup, or whose record is damaged there.
     let mut missing_heights = reader.get_final_height() + 1..=base_height;
-    // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
-    let first_retained_summary =
-        member.retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
     let report = backup.verify()?;
     // Without a snapshot of its state, a service must replay every block above its height.
-    let needs_replay = member.has_service && report.find_service_snapshot_height().is_none();
+    let has_service = member.has_service || disk.directory.join(EMBEDDED_SERVICE_FILE).exists();
+    let needs_replay = has_service && report.find_service_snapshot_height().is_none();
+    let retention_s = member.retention_s.filter(|_| !needs_replay);
+    // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
+    let first_retained_summary =
+        retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
     let replaces_blocks = has_unusable_blocks
-        || (!needs_replay
-            && first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1))
+        || disk.has_bad_sector
+        || first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1)
         || has_records_above(recovered, shared_height)
         || missing_heights.any(|height| backup.read_block(height).is_err());
     let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());
@@ -247,10 +249,13 @@ pub fn apply_plan(
     if replaces_blocks && member.retention_s.is_none() && !omitted_heights.is_empty() {
         return Err(RecoveryError::OmittedHistory { directory: disk.directory, heights: omitted_heights });
     }
-    let is_snapshot_kept = |snapshot: &_| report.keeps_snapshot(snapshot);
+    // With the snapshots, the replica would prune at its start the blocks that its service has yet to replay.
+    let omits_snapshots =
+        needs_replay && member.retention_s.is_some() && report.list_missing_heights().next().is_none();
+    let is_snapshot_kept = |snapshot: &_| !omits_snapshots && report.keeps_snapshot(snapshot);
     if replaces_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
-        import_backup(backup, &member.storage, state, replaces_blocks, member.retention_s, is_snapshot_kept)?;
+        import_backup(backup, &member.storage, state, replaces_blocks, retention_s, is_snapshot_kept)?;
     } else {
         // A log that lost its unsynced blocks can still have files that were derived from them.
         delete_snapshots_above(&disk.directory, shared_height)?;

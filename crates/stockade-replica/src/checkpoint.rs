@@ -42,7 +42,7 @@ pub(crate) fn create_checkpoint(ledger: &Ledger, governance: &Governance) -> Che
 pub(crate) fn create_snapshot_source(ledger: &Ledger, governance: &Governance) -> SnapshotSource {
     let Checkpoint { height, replay_from_height, state } = create_checkpoint(ledger, governance);
     let replay_from_height = (!ledger.has_restored_entries()).then_some(replay_from_height);
-    SnapshotSource { height, state, replay_from_height }
+    SnapshotSource { height, state, replay_from_height, is_required: false }
 }
 
 /// Reads a checkpoint's state up to its deduplication entries.
@@ -81,6 +81,8 @@ pub(crate) struct ReplayedLog {
     pub newest_certificates: VecDeque<Arc<Certificate>>,
     /// Of [`RecoveredState::unreplayed_checkpoints`].
     pub unreplayed_heads: Vec<CheckpointHead>,
+    /// Of the last two blocks, as far as a recovery created them.
+    pub recovery_snapshots: Vec<SnapshotSource>,
 }
 
 pub(crate) fn replay_log(
@@ -103,6 +105,7 @@ pub(crate) fn replay_log(
         epochs.append_proof(proof.clone())?;
     }
     let (mut governance, mut newest_certificates) = (Arc::new(governance), VecDeque::new());
+    let mut recovery_snapshots = [None, None];
     for block in blocks {
         let (height, previous) = (block.header.height, ledger.get_head());
         (known_epochs.check_block(block.header.epoch, height, block.summary.block))
@@ -117,6 +120,9 @@ pub(crate) fn replay_log(
             Governance::apply_block(&mut governance, &epochs, &block.header, &block.records);
         }
         ledger.replay_block(&block);
+        let source = (height > previous.height && block.header.is_of_recovery())
+            .then(|| SnapshotSource { is_required: true, ..create_snapshot_source(&ledger, &governance) });
+        recovery_snapshots = [recovery_snapshots[1].take(), source];
         newest_certificates.extend(block.certificate.clone());
         if newest_certificates.len() > RESTORED_CERTIFICATE_COUNT {
             newest_certificates.pop_front();
@@ -135,7 +141,8 @@ pub(crate) fn replay_log(
         .collect();
     (unreplayed_heads.iter().try_for_each(|head| known_epochs.check_checkpoint_head(head)))
         .map_err(StartError::AbandonedLog)?;
-    Ok(ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads })
+    let recovery_snapshots = recovery_snapshots.into_iter().flatten().collect();
+    Ok(ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads, recovery_snapshots })
 }
 
 /// Reads the replica's part of a snapshot up to its deduplication entries, and returns its height and their reader.

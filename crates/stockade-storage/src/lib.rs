@@ -74,6 +74,9 @@ use crate::{
     manifest::Manifest, space::SpaceMonitor,
 };
 
+/// In a data directory, it shows that the replica last ran with an embedded service, which no configuration names.
+pub const EMBEDDED_SERVICE_FILE: &str = "embedded-service";
+
 /// Version of the layout of a data directory. [`open`] raises an earlier version, so that the releases that would
 /// misread the new records refuse the directory.
 pub const STORAGE_FORMAT_VERSION: u16 = 2;

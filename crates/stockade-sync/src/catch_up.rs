@@ -18,8 +18,8 @@ use crate::tuning::catch_up::{
     SIGNATURE_CHECKS_PER_S, SLOW_BLOCK_INTERVAL_MS,
 };
 use crate::{
-    BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SyncBlocker,
-    SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
+    BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SnapshotSource,
+    SyncBlocker, SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
     history::Backfill,
     recovery_claims::RecoveryClaims,
     recovery_notices::RecoveryNotices,
@@ -77,6 +77,8 @@ pub struct CatchUp {
     repair: BlockRepair,
     backfill: Backfill,
     snapshot_interval_blocks: Option<u64>,
+    /// See [`Self::with_recovery_snapshots`].
+    recovery_snapshots: Vec<SnapshotSource>,
     certifier: Certifier,
     group_space: GroupSpace,
     state_sync: StateSync,
@@ -106,6 +108,7 @@ impl CatchUp {
             repair: BlockRepair::default(),
             backfill: Backfill::default(),
             snapshot_interval_blocks: None,
+            recovery_snapshots: Vec::new(),
             certifier: Certifier::default(),
             group_space: GroupSpace::Sufficient,
             state_sync: StateSync::default(),
@@ -123,6 +126,29 @@ impl CatchUp {
         unreplayed_heads: Vec<CheckpointHead>,
     ) -> Self {
         Self { unreplayed_headers, unreplayed_heads, ..self }
+    }
+
+    /// Sets the states after a recovery's last two blocks. They become snapshots if space is low while the log ends there.
+    /// A recovered log can exceed the disk limit and lack the two snapshots that allow pruning, and no block would follow.
+    pub fn with_recovery_snapshots(self, recovery_snapshots: Vec<SnapshotSource>) -> Self {
+        Self { recovery_snapshots, ..self }
+    }
+
+    fn create_recovery_snapshots(&mut self, context: &SyncContext) {
+        if self.recovery_snapshots.last().is_some_and(|source| source.height != context.position.height) {
+            self.recovery_snapshots.clear();
+        }
+        if self.snapshot_interval_blocks.is_some()
+            && (self.certifier.is_space_low() || self.is_group_space_low())
+        {
+            let sources = self
+                .recovery_snapshots
+                .drain(..)
+                .filter(|source| !self.certifier.has_snapshot_at(source.height));
+            self.events.extend(
+                sources.map(|source| SyncEvent::Service(ServiceOutput::CreateSnapshot(source.into()))),
+            );
+        }
     }
 
     /// Fails if `proof` does not extend `epochs`, or shows that a recovery abandoned the replica's log.
@@ -425,6 +451,7 @@ impl CatchUp {
         let output = self.state_sync.select_snapshot(context, &self.certifier, &self.backfill);
         self.group_space = self.certifier.update_group_space(newest, self.replica);
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
+        self.create_recovery_snapshots(context);
         self.divergence.compare_samples(context.peers, newest.thresholds);
         let status = self.build_status(newest.thresholds.one_honest);
         if status != self.status {

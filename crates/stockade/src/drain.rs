@@ -15,16 +15,21 @@ use nix::sys::{
     signal::{SigSet, Signal, raise},
     signalfd::{SfdFlags, SignalFd},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use stockade_client::Client;
 use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket, fetch_running_epoch};
+use stockade_types::{GroupFile, ReplicaId};
 
 use crate::{
-    client::parse_seconds,
+    client::{TlsOptions, block_on, parse_seconds},
     diagnosis::format_ids,
+    group_update::read_stored_epochs,
     output::{OutputFormat, format_error, print_progress},
+    status::query_current_members,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const API_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Hand over leadership, stop admitting messages, and report whether stopping this replica is safe
 ///
@@ -49,6 +54,9 @@ pub struct DrainArguments {
     timeout_s: Duration,
     #[command(flatten)]
     format: OutputFormat,
+    // A removed replica has no links, so the command asks the members' APIs.
+    #[command(flatten)]
+    tls: TlsOptions,
 }
 
 #[derive(Serialize)]
@@ -65,6 +73,34 @@ fn discount_stale_members(report: &mut DrainReport, drain_height: u64) {
         report.uncounted_members.push(member);
     }
     report.uncounted_members.sort_unstable();
+}
+
+/// Fills in the `report` of a replica that `epoch` does not list, from the members' APIs. Such a replica may have the only
+/// copy of the blocks before `epoch`, so a member counts only if it is ready in that epoch or a later one.
+async fn count_ready_members(
+    report: &mut DrainReport,
+    epoch: u64,
+    config: &NodeConfig,
+    tls: &TlsOptions,
+) -> anyhow::Result<()> {
+    let epochs = read_stored_epochs(&GroupFile::read_from(&config.group_file)?.epochs, config)?;
+    let client = Client::new(epochs, tls.to_client_config()?);
+    let (ready, others): (Vec<_>, Vec<_>) =
+        query_current_members(&client).await.into_iter().partition(|member| {
+            member.replica != report.replica
+                && member.status["is_ready"] == true
+                && member.status["epoch"].as_u64() >= Some(epoch)
+        });
+    report.spare_vote_count = ready.len() as i64 - client.get_epochs().get_newest().thresholds.quorum as i64;
+    report.uncounted_members = others.iter().map(|member| member.replica).collect();
+    for status in ready.iter().map(|member| &member.status) {
+        report.leader = ReplicaId::deserialize(&status["leader"])
+            .ok()
+            .filter(|&leader| leader != report.replica)
+            .unwrap_or(report.leader);
+        report.is_only_archive &= !(status["retention_s"].is_null() && status["first_height"] == 1);
+    }
+    Ok(())
 }
 
 /// Returns why stopping is not safe; it is safe if the list is empty.
@@ -117,7 +153,8 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
 
 fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> bool) -> anyhow::Result<()> {
     let DrainArguments { undo, min_spare_votes, format, .. } = arguments;
-    let path = NodeConfig::read_from(&arguments.config)?.admin_socket;
+    let config = NodeConfig::read_from(&arguments.config)?;
+    let path = config.admin_socket.clone();
     let call_replica = |request| {
         call_admin_socket(&path, request).with_context(|| {
             format!("cannot call admin_socket {}; is the replica running as this user?", path.display())
@@ -134,10 +171,11 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         error
     };
     call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain }).map_err(undo_own_drain)?;
-    let (mut drain_height, mut is_yielding) = (None, false);
+    let (mut drain_height, mut is_yielding, mut is_unlinked_nonmember) = (None, false, false);
     let (mut report, obstacles) = loop {
-        std::thread::sleep(POLL_INTERVAL);
+        std::thread::sleep(if is_unlinked_nonmember { API_POLL_INTERVAL } else { POLL_INTERVAL });
         let mut report = call_replica(AdminRequest::GetDrainReport).map_err(undo_own_drain)?;
+        let is_unlinked = report.counted_heights.is_empty();
         // Of simultaneous drains that leave too few votes, the one with the lowest id goes first.
         let must_yield = is_own_drain
             && (is_yielding || report.spare_vote_count - report.unavailable_count < min_spare_votes.into())
@@ -152,6 +190,15 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         drain_height = report.is_draining.then(|| drain_height.unwrap_or(report.height));
         if let Some(drain_height) = drain_height {
             discount_stale_members(&mut report, drain_height);
+        }
+        let excluding_epoch = (is_unlinked && !undo)
+            .then(|| fetch_running_epoch(&path).ok())
+            .flatten()
+            .filter(|epoch| epoch.get_member(report.replica).is_none());
+        is_unlinked_nonmember = excluding_epoch.is_some();
+        if let Some(epoch) = excluding_epoch {
+            block_on(count_ready_members(&mut report, epoch.number, &config, &arguments.tls))
+                .map_err(undo_own_drain)?;
         }
         let obstacles = list_obstacles(&report, min_spare_votes);
         if (if undo { !report.is_draining } else { obstacles.is_empty() })
@@ -172,8 +219,6 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
     } else {
         ""
     };
-    let is_unlinked_nonmember = report.counted_heights.is_empty()
-        && fetch_running_epoch(&path).is_ok_and(|epoch| epoch.get_member(replica).is_none());
     let result = DrainResult { report, is_safe_to_stop: obstacles.is_empty() };
     let outcome = match (undo, is_draining) {
         (true, false) => Ok(format!("replica {replica} is no longer draining")),
@@ -181,10 +226,10 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         (false, _) if obstacles.is_empty() => Ok(format!(
             "replica {replica} is drained and safe to stop: replica {leader} leads; spare votes without it: {spare_vote_count}{archive_warning}"
         )),
-        // It may still have the only copy of the last blocks of its epoch.
         (false, _) if is_unlinked_nonmember => Err(format!(
-            "replica {replica} is not a member and has no link to a voter, so it cannot check the group; stop it once \
-             `stockade status` shows a quorum of ready members"
+            "replica {replica} is not a member, and is not safe to stop according to the members' APIs: {}. `stockade status` \
+             names the causes; pass any --tls-* options that it needs to this command too. {advice}",
+            obstacles.join("; ")
         )),
         (false, _) => {
             Err(format!("replica {replica} is not safe to stop: {}. {advice}", obstacles.join("; ")))

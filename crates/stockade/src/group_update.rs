@@ -1,7 +1,7 @@
 //! `group update`: adds the group's newer epochs to a group file.
 //!
 //! Invariant: the file is replaced atomically, and only by a verified extension of its own chain, or by the chain of a
-//! later recovery that `f + 1` of its members state.
+//! later recovery: one that `f + 1` of its members state, or that a local data directory has.
 
 use std::{
     collections::BTreeMap,
@@ -61,6 +61,28 @@ pub fn format_group_file(epochs: EpochChain) -> anyhow::Result<String> {
     Ok(text)
 }
 
+/// Replaces the file at `path`, which has `known_epochs`, unless those include the `epochs` of an applied plan.
+pub fn store_recovered_epochs(
+    path: &Path,
+    known_epochs: &EpochChain,
+    epochs: EpochChain,
+) -> anyhow::Result<()> {
+    let epoch = epochs.get_newest().epoch.number;
+    // Two plans from one backup can give the same epoch, with different closing headers.
+    let list_closing_headers = |epochs: &EpochChain| {
+        let proofs = epochs.get_proofs().iter().take(epoch as usize);
+        proofs.map(|proof| proof.closing_header.compute_digest()).collect::<Vec<_>>()
+    };
+    if list_closing_headers(known_epochs) != list_closing_headers(&epochs) {
+        let path = fs::canonicalize(path)?;
+        let text = format_group_file(epochs).with_context(|| {
+            format!("the data directory has epoch {epoch}, but group_file {} lacks it", path.display())
+        })?;
+        replace_file(&path, fs::metadata(&path)?.permissions().mode(), &text)?;
+    }
+    Ok(())
+}
+
 /// Another run may have stored later epochs since the file was read.
 pub fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
     let path = fs::canonicalize(path)?;
@@ -96,17 +118,27 @@ pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u
     Ok(previous_epoch)
 }
 
-/// Adds the verified epochs in the data directory of `config`. Returns the number of the file's previous newest epoch.
-fn add_stored_epochs(path: &Path, config: &NodeConfig) -> anyhow::Result<u64> {
-    let mut epochs = GroupFile::read_from(path)?.epochs;
-    let (group_id, previous_epoch) = (epochs.get_group_id(), epochs.get_newest().epoch.number);
+/// Returns `known_epochs` with the verified epochs in the data directory of `config`. If a recovery among those has
+/// discarded known epochs, it returns only the directory's.
+pub fn read_stored_epochs(known_epochs: &EpochChain, config: &NodeConfig) -> anyhow::Result<EpochChain> {
+    let group_id = known_epochs.get_group_id();
     ensure!(group_id == config.group_id, "its group_id is {group_id}, but --config has {}", config.group_id);
-    for proof in read_epoch_proofs(&config.data_directory, group_id)? {
-        epochs
-            .append_proof(proof)
-            .with_context(|| format!("data directory {}", config.data_directory.display()))?;
-    }
-    store_newer_epochs(path, epochs).map(|()| previous_epoch)
+    let proofs = read_epoch_proofs(&config.data_directory, group_id)?;
+    let append_proofs = |mut epochs: EpochChain| {
+        proofs.iter().try_for_each(|proof| epochs.append_proof(proof.clone())).map(|()| epochs)
+    };
+    let genesis = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())?;
+    let has_later_recovery =
+        |epochs: &EpochChain| epochs.get_newest().last_recovery > known_epochs.get_newest().last_recovery;
+    append_proofs(known_epochs.clone())
+        .or_else(|error| append_proofs(genesis).ok().filter(has_later_recovery).ok_or(error))
+        .with_context(|| format!("data directory {}", config.data_directory.display()))
+}
+
+/// Stores the result of [`read_stored_epochs`]. Returns the number of the file's previous newest epoch.
+fn add_stored_epochs(path: &Path, config: &NodeConfig) -> anyhow::Result<u64> {
+    let epochs = GroupFile::read_from(path)?.epochs;
+    store_newer_epochs(path, read_stored_epochs(&epochs, config)?).map(|()| epochs.get_newest().epoch.number)
 }
 
 pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result<()> {
@@ -183,9 +215,13 @@ mod tests {
             let certificate = group.create_certificate(block, Digest::ZERO);
             epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
         }
-        let result = store_newer_epochs(file.path(), epochs);
+        let result = store_newer_epochs(file.path(), epochs.clone());
         GroupFile::read_from(file.path()).unwrap();
         assert!(result.unwrap_err().to_string().contains("exceeds the limit"));
+
+        let error = format!("{:#}", store_recovered_epochs(file.path(), &group.epochs, epochs).unwrap_err());
+        assert!(error.contains("lacks it") && error.contains("exceeds the limit"), "{error}");
+        assert!(GroupFile::read_from(file.path()).unwrap().epochs.get_proofs().is_empty());
     }
 
     #[test]

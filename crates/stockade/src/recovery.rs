@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -23,8 +22,7 @@ use crate::{
     backup::{describe_damage, fill_backup_directory, format_time, load_member, open_backup},
     client::{TlsOptions, block_on},
     diagnosis::format_ids,
-    files::replace_file,
-    group_update::format_group_file,
+    group_update::store_recovered_epochs,
     member::{ChangeOptions, describe_change, format_replicas},
     options::GroupOption,
     output::{OutputFormat, print_progress},
@@ -411,18 +409,7 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let outcome = apply_plan(&recovery, &backup, &member)?;
     let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
     let epoch = epochs.get_newest().epoch.number;
-    // Two plans from one backup can give the same epoch, with different closing headers.
-    let list_closing_headers = |epochs: &EpochChain| {
-        let proofs = epochs.get_proofs().iter().take(epoch as usize);
-        proofs.map(|proof| proof.closing_header.compute_digest()).collect::<Vec<_>>()
-    };
-    if list_closing_headers(&member.known_epochs) != list_closing_headers(&epochs) {
-        let path = fs::canonicalize(&config.group_file)?;
-        let text = format_group_file(epochs).with_context(|| {
-            format!("the data directory has epoch {epoch}, but group_file {} lacks it", path.display())
-        })?;
-        replace_file(&path, fs::metadata(&path)?.permissions().mode(), &text)?;
-    }
+    store_recovered_epochs(&config.group_file, &member.known_epochs, epochs)?;
     // The log now ends with the plan, and the group file agrees with it.
     let abandoned_path = config.data_directory.join(ABANDONED_FILE);
     if outcome != ApplyOutcome::Unchanged && abandoned_path.exists() {

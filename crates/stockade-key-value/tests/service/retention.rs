@@ -3,6 +3,10 @@
 use std::{fs, sync::Arc};
 
 use stockade_key_value::KeyValueStore;
+use stockade_node::{NodeConfig, load_identity};
+use stockade_recovery::*;
+use stockade_storage::EMBEDDED_SERVICE_FILE;
+use stockade_types::Digest;
 
 use crate::harness::{Group, Node, create_request, decode_result, enable_retention, wait_until};
 
@@ -143,4 +147,66 @@ fn member_with_free_space_replies_busy_while_f_plus_one_peers_have_little() {
         answer_count == 6
     });
     assert!(started_at.elapsed().as_millis() > 1_500, "barriers are not limited to one per second");
+}
+
+/// Deletes every disk, and recovers the stopped group from the log of replica 0 without its snapshots.
+fn recover_without_snapshots(group: &Group) {
+    let load_member = |config: &NodeConfig| {
+        let (key, known_epochs) = load_identity(config).unwrap();
+        LocalMember {
+            replica: config.replica,
+            storage: config.to_storage_config(key.get_public_key()),
+            key,
+            retention_s: config.snapshots.retention_s,
+            has_service: false,
+            known_epochs,
+            clock_ms: std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
+        }
+    };
+    let members: Vec<_> = group.configs.iter().map(load_member).collect();
+    let LocalMember { storage, known_epochs, clock_ms, .. } = &members[0];
+    let backup_directory = storage.directory.with_file_name("backup");
+    fs::remove_dir_all(storage.directory.join("snapshots")).unwrap();
+    create_backup(storage, &backup_directory).unwrap();
+    members.iter().for_each(|member| fs::remove_dir_all(&member.storage.directory).unwrap());
+    let backups = [Backup::open(&backup_directory, known_epochs).unwrap()];
+    let (plan, backup) =
+        create_plan(&backups, known_epochs, false, *clock_ms, |_| Ok::<_, RecoveryError>(Vec::new()))
+            .unwrap();
+    let mut recovery = Recovery::resume(backup, plan).unwrap();
+    for index in [0, 1, 2, 0, 1, 2] {
+        sign_plan(&mut recovery, backup, &members[index], Digest::ZERO, false).unwrap();
+    }
+    for member in &members {
+        assert_eq!(apply_plan(&recovery, backup, member).unwrap(), ApplyOutcome::Recovered);
+    }
+}
+
+#[test]
+fn services_replay_a_recovered_log_that_exceeds_the_disk_limit_before_it_is_pruned() {
+    let mut group = Group::create(4, enable_retention);
+    group.configs.iter_mut().for_each(|config| config.snapshots.retention_s = None);
+    let nodes = start_nodes(&group);
+    let saved = group.save_message(0, "set key value");
+    while group.get_status(0)["disk_used_bytes"].as_u64().unwrap() < SMALL_DISK_BYTES + (2 << 20) {
+        group.save_message(0, &format!("set large {}", "x".repeat(500_000)));
+    }
+    wait_until("the messages have expired", || group.get_status(0)["live_message_count"] == 0);
+    let height = group.get_status(0)["height"].as_u64();
+    wait_until("a checkpoint follows that expiry", || {
+        group.save_message(0, "delete filler");
+        group.get_status(0)["snapshot_heights"][0].as_u64() > height
+    });
+    drop(nodes);
+    assert!(group.configs[0].data_directory.join(EMBEDDED_SERVICE_FILE).exists());
+    for config in &mut group.configs {
+        (config.snapshots.retention_s, config.max_disk_bytes) = (Some(0), Some(SMALL_DISK_BYTES));
+    }
+    recover_without_snapshots(&group);
+    let _nodes = start_nodes(&group);
+    group.save_message(0, "delete filler");
+    for replica in 0..4 {
+        let reply = group.query_until_answered(replica, "key", saved["height"].as_u64().unwrap()).1;
+        assert_eq!(decode_result(&reply), "value");
+    }
 }

@@ -207,7 +207,12 @@ impl Applier {
     fn create_due_snapshot(&self, height: u64) -> Result<(), Outage> {
         let is_allowed =
             |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).sync.diverged_height.is_none();
-        if let Some(checkpoint) = self.progress.take_checkpoint(height).filter(is_allowed) {
+        let checkpoint = self.progress.take_checkpoint(height);
+        let is_required = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_required);
+        while is_required && self.jobs.is_creating() && self.progress.is_running() {
+            thread::sleep(RETRY_DELAY);
+        }
+        if let Some(checkpoint) = checkpoint.filter(is_allowed) {
             let state = self.application.create_snapshot(height).map_err(|error| {
                 let message = format!("the service fails to create a snapshot at height {height}: {error}");
                 Outage::new(ServiceState::Failing, message)

@@ -38,8 +38,14 @@ impl Replica {
         replay: impl Iterator<Item = Arc<FinalBlock>>,
     ) -> Result<Self, StartError> {
         let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed, is_first_start } = config;
-        let ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads } =
-            replay_log(&known_epochs, &mut recovered, replay)?;
+        let ReplayedLog {
+            ledger,
+            governance,
+            epochs,
+            newest_certificates,
+            unreplayed_heads,
+            recovery_snapshots,
+        } = replay_log(&known_epochs, &mut recovered, replay)?;
         epochs
             .get_proofs()
             .iter()
@@ -66,6 +72,7 @@ impl Replica {
             early_bodies: Default::default(),
             monitor: LeaderMonitor::new(now.instant),
             catch_up: CatchUp::new(id)
+                .with_recovery_snapshots(recovery_snapshots)
                 .with_unreplayed_headers(recovered.unreplayed_headers, unreplayed_heads),
             guard: SigningGuard::new(&seed, signing_state.clone(), is_first_start),
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),

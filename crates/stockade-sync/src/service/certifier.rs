@@ -112,6 +112,14 @@ impl Certifier {
         self.prunable_height
     }
 
+    pub fn has_snapshot_at(&self, height: u64) -> bool {
+        self.held.keys().any(|id| id.height == height)
+    }
+
+    pub fn is_space_low(&self) -> bool {
+        self.is_space_low
+    }
+
     pub fn set_first_height(&mut self, first_height: u64) {
         if std::mem::replace(&mut self.first_height, first_height) != first_height {
             self.informed = MemberSet::EMPTY;

@@ -39,6 +39,8 @@ pub struct SnapshotSource {
     /// The stored blocks from this height list all deduplication entries. `None` while the table has restored entries,
     /// which only an earlier snapshot lists.
     pub replay_from_height: Option<u64>,
+    /// The driver must not skip it while it writes the previous snapshot. At most two per process are required.
+    pub is_required: bool,
 }
 
 /// The blocks on a replica's disk.

@@ -29,7 +29,11 @@ pub(super) fn list_small_hosts(membership: &Membership, views: &Views, group_hei
         // A longer interval lowers the load below saturation, and so would hide its own cause.
         let is_slowed = view.status.block_interval_ms > membership.epoch.parameters.block_interval_ms;
         let load = view.event_loop.filter(|load| match is_short_of_cores(load) {
-            true => load.is_saturated() || is_slowed,
+            // Every member states the group's interval, whether or not its own host needs it.
+            true => {
+                load.is_saturated()
+                    || (is_slowed && !load.sustains_shorter_interval(view.status.block_interval_ms))
+            }
             false => load.is_saturated() && !is_catching_up,
         })?;
         Some(SmallHost { replica, load })

@@ -260,6 +260,16 @@ fn advises_other_parameters_only_if_f_plus_one_hosts_are_too_small() {
 }
 
 #[test]
+fn idle_host_is_not_too_small_although_others_lengthen_the_block_interval() {
+    let views = create_views(0..MEMBER_COUNT, 20, |replica, view| {
+        let waiting_share = if replica < 3 { 0.38 } else { 0.02 };
+        view["event_loop"] = json!({"running_share": 0.03, "waiting_share": waiting_share});
+        view["block_interval_ms"] = json!(120);
+    });
+    assert_eq!(diagnose_views(&views).small_hosts.len(), 3);
+}
+
+#[test]
 fn hosts_that_lengthen_the_block_interval_are_too_small() {
     let views = create_views(0..MEMBER_COUNT, 20, |_, view| {
         view["event_loop"] = json!({"running_share": 0.08, "waiting_share": 0.38});

@@ -6,7 +6,10 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use stockade_types::Digest;
 
-use crate::{harness::*, recovery::damage_pattern};
+use crate::{
+    harness::*,
+    recovery::{compile_library, damage_pattern, list_segments},
+};
 
 const PLAN_OPTIONS: &str = "--plan recovery.plan --backup";
 
@@ -661,10 +664,7 @@ fn learner_serves_no_message_that_a_recovery_abandoned() {
     let (status, reply) = group.post_message(3, &retry);
     assert_eq!(status, 503, "{reply}");
 
-    wait_until("drain reports that the learner has no links", || {
-        let output = create_command(&path, "drain --config replica-3/config.toml --timeout-s 1").output();
-        String::from_utf8_lossy(&output.unwrap().stderr).contains("is not a member and has no link")
-    });
+    run_command(&path, "drain --config replica-3/config.toml --timeout-s 90");
 }
 
 #[test]
@@ -705,5 +705,94 @@ fn status_follows_a_recovery_that_reuses_or_lowers_the_epoch_number() {
         let status = &serde_json::from_slice::<Value>(&output.stdout).unwrap()["groups"][0];
         assert_eq!(status["epoch"], 1);
         assert_eq!(status["replicas"][3]["api_address"], format!("localhost:{api_port}"));
+
+        let file = format!("epoch-{epoch}.toml");
+        run_command(&path, &format!("group update --config replica-0/config.toml --group {file}"));
+        assert_eq!(fs::read(path.join(file)).unwrap(), fs::read(path.join("group.toml")).unwrap());
     }
+}
+
+#[test]
+fn disk_with_a_bad_sector_signs_as_intact_and_votes_after_the_recovery() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let path = group.get_path().to_owned();
+    let replies: Vec<_> = (0..20)
+        .map(|index| {
+            let payload = if index == 5 { b"bad-sector".into() } else { vec![index; 10_000] };
+            group.save_message(0, &create_request(&payload))
+        })
+        .collect();
+    let log = group.read_common_log(replies.len());
+    (0..REPLICA_COUNT).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
+    [2, 3].into_iter().for_each(|replica| delete_data(&group, replica));
+    fs::hard_link(&list_segments(&group, 0)[0], path.join("failing-segment")).unwrap();
+    let library = compile_library(&group, include_str!("bad_sector.c"));
+    let run_with_bad_sector = |arguments: &str| {
+        let output = create_command(&path, arguments).env("LD_PRELOAD", &library).output().unwrap();
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let (_, text) =
+        run_with_bad_sector("backup create --config replica-0/config.toml --output-directory backup-0");
+    assert!(text.contains("usable except for damage"), "{text}");
+    back_up_replica(&group, 1, "backup-1");
+    let arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} backup-0 backup-1");
+    let backup = run_json_command(&path, &arguments)["backup"].as_str().unwrap().to_owned();
+    for step in ["sign", "sign", "apply"] {
+        for replica in 0..3 {
+            let (is_success, text) = run_with_bad_sector(&format_step(step, replica, &backup));
+            assert!(is_success, "{step} fails at replica {replica}: {text}");
+            assert!(step == "sign" || text.contains("Lost: no message with a receipt"), "{text}");
+        }
+    }
+    assert!(path.join("replica-0/data/replaced-log-1").exists());
+    (0..3).for_each(|replica| group.start_replica(replica));
+    wait_until("three replicas are ready", || (0..3).all(|replica| group.get(replica, "/readyz").0 == 200));
+    group.start_replica(3);
+    assert!(group.read_common_log(log.len()) == log);
+}
+
+#[test]
+fn members_prune_a_recovered_archive_that_has_no_snapshot_and_exceeds_their_disk_limit() {
+    const MAX_DISK_BYTES: u64 = 16 << 20;
+    let mut group = Group::start("--parameter block_interval_ms=5 --set snapshots.segment_bytes=1048576");
+    let path = group.get_path().to_owned();
+    let get_status =
+        |group: &Group, replica, key: &str| group.get(replica, "/v1/status").1[key].as_u64().unwrap();
+    let save_until = |payload: &[u8], key: &str, minimum: u64| {
+        let (mut expires_at_ms, mut value) = (0, 0);
+        while value < minimum {
+            wait_until("the log grows", || {
+                let mut request = create_request(payload);
+                expires_at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 3_000;
+                request["expires_at_ms"] = expires_at_ms.into();
+                group.post_message(0, &request);
+                std::mem::replace(&mut value, get_status(&group, 0, key)) < value
+            });
+        }
+        expires_at_ms
+    };
+    let expires_at_ms = save_until(&[7; 1 << 20], "disk_used_bytes", MAX_DISK_BYTES + (4 << 20));
+    save_until(b"small", "block_timestamp_ms", expires_at_ms + 1_000);
+    // Pruning also needs a checkpoint after that expiry, and every 512th block has one.
+    save_until(b"small", "height", (get_status(&group, 0, "height") + 1).next_multiple_of(512) + 8);
+    stop_all(&mut group);
+    back_up_replica(&group, 0, "archive");
+    for replica in 0..REPLICA_COUNT {
+        delete_data(&group, replica);
+    }
+    for replica in 1..REPLICA_COUNT {
+        let config_path = path.join(format!("replica-{replica}/config.toml"));
+        let config =
+            fs::read_to_string(&config_path).unwrap().replace("[snapshots]", "[snapshots]\nretention_s = 0");
+        let other_lines: Vec<_> = config.lines().filter(|line| !line.starts_with("max_disk_bytes")).collect();
+        fs::write(config_path, format!("max_disk_bytes = {MAX_DISK_BYTES}\n{}", other_lines.join("\n")))
+            .unwrap();
+    }
+    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} archive"));
+    complete_recovery(&group, "archive");
+    group.start_all();
+    group.save_message(1, &create_request(b"new"));
+    assert_eq!(get_status(&group, 0, "first_height"), 1);
+    assert!((1..REPLICA_COUNT).all(|replica| get_status(&group, replica, "first_height") > 1));
+    assert_eq!(back_up_replica(&group, 1, "pruned")["is_state_verified"], true);
 }

@@ -16,7 +16,7 @@ const MAX_DISK_BYTES: u64 = 16 << 20;
 /// The reserve is a quarter of the limit, and a replica stops writing when an eighth of the reserve is left.
 const PAUSE_BYTES: u64 = MAX_DISK_BYTES - MAX_DISK_BYTES / 32;
 
-fn list_segments(group: &Group, replica: usize) -> Vec<PathBuf> {
+pub fn list_segments(group: &Group, replica: usize) -> Vec<PathBuf> {
     let directory = group.get_path().join(format!("replica-{replica}/data/log"));
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
@@ -39,6 +39,16 @@ pub fn damage_pattern(group: &Group, replica: usize, pattern: &[u8]) -> usize {
         }
     }
     copy_count
+}
+
+/// Compiles the C `source`, and returns the path for `LD_PRELOAD`.
+pub fn compile_library(group: &Group, source: &str) -> std::path::PathBuf {
+    let library = group.get_path().join("preloaded.so");
+    fs::write(library.with_extension("c"), source).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(library.with_extension("c"));
+    assert!(compiler.status().unwrap().success());
+    library
 }
 
 #[test]
@@ -71,11 +81,7 @@ fn damage_in_adjacent_blocks_of_every_replica_is_repaired_while_the_group_votes(
 #[test]
 fn failed_sync_stops_the_replica_with_an_error_and_a_restart_recovers() {
     let mut group = Group::initialize("");
-    let (source, library) = (include_str!("failing_sync.c"), group.get_path().join("failing_sync.so"));
-    fs::write(library.with_extension("c"), source).unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(library.with_extension("c"));
-    assert!(compiler.status().unwrap().success());
+    let library = compile_library(&group, include_str!("failing_sync.c"));
     (0..3).for_each(|replica| group.start_replica(replica));
     let mut command =
         create_command(group.get_path(), "run --stop-on-stdin-close --config replica-3/config.toml");

@@ -112,3 +112,31 @@ fn calls_a_message_expired_after_the_blocks_of_a_longer_lifetime_are_pruned() {
     });
     assert_eq!(states, ["pruned", "expired"]);
 }
+
+/// Replica 4 never starts, so the new epoch needs replicas 0 to 2.
+#[test]
+fn removed_archive_keeps_its_history_and_drains_once_a_quorum_is_ready() {
+    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
+    let config_path = path.join("replica-3/config.toml");
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+        .unwrap();
+    group.start_all();
+    wait_until("the members with retention have pruned", || {
+        post_large_message(&group);
+        // An archive that falls behind the pruned blocks cannot catch up.
+        let height = fetch_status_number(&group, 0, "height");
+        wait_until("the archive has the message", || fetch_status_number(&group, 3, "height") >= height);
+        (0..3).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
+    });
+    let key = run_command(&path, "keygen --output-file 4.key");
+    group.adopt_changes(&format!("--remove 3 --add 4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim()), 3);
+    run_command(&path, "group update --group group.toml");
+    let output = run_command(&path, "drain --config replica-3/config.toml --timeout-s 90");
+    assert!(output.contains("safe to stop") && output.contains("Do not discard its disk"), "{output}");
+    assert_eq!(group.get(3, "/v1/messages?from_index=0&limit=1").1["messages"][0]["index"], 0);
+
+    group.stop_replica(2, Signal::SIGKILL);
+    let arguments = "drain --config replica-3/config.toml --timeout-s 1";
+    assert_command_fails(&path, arguments, "not safe to stop according to the members' APIs");
+}

@@ -12,7 +12,7 @@ use std::{
     io::{self, Read},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicUsize, Ordering},
         mpsc,
     },
     time::{Duration, Instant},
@@ -43,26 +43,28 @@ enum Job {
 #[derive(Clone)]
 pub(super) struct SnapshotJobs {
     sender: mpsc::Sender<Job>,
-    is_creating: Arc<AtomicBool>,
+    /// The snapshots that are queued or being written.
+    pending_count: Arc<AtomicUsize>,
 }
 
 impl SnapshotJobs {
     /// Starts the thread, which ends when the last clone is dropped.
     pub fn start(store: Arc<SnapshotStore>, reader: Reader, notifier: Notifier) -> io::Result<Self> {
-        let ((sender, jobs), is_creating) = (mpsc::channel(), Arc::<AtomicBool>::default());
+        let ((sender, jobs), pending_count) = (mpsc::channel(), Arc::<AtomicUsize>::default());
         let worker = Worker { store, reader, notifier, download: None, unwritten_standings: BTreeMap::new() };
-        let flag = is_creating.clone();
-        spawn_thread("snapshots", move || worker.run_jobs(&jobs, &flag))?;
-        Ok(Self { sender, is_creating })
+        let shared_count = pending_count.clone();
+        spawn_thread("snapshots", move || worker.run_jobs(&jobs, &shared_count))?;
+        Ok(Self { sender, pending_count })
     }
 
     pub fn is_creating(&self) -> bool {
-        self.is_creating.load(Ordering::Relaxed)
+        self.pending_count.load(Ordering::Relaxed) > 0
     }
 
-    /// Skips the snapshot if the previous one is still being written.
+    /// Skips a snapshot that is not required if the previous one is still being written. Only one thread calls it.
     pub fn create_snapshot(&self, source: Arc<SnapshotSource>, service_state: ServiceBytes) {
-        if !self.is_creating.swap(true, Ordering::Relaxed) {
+        if source.is_required || !self.is_creating() {
+            self.pending_count.fetch_add(1, Ordering::Relaxed);
             self.sender.send(Job::Create(source, service_state)).ok();
         }
     }
@@ -81,14 +83,14 @@ struct Worker {
 }
 
 impl Worker {
-    fn run_jobs(mut self, jobs: &mpsc::Receiver<Job>, is_creating: &AtomicBool) {
+    fn run_jobs(mut self, jobs: &mpsc::Receiver<Job>, pending_count: &AtomicUsize) {
         while let Some(job) = self.receive_job(jobs) {
             match job {
                 Job::Create(source, service_state) => {
                     if let Err(error) = self.create_snapshot(&source, service_state) {
                         tracing::warn!(height = source.height, %error, "cannot create a snapshot");
                     }
-                    is_creating.store(false, Ordering::Relaxed);
+                    pending_count.fetch_sub(1, Ordering::Relaxed);
                 }
                 Job::Output(output) => {
                     let manifest = match &output {
