@@ -183,9 +183,7 @@ impl<P: Protocol> Driver<P> {
             }
             self.protocol.make_progress(now);
             self.state.progressed_at = now;
-            while let Some(output) = self.protocol.poll_output() {
-                self.execute_output(now, output);
-            }
+            self.execute_outputs(now);
             let history_deadline =
                 self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
             self.transport.flush(time::Instant::now());
@@ -204,9 +202,7 @@ impl<P: Protocol> Driver<P> {
     fn wait_for_space(&mut self, now: Now) {
         self.handle_submissions(now, Some(Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER }));
         self.protocol.run_state_sync(now);
-        while let Some(output) = self.protocol.poll_output() {
-            self.execute_output(now, output);
-        }
+        self.execute_outputs(now);
         self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
         self.transport.flush(time::Instant::now());
         if now.instant >= self.state.snapshot_deadline {
@@ -295,6 +291,13 @@ impl<P: Protocol> Driver<P> {
                 }
             }
         }
+    }
+
+    fn execute_outputs(&mut self, now: Now) {
+        while let Some(output) = self.protocol.poll_output() {
+            self.execute_output(now, output);
+        }
+        self.service.resume_applier();
     }
 
     fn execute_output(&mut self, now: Now, output: Output) {

@@ -119,7 +119,7 @@ impl Applier {
         while self.progress.is_running() {
             let height = self.progress.get_applied_height() + 1;
             self.answer_queries(height - 1);
-            if self.progress.get_delivered_height() < height {
+            if self.progress.get_delivered_height() < height || self.progress.is_paused() {
                 let pause = lock(&self.progress.queries).get_pause(Instant::now());
                 thread::park_timeout(if pause.is_zero() { IDLE_TIMEOUT } else { pause });
                 continue;

@@ -173,6 +173,8 @@ impl ServiceHost {
                 host.reader.get_final_height(),
                 findings,
             ));
+            // The protocol's first step may require snapshots of stored blocks, which the service must not pass before.
+            progress.set_paused(host.reader.get_disk_usage().is_space_low);
             handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, membership))?;
             handle.connect_event_loop(notifier.clone());
             let attachment = host.attachment.insert(Attachment {
@@ -254,6 +256,11 @@ impl ServiceHost {
             gateway: Some(ServiceGateway(attachment.progress.clone())),
             ..status
         }
+    }
+
+    /// Called after each step of the protocol.
+    pub fn resume_applier(&self) {
+        self.attachment.iter().for_each(|attachment| attachment.progress.set_paused(false));
     }
 
     pub fn record_delivery(&self, height: u64) {

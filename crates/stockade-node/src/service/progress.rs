@@ -47,6 +47,8 @@ pub(super) struct Progress {
     delivered_height: AtomicU64,
     applied_height: AtomicU64,
     is_stopped: AtomicBool,
+    /// Whether the applier must not begin a block.
+    is_paused: AtomicBool,
     checkpoints: Mutex<BTreeMap<u64, Arc<SnapshotSource>>>,
     pub applier_thread: OnceLock<Thread>,
     pub health: Mutex<Health>,
@@ -67,6 +69,7 @@ impl Progress {
             // A service that reports a lower height has been reset.
             applied_height: diverged_height.unwrap_or(0).into(),
             is_stopped: AtomicBool::default(),
+            is_paused: AtomicBool::default(),
             checkpoints: Mutex::default(),
             applier_thread: OnceLock::new(),
             health: Mutex::new(Health { outage: Some(outage), foreign_height, sync, ..Health::default() }),
@@ -100,6 +103,16 @@ impl Progress {
 
     pub fn is_running(&self) -> bool {
         !self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused.load(Ordering::Acquire)
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        if self.is_paused.swap(is_paused, Ordering::Release) {
+            self.wake_applier();
+        }
     }
 
     pub fn get_delivered_height(&self) -> u64 {

@@ -319,8 +319,14 @@ fn gives_a_lagging_pruning_member_only_the_retained_blocks_of_an_archive() {
     }
 }
 
-/// Returns the first height that a member at height 2 stores after a recovery from an archive of 10 blocks.
-fn recover_lagging_service(has_service: bool, has_service_state: bool) -> u64 {
+#[derive(Clone, Copy, PartialEq)]
+enum Service {
+    Socket,
+    Embedded,
+}
+
+/// Returns what a member at `stored_height` stores after a recovery from an archive of 10 blocks.
+fn recover_lagging_service(service: Service, stored_height: usize, has_service_state: bool) -> BackupReport {
     let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
     let chain = fixture.build_expiring_chain(10);
     let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
@@ -331,27 +337,48 @@ fn recover_lagging_service(has_service: bool, has_service_state: bool) -> u64 {
         let path = if has_service_state { append_service_state(&path, b"state") } else { path };
         fixture.confirm_snapshot(&path);
     }
-    fixture.write_disk(2, list_records(&chain[..2], &[]), None);
+    let has_service = service == Service::Socket;
+    let member = LocalMember { retention_s: Some(0), has_service, ..fixture.get_member(2) };
+    if stored_height > 0 {
+        fixture.write_disk(2, list_records(&chain[..stored_height], &[]), None);
+        if service == Service::Embedded {
+            std::fs::write(member.storage.directory.join(stockade_storage::EMBEDDED_SERVICE_FILE), [])
+                .unwrap();
+        }
+    }
     let backups = [fixture.open_backup(0)];
     let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-    let member = LocalMember { retention_s: Some(0), has_service, ..fixture.get_member(2) };
     assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
     create_backup(&member.storage, &fixture.get_backup_directory(6)).unwrap();
-    fixture.open_backup(6).verify().unwrap().first_height
+    fixture.open_backup(6).verify().unwrap()
 }
 
 #[test]
 fn keeps_the_log_of_a_lagging_service_unless_a_snapshot_has_service_state() {
-    assert_eq!(recover_lagging_service(true, true), 7);
-    assert_eq!(recover_lagging_service(true, false), 1);
+    assert_eq!(recover_lagging_service(Service::Socket, 2, true).first_height, 7);
+    assert_eq!(recover_lagging_service(Service::Socket, 2, false).first_height, 1);
 }
 
-/// The configuration does not show an embedded service, so `has_service` is false.
+#[test]
+fn gives_a_service_on_an_empty_disk_the_whole_log_and_no_snapshot_that_lacks_its_state() {
+    let report = recover_lagging_service(Service::Socket, 0, false);
+    assert_eq!((report.first_height, report.snapshot_heights), (1, vec![]));
+    let report = recover_lagging_service(Service::Socket, 0, true);
+    assert_eq!((report.first_height, report.snapshot_heights), (7, vec![6, 8]));
+}
+
+/// Neither the configuration nor an empty disk shows an embedded service.
 #[test]
 #[should_panic(expected = "the service cannot replay")]
+fn gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state() {
+    let first_height = recover_lagging_service(Service::Embedded, 0, false).first_height;
+    assert_eq!(first_height, 1, "the service cannot replay height 1");
+}
+
+#[test]
 fn keeps_the_log_of_a_lagging_embedded_service_without_a_snapshot() {
-    let first_height = recover_lagging_service(false, false);
+    let first_height = recover_lagging_service(Service::Embedded, 2, false).first_height;
     assert!(first_height <= 3, "the service cannot replay height 3, since first_height is {first_height}");
 }
 
