@@ -43,8 +43,10 @@ impl LockedDisk {
         .map_err(add_remedy)?;
         storage.writer.disable_retries();
         let has_bad_sector = match storage.reader.check_reads() {
-            // An import reads no snapshot, so it could not replace this log after the member has signed.
-            Err(error) if needs_snapshot => return Err(add_remedy(error)),
+            // An import refuses such a log, so `apply_plan` would fail after the member has signed.
+            Err(error) if needs_snapshot || storage.reader.get_stored_height() == 0 => {
+                return Err(add_remedy(error));
+            }
             result => result.is_err(),
         };
         Ok(Self { storage, events, has_bad_sector, directory: config.directory.clone() })

@@ -22,7 +22,7 @@ use crate::{
     error::IoContext,
     id_index::IdIndex,
     manifest::Manifest,
-    recovery::recover_log,
+    recovery::recover_log_with_snapshots,
     summary_copies::SummaryCopies,
 };
 
@@ -85,11 +85,16 @@ impl LogImport {
         let directory = config.directory.join(STAGING_DIRECTORY);
         delete_path(&directory)?;
         let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
-        recover_log(&blocks, config)?;
+        recover_log_with_snapshots(&blocks, config, |_| Ok(None))?;
+        let stored_height = blocks.get_extent().stored_height;
+        // A bad sector may hide blocks, and the installation deletes a log that has none.
+        if stored_height == 0 {
+            blocks.disk.check_reads()?;
+        }
         disk::create_directory(&directory)?;
         Ok(Self {
             staging: StorageConfig { directory, reserve_bytes: 0, ..config.clone() },
-            stored_height: blocks.get_extent().stored_height,
+            stored_height,
             directory: config.directory.clone(),
             _lock: lock,
         })

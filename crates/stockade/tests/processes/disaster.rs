@@ -716,16 +716,12 @@ fn status_follows_a_recovery_that_reuses_or_lowers_the_epoch_number() {
 fn disk_with_a_bad_sector_signs_as_intact_and_votes_after_the_recovery() {
     let mut group = Group::start("--parameter block_interval_ms=10");
     let path = group.get_path().to_owned();
-    let replies: Vec<_> = (0..20)
-        .map(|index| {
-            let payload = if index == 5 { b"bad-sector".into() } else { vec![index; 10_000] };
-            group.save_message(0, &create_request(&payload))
-        })
-        .collect();
+    let replies: Vec<_> =
+        (0..20).map(|index| group.save_message(0, &create_request(&[index; 10_000]))).collect();
     let log = group.read_common_log(replies.len());
     (0..REPLICA_COUNT).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
     [2, 3].into_iter().for_each(|replica| delete_data(&group, replica));
-    fs::hard_link(&list_segments(&group, 0)[0], path.join("failing-segment")).unwrap();
+    fs::hard_link(list_segments(&group, 0).iter().max().unwrap(), path.join("failing-segment")).unwrap();
     let library = compile_library(&group, include_str!("bad_sector.c"));
     let run_with_bad_sector = |arguments: &str| {
         let output = create_command(&path, arguments).env("LD_PRELOAD", &library).output().unwrap();
