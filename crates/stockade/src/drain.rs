@@ -75,23 +75,21 @@ fn discount_stale_members(report: &mut DrainReport, drain_height: u64) {
     report.uncounted_members.sort_unstable();
 }
 
-/// Fills in the `report` of a replica that `epoch` does not list, from the members' APIs. Such a replica may have the only
-/// copy of the blocks before `epoch`, so a member counts only if it is ready in that epoch or a later one.
-async fn count_ready_members(
-    report: &mut DrainReport,
-    epoch: u64,
-    config: &NodeConfig,
-    tls: &TlsOptions,
-) -> anyhow::Result<()> {
-    let epochs = read_stored_epochs(&GroupFile::read_from(&config.group_file)?.epochs, config)?;
-    let client = Client::new(epochs, tls.to_client_config()?);
-    let (ready, others): (Vec<_>, Vec<_>) =
-        query_current_members(&client).await.into_iter().partition(|member| {
-            member.replica != report.replica
-                && member.status["is_ready"] == true
-                && member.status["epoch"].as_u64() >= Some(epoch)
-        });
-    report.spare_vote_count = ready.len() as i64 - client.get_epochs().get_newest().thresholds.quorum as i64;
+/// If the group's newest epoch does not list the replica, fills in its `report` from the members' APIs and returns `true`.
+/// The replica may not know that epoch. It may have the only copy of the blocks before it, so only a member that is ready
+/// in it counts.
+async fn check_removed_replica(report: &mut DrainReport, client: &Client) -> bool {
+    let members = query_current_members(client).await;
+    let newest = client.get_epochs().get_newest().clone();
+    if newest.members.contains(report.replica) {
+        return false;
+    }
+    let (ready, others): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| {
+        member.status["is_ready"] == true && member.status["epoch"].as_u64() >= Some(newest.epoch.number)
+    });
+    // Its lanes have ended, so what it admitted is never ordered.
+    report.unordered_bytes = 0;
+    report.spare_vote_count = ready.len() as i64 - newest.thresholds.quorum as i64;
     report.uncounted_members = others.iter().map(|member| member.replica).collect();
     for status in ready.iter().map(|member| &member.status) {
         report.leader = ReplicaId::deserialize(&status["leader"])
@@ -100,7 +98,7 @@ async fn count_ready_members(
             .unwrap_or(report.leader);
         report.is_only_archive &= !(status["retention_s"].is_null() && status["first_height"] == 1);
     }
-    Ok(())
+    true
 }
 
 /// Returns why stopping is not safe; it is safe if the list is empty.
@@ -171,11 +169,12 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         error
     };
     call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain }).map_err(undo_own_drain)?;
-    let (mut drain_height, mut is_yielding, mut is_unlinked_nonmember) = (None, false, false);
+    let (mut drain_height, mut is_yielding) = (None, false);
+    let (mut is_unlinked, mut is_unlinked_nonmember) = (false, false);
     let (mut report, obstacles) = loop {
-        std::thread::sleep(if is_unlinked_nonmember { API_POLL_INTERVAL } else { POLL_INTERVAL });
+        std::thread::sleep(if is_unlinked { API_POLL_INTERVAL } else { POLL_INTERVAL });
         let mut report = call_replica(AdminRequest::GetDrainReport).map_err(undo_own_drain)?;
-        let is_unlinked = report.counted_heights.is_empty();
+        is_unlinked = !undo && report.counted_heights.is_empty() && report.draining_members.is_empty();
         // Of simultaneous drains that leave too few votes, the one with the lowest id goes first.
         let must_yield = is_own_drain
             && (is_yielding || report.spare_vote_count - report.unavailable_count < min_spare_votes.into())
@@ -191,14 +190,18 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         if let Some(drain_height) = drain_height {
             discount_stale_members(&mut report, drain_height);
         }
-        let excluding_epoch = (is_unlinked && !undo)
-            .then(|| fetch_running_epoch(&path).ok())
-            .flatten()
-            .filter(|epoch| epoch.get_member(report.replica).is_none());
-        is_unlinked_nonmember = excluding_epoch.is_some();
-        if let Some(epoch) = excluding_epoch {
-            block_on(count_ready_members(&mut report, epoch.number, &config, &arguments.tls))
-                .map_err(undo_own_drain)?;
+        is_unlinked_nonmember = false;
+        if is_unlinked {
+            block_on(async {
+                let epochs = GroupFile::read_from(&config.group_file)?.epochs;
+                // The members supply the epochs that an unreadable data directory does not.
+                let epochs = read_stored_epochs(&epochs, &config).unwrap_or(epochs);
+                let client_config = arguments.tls.to_client_config()?;
+                is_unlinked_nonmember =
+                    check_removed_replica(&mut report, &Client::new(epochs, client_config)).await;
+                Ok(())
+            })
+            .map_err(undo_own_drain)?;
         }
         let obstacles = list_obstacles(&report, min_spare_votes);
         if (if undo { !report.is_draining } else { obstacles.is_empty() })

@@ -9,7 +9,8 @@ use anyhow::{Context, ensure};
 use stockade_client::Client;
 use stockade_node::DrainReport;
 use stockade_replica::{ReplicaStatus, Role};
-use stockade_types::{Epoch, Member, MemberSet, Membership, ReplicaId};
+use stockade_types::{Change, Epoch, Member, MemberSet, Membership, ReplicaId};
+use tokio::task::JoinSet;
 
 use super::{POLL_INTERVAL, PROPAGATION_TIMEOUT};
 use crate::diagnosis::format_ids;
@@ -42,6 +43,42 @@ pub async fn wait_for_next_quorum(
             result => return result,
         }
     }
+}
+
+/// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
+pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Change]) -> anyhow::Result<()> {
+    let departing: MemberSet = (changes.iter())
+        .filter_map(|change| match change {
+            Change::Remove { replica } | Change::Replace { replica, .. } => Some(*replica),
+            _ => None,
+        })
+        .collect();
+    // Yields the first height that the member will never prune, or `None` without an answer.
+    let start_fetch = |replica| {
+        let client = client.clone();
+        async move {
+            let status = client.get_status(replica).await.ok()?;
+            let first_height = status["first_height"].as_u64()?.max(1);
+            Some((if status["retention_s"].is_null() { first_height } else { u64::MAX }, replica))
+        }
+    };
+    let answers = (departing & members).iter().map(start_fetch).collect::<JoinSet<_>>().join_all().await;
+    let Some((first_height, archive)) = answers.into_iter().flatten().min() else { return Ok(()) };
+    let mut fetches: JoinSet<_> = (members - departing).iter().map(start_fetch).collect();
+    let mut has_answer = false;
+    while let Some(answer) = fetches.join_next().await {
+        match answer? {
+            Some((height, _)) if height <= first_height => return Ok(()),
+            answer => has_answer |= answer.is_some(),
+        }
+    }
+    ensure!(
+        !has_answer,
+        "replica {archive} states that it is the only archive of the blocks from height {first_height}, and no member can \
+         fetch them from it after the change. Let a replica without snapshots.retention_s sync first with --add-learner, or \
+         back up replica {archive}"
+    );
+    Ok(())
 }
 
 /// A peer must have voted for and reached `min_height`, the observer's height when the check began. `learners` count, since the

@@ -20,7 +20,7 @@ use stockade_types::{
 
 use super::{
     POLL_INTERVAL, PROPAGATION_TIMEOUT, append_adoption, append_approvers,
-    availability::wait_for_next_quorum,
+    availability::{check_archives, wait_for_next_quorum},
     changes::{Preview, build_preview},
     connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal, require_proposal,
     wait_for_report,
@@ -36,7 +36,7 @@ pub struct ApprovalOptions {
     /// Print the preview and sign nothing
     #[arg(long)]
     pub dry_run: bool,
-    /// Sign even if the new epoch lacks a running quorum or exceeds this replica's limits
+    /// Sign even if the new epoch lacks a running quorum or the only archive, or exceeds this replica's limits
     #[arg(long)]
     pub force: bool,
     /// Time to wait for the log to contain the approval
@@ -214,8 +214,16 @@ impl Signer {
         // A hostile entry replica could show a postdated proposal, and have its approvals ordered later without a confirmation.
         (proposal.check_time(self.client.fetch_block_time_ms().await))
             .with_context(|| format!("proposal {id} cannot be approved now; check this host's clock"))?;
-        let learners = proposal.list_learners().map(|learner| learner.replica).collect();
-        if let Err(error) = self.check_next_epoch(next.clone(), learners).await {
+        let learners: MemberSet = proposal.list_learners().map(|learner| learner.replica).collect();
+        let mut archive_check =
+            check_archives(&self.client, self.epochs.get_newest().members, &proposal.changes).await;
+        // A learner can be an archive, but it starts only after the approvals.
+        if learners != MemberSet::EMPTY
+            && let Err(error) = std::mem::replace(&mut archive_check, Ok(()))
+        {
+            preview.add_warning(format!("{error:#}"));
+        }
+        if let Err(error) = self.check_next_epoch(next.clone(), learners).await.and(archive_check) {
             // The other members' approvals may have completed the quorum meanwhile.
             let is_adopted =
                 find_adoption(&fetch_report(&self.client, self.entry_replica).await?, id).is_some();

@@ -115,7 +115,7 @@ fn calls_a_message_expired_after_the_blocks_of_a_longer_lifetime_are_pruned() {
 
 /// Replica 4 never starts, so the new epoch needs replicas 0 to 2.
 #[test]
-fn removed_archive_keeps_its_history_and_drains_once_a_quorum_is_ready() {
+fn only_archive_is_removed_only_by_force_and_drains_once_a_quorum_is_ready() {
     let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
     let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
     let config_path = path.join("replica-3/config.toml");
@@ -130,8 +130,20 @@ fn removed_archive_keeps_its_history_and_drains_once_a_quorum_is_ready() {
         (0..3).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
     });
     let key = run_command(&path, "keygen --output-file 4.key");
-    group.adopt_changes(&format!("--remove 3 --add 4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim()), 3);
-    run_command(&path, "group update --group group.toml");
+    let member = format!("{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
+    let propose = "member propose --config replica-0/config.toml";
+    for changes in ["--replace 3", "--remove 3 --add 4"] {
+        assert_command_fails(&path, &format!("{propose} {changes},{member}"), "it is the only archive");
+    }
+    for (changes, has_warning) in [("--remove 3 --add-learner 4", true), ("--replace 2", false)] {
+        let preview = run_json_command(&path, &format!("{propose} --dry-run {changes},{member}")).to_string();
+        assert_eq!(preview.contains("it is the only archive"), has_warning, "{preview}");
+    }
+    let proposal = run_json_command(&path, &format!("{propose} --force --remove 3 --add 4,{member}"));
+    for replica in 1..3 {
+        let id = proposal["id"].as_str().unwrap();
+        run_command(&path, &format!("member approve --force --config replica-{replica}/config.toml {id}"));
+    }
     let output = run_command(&path, "drain --config replica-3/config.toml --timeout-s 90");
     assert!(output.contains("safe to stop") && output.contains("Do not discard its disk"), "{output}");
     assert_eq!(group.get(3, "/v1/messages?from_index=0&limit=1").1["messages"][0]["index"], 0);
@@ -139,4 +151,33 @@ fn removed_archive_keeps_its_history_and_drains_once_a_quorum_is_ready() {
     group.stop_replica(2, Signal::SIGKILL);
     let arguments = "drain --config replica-3/config.toml --timeout-s 1";
     assert_command_fails(&path, arguments, "not safe to stop according to the members' APIs");
+}
+
+/// Returns a group whose replica 3 runs in epoch 0, and that has removed it.
+fn start_group_with_unnoticed_removal() -> Group {
+    let (mut group, port) = (Group::start(""), crate::harness::reserve_base_port());
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    group.save_message(0, &create_request(b"without replica 3"));
+    let key = run_command(group.get_path(), "keygen --output-file 4.key");
+    group.adopt_changes(&format!("--remove 3 --add 4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim()), 3);
+    group.start_replica(3);
+    wait_until("replica 3 runs in epoch 0", || group.get(3, "/v1/status").1["epoch"] == 0);
+    group
+}
+
+#[test]
+fn replica_that_does_not_know_of_its_removal_drains() {
+    let group = start_group_with_unnoticed_removal();
+    let report = run_json_command(group.get_path(), "drain --config replica-3/config.toml --timeout-s 90");
+    assert!(report["is_safe_to_stop"] == true && report["is_only_archive"] == false, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "the removed replica stays in epoch 0")]
+fn replica_learns_of_its_removal_without_an_updated_group_file() {
+    let group = start_group_with_unnoticed_removal();
+    // An idle group makes a block per second, and the replica dials about as often.
+    let height = fetch_status_number(&group, 0, "height");
+    wait_until("the group makes blocks", || fetch_status_number(&group, 0, "height") >= height + 5);
+    assert_eq!(fetch_status_number(&group, 3, "epoch"), 1, "the removed replica stays in epoch 0");
 }
