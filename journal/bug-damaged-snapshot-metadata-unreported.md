@@ -7,6 +7,6 @@ With an unreadable standing, `backup create` succeeded and counted the uncertifi
 
 **Fix.** `plan` needs `--damaged-blocks keep` if manifests exist and none decodes. A standing that does not decode is damage. `sign` and `apply` name the steps for an unreadable disk.
 
-**Cost.** A group without a service also needs `keep` in that case. A disk with a bad sector in the data that a start reads still counts as lost, since `sign` cannot check its votes, so the report may say `May be lost`.
+**Cost.** A group without a service also needs `keep` in that case. See `bug-recovery-refuses-bad-sector.md` for the later fix of `sign`.
 
 **Tests.** `refuses_a_pruned_log_without_a_snapshot_if_every_manifest_is_damaged`, `reports_a_snapshot_whose_standing_is_damaged` and `names_the_remedy_if_the_disk_of_a_signer_is_unreadable`. The tester's scripts were rerun.

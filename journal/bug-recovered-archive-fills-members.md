@@ -12,9 +12,24 @@ it omits those below the older confirmed snapshot, the checkpoint's replay range
 
 **Test.** `gives_a_pruning_member_only_the_retained_blocks_of_an_archive`.
 
-## Open: no backup has two confirmed snapshots
+## No backup has two confirmed snapshots
 
-If only an archive without snapshots survives, every member still gets its whole log, and needs room for it until the group has confirmed two snapshots. A service has to replay that log anyway.
-Without a service, `apply` could compute the snapshots, but nobody has signed them, and a backup of that member would count as damaged. This was not attempted.
+If only an archive without snapshots survived, every member still got its whole log. Members whose `max_disk_bytes` that exceeded never voted, so no snapshot became due.
+
+**Fix.** While the log ends with a recovery, and its own space or that of `f + 1` members is low, a replica takes snapshots of the recovery's last two blocks. A paused replica already confirms snapshots and prunes.
+A service first replays the log, so its state is in them. It does not begin before the protocol's first step if space is low.
+
+**Cost.** Two snapshots, only in that state.
+
+**Test.** `members_prune_a_recovered_archive_that_has_no_snapshot_and_exceeds_their_disk_limit` on real processes, and `services_replay_a_recovered_log_that_exceeds_the_disk_limit_before_it_is_pruned`.
+
+## Open: the file system must hold the archive once
+
+`apply` still writes the whole log, and fails on a smaller file system. The members also stay paused if fewer than a quorum take the two snapshots: if at most `f` lack space while their votes are needed,
+or if services that store their state passed the two blocks at an earlier start.
+
+Omitting blocks in `apply`, with snapshots that the signers compute and sign, was designed and rejected. Take two groups with the same keys, configurations and log, in which only the archive's disk survives. In one, the other members
+embed a service, and in the other they do not. `sign` and `apply` have equal inputs in both. The first group's state exists only as the whole log, so omitting a block leaves its services `restoring` for good.
+A fix therefore needs a new input from the operator, or a replay that fetches the log from the archive while it prunes.
 
 **Test.** `gives_a_pruning_member_only_the_retained_blocks_if_no_backup_has_a_snapshot` is expected to fail.

@@ -4,10 +4,13 @@ Found by a model tester of the fixes, on real processes. Only one member ran a s
 
 **Cause.** The fix of `bug-recovery-fills-lagging-member.md` replaced the log with the retained blocks, whether or not the service could restore a snapshot.
 
-**Fix.** If the member has a `service.socket_path` and the backup has no snapshot with service state, `apply` extends the log, as it did before that fix.
+**Fix.** If the member has a service and the backup has no snapshot with service state, `apply` omits no block, also on an empty disk. From a complete log it copies no snapshot, since those would allow pruning before the replay.
+The configuration shows a gRPC service. A replica that embeds one creates the file `embedded-service` in its data directory.
 
 **Cost.** That member gets every later block of the archive, which can exceed its `max_disk_bytes`.
 
-**Scope.** The configuration does not show a service that is linked into the replica, so its log is still replaced. An empty disk still gets only the retained blocks. Both matter only if the other members run no service.
+**Test.** `keeps_the_log_of_a_lagging_service_unless_a_snapshot_has_service_state`, `keeps_the_log_of_a_lagging_embedded_service_without_a_snapshot` and
+`gives_a_service_on_an_empty_disk_the_whole_log_and_no_snapshot_that_lacks_its_state`.
 
-**Test.** `keeps_the_log_of_a_lagging_service_unless_a_snapshot_has_service_state`. The embedded service is the expected failure `keeps_the_log_of_a_lagging_embedded_service_without_a_snapshot`; no fix was attempted.
+**Open.** An empty disk, or one that this release has never started on, does not show an embedded service, and gets only the retained blocks. Giving the whole log to every member would restore `bug-recovered-archive-fills-members.md`.
+It matters only if the other members run no service. `gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state` is expected to fail.

@@ -17,7 +17,7 @@ use nix::sys::{
 };
 use serde::{Deserialize, Serialize};
 use stockade_client::Client;
-use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket, fetch_running_epoch};
+use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket};
 use stockade_types::{GroupFile, ReplicaId};
 
 use crate::{
@@ -85,7 +85,7 @@ async fn check_removed_replica(report: &mut DrainReport, client: &Client) -> boo
         return false;
     }
     let (ready, others): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| {
-        member.status["is_ready"] == true && member.status["epoch"].as_u64() >= Some(newest.epoch.number)
+        member.status["is_ready"] == true && member.status["epoch"] == newest.epoch.number
     });
     // Its lanes have ended, so what it admitted is never ordered.
     report.unordered_bytes = 0;
@@ -170,8 +170,8 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
     };
     call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain }).map_err(undo_own_drain)?;
     let (mut drain_height, mut is_yielding) = (None, false);
-    let (mut is_unlinked, mut is_unlinked_nonmember) = (false, false);
-    let (mut report, obstacles) = loop {
+    let mut is_unlinked = false;
+    let (mut report, obstacles, is_unlinked_nonmember) = loop {
         std::thread::sleep(if is_unlinked { API_POLL_INTERVAL } else { POLL_INTERVAL });
         let mut report = call_replica(AdminRequest::GetDrainReport).map_err(undo_own_drain)?;
         is_unlinked = !undo && report.counted_heights.is_empty() && report.draining_members.is_empty();
@@ -190,7 +190,7 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         if let Some(drain_height) = drain_height {
             discount_stale_members(&mut report, drain_height);
         }
-        is_unlinked_nonmember = false;
+        let mut is_unlinked_nonmember = false;
         if is_unlinked {
             block_on(async {
                 let epochs = GroupFile::read_from(&config.group_file)?.epochs;
@@ -208,7 +208,7 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
             || Instant::now() >= deadline
             || is_interrupted()
         {
-            break (report, obstacles);
+            break (report, obstacles, is_unlinked_nonmember);
         }
     };
     let mut advice = "It keeps voting; `stockade drain --undo` ends the drain";
