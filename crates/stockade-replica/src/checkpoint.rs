@@ -169,7 +169,7 @@ pub fn write_replica_state(
     output: &mut dyn io::Write,
 ) -> io::Result<u64> {
     let read_block = |height| {
-        let block = reader.read_final_block(height);
+        let block = reader.read_final_block(height).filter(|block| !block.is_unconfirmed());
         block.ok_or_else(|| io::Error::other(format!("the block at height {height} is not readable")))
     };
     let header = read_block(source.height)?.header.clone();

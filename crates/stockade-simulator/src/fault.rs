@@ -179,6 +179,8 @@ impl Simulation {
                 let describe_damage = |&height: &u64| DamagedBlock {
                     height,
                     summary_digest: disk.read_final_block(height + 1).map(|child| child.summary.previous),
+                    is_record_readable: false,
+                    is_readable: false,
                 };
                 let blocks = disk.damaged_heights.iter().map(describe_damage).collect();
                 self.push_input(host, Input::Damage(blocks));

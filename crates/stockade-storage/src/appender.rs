@@ -190,7 +190,18 @@ impl Appender {
         {
             return Ok(());
         }
-        // The unconfirmed records stay a prefix of the log.
+        if block.is_unconfirmed() {
+            self.publish_blocks()?;
+        }
+        // An intact confirmed record is kept, and proves the batches of a single holder.
+        if block.is_unconfirmed()
+            && let Ok(stored) = self.blocks.read_block(block.header.height)
+            && !stored.block.is_unconfirmed()
+        {
+            let has_all_batches = stored.block.batches == block.batches;
+            return if has_all_batches { self.replace_block(stored.block.clone(), batches) } else { Ok(()) };
+        }
+        // The prefix of unconfirmed records has no gap.
         let is_unconfirmed = block.header.height <= self.blocks.get_extent().unconfirmed_height;
         self.replace_block(if is_unconfirmed { Arc::new(block.to_unconfirmed()) } else { block }, batches)
     }
@@ -239,7 +250,9 @@ impl Appender {
             self.blocks.summaries.write_summary(&block.summary);
             self.blocks.clear_damage(height);
             self.blocks.update_extent(|extent| {
-                extent.record_block(block);
+                if !is_repair || !block.is_unconfirmed() || height == extent.first_height {
+                    extent.record_block(block);
+                }
                 if !is_repair {
                     extent.final_height = extent.final_height.max(height);
                     extent.stored_height = extent.stored_height.max(height);
@@ -249,6 +262,7 @@ impl Appender {
                     extent.certified_height = extent.certified_height.max(height);
                 }
             });
+            self.blocks.update_unconfirmed_repairs(block);
             if stored.batch_locations.contains(&Location::default()) {
                 self.blocks.report_damage(height);
             }

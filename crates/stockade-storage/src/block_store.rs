@@ -2,7 +2,7 @@
 //!
 //! Invariant: every result comes from a record whose checksum was verified; a failed read of a final, unpruned
 //! height puts that height on the damage list.
-//! Memory: [`CACHE_BYTES`] of decoded blocks and [`MAX_DAMAGED_HEIGHTS`] heights.
+//! Memory: [`CACHE_BYTES`] of decoded blocks and twice [`MAX_DAMAGED_HEIGHTS`] heights.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -55,7 +55,7 @@ pub struct Extent {
     pub certified_height: u64,
     /// Exceeds `final_height` while the replica catches up after a start that damage has set back.
     pub stored_height: u64,
-    /// The greatest height with an unconfirmed record, or a height below `first_height`.
+    /// The greatest height of the log's prefix of unconfirmed records, or a height below `first_height`.
     pub unconfirmed_height: u64,
     /// A height that is or was the first one, and `summary.previous` of its block.
     pub first_parent: Option<(u64, Digest)>,
@@ -105,6 +105,8 @@ pub struct BlockStore {
     extent: Mutex<Extent>,
     extent_changed: Condvar,
     damaged_heights: Mutex<BTreeSet<u64>>,
+    /// The unconfirmed records above [`Extent::unconfirmed_height`], which are repairs from a single holder.
+    unconfirmed_repairs: Mutex<BTreeSet<u64>>,
     /// Keyed by location, so that a repair needs no invalidation. In the order of insertion.
     cache: Mutex<VecDeque<(Location, Arc<StoredBlock>)>>,
     /// When each recently rebuilt segment was scanned, by base position. Held during a rebuild.
@@ -123,6 +125,7 @@ impl BlockStore {
             extent: Mutex::default(),
             extent_changed: Condvar::new(),
             damaged_heights: Mutex::default(),
+            unconfirmed_repairs: Mutex::default(),
             cache: Mutex::default(),
             rebuild_times: Mutex::default(),
         })
@@ -189,6 +192,25 @@ impl BlockStore {
         let mut damaged_heights = self.damaged_heights.lock();
         damaged_heights.retain(|&height| height >= first_height);
         damaged_heights.iter().copied().collect()
+    }
+
+    pub fn get_unconfirmed_repairs(&self) -> Vec<u64> {
+        let first_height = self.get_extent().first_height;
+        let mut heights = self.unconfirmed_repairs.lock();
+        heights.retain(|&height| height >= first_height);
+        heights.iter().copied().collect()
+    }
+
+    /// Lists the height of `block` if it is an unconfirmed repair, and otherwise removes it from that list.
+    pub fn update_unconfirmed_repairs(&self, block: &FinalBlock) {
+        let height = block.header.height;
+        let is_listed = block.is_unconfirmed() && height > self.get_extent().unconfirmed_height;
+        let mut heights = self.unconfirmed_repairs.lock();
+        if !is_listed {
+            heights.remove(&height);
+        } else if heights.len() < MAX_DAMAGED_HEIGHTS {
+            heights.insert(height);
+        }
     }
 
     /// Returns whether [`Self::report_damage`] would list another height.

@@ -153,6 +153,7 @@ impl Scrub {
                 blocks.replace_lowest_damage(height);
                 continue;
             };
+            blocks.update_unconfirmed_repairs(&stored.block);
             if !self.is_space_low {
                 blocks.summaries.restore_summary(&stored.block.summary);
             }

@@ -88,6 +88,11 @@ impl Reader {
         self.shared.blocks.get_damaged_heights()
     }
 
+    /// Returns the heights that were repaired with a record that [`FinalBlock::is_unconfirmed`]; at most 1,024.
+    pub fn get_unconfirmed_repairs(&self) -> Vec<u64> {
+        self.shared.blocks.get_unconfirmed_repairs()
+    }
+
     /// Fails if a read has failed since the last call, in which case a block that seemed damaged may be intact.
     pub fn check_reads(&self) -> Result<(), StorageError> {
         self.shared.blocks.disk.check_reads()

@@ -112,7 +112,7 @@ pub fn recover_log_with_snapshots(
         let replay_height =
             manifest.checkpoints.last().map_or(first_height, |stored| stored.replay_from_height);
         (replay_height.max(first_height)..=stored_height)
-            .filter(|&height| blocks.read_uncached_block(height).is_err())
+            .filter(|&height| blocks.read_uncached_block(height).is_err() || is_unconfirmed(blocks, height))
             .take(MAX_DAMAGED_HEIGHTS)
             .for_each(|height| blocks.list_damage(height));
         blocks.disk.find_bad_sector()?;

@@ -20,12 +20,15 @@ use crate::tuning::catch_up::{
 use crate::{
     BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SnapshotSource,
     SyncBlocker, SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
-    history::Backfill,
+    history::{Backfill, SingleHolderRepair},
     recovery_claims::RecoveryClaims,
     recovery_notices::RecoveryNotices,
     service::{ArtifactPool, Certifier, DivergenceMonitor},
     state_sync::StateSync,
 };
+
+/// The snapshot interval of a replica that has none configured, while a peer cannot replay past a lost record.
+const ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS: u64 = 256;
 
 #[derive(Debug)]
 struct Peer {
@@ -75,8 +78,13 @@ pub struct CatchUp {
     /// `None` while no history is requested, which frees the buffers.
     history: Option<HistorySync>,
     repair: BlockRepair,
+    single_holder_repair: SingleHolderRepair,
+    /// The newest list, until a tick has passed it to `single_holder_repair`.
+    new_damaged_blocks: Option<Vec<DamagedBlock>>,
     backfill: Backfill,
     snapshot_interval_blocks: Option<u64>,
+    /// Whether a linked peer claims a height below a record that this replica and `q - 1` peers have lost.
+    is_snapshot_demanded: bool,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
     certifier: Certifier,
@@ -106,8 +114,11 @@ impl CatchUp {
             history_until: Instant::default(),
             history: None,
             repair: BlockRepair::default(),
+            single_holder_repair: SingleHolderRepair::default(),
+            new_damaged_blocks: None,
             backfill: Backfill::default(),
             snapshot_interval_blocks: None,
+            is_snapshot_demanded: false,
             recovery_snapshots: Vec::new(),
             certifier: Certifier::default(),
             group_space: GroupSpace::Sufficient,
@@ -214,7 +225,8 @@ impl CatchUp {
     /// Returns whether the replica should output [`crate::ServiceOutput::CreateSnapshot`] for `block`, which it has
     /// just made final.
     pub fn is_snapshot_due(&self, block: &FinalBlock, parent_timestamp_ms: u64) -> bool {
-        let Some(interval_blocks) = self.snapshot_interval_blocks else { return false };
+        let demanded_interval = self.is_snapshot_demanded.then_some(ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS);
+        let Some(interval_blocks) = self.snapshot_interval_blocks.or(demanded_interval) else { return false };
         let (height, timestamp_ms) = (block.header.height, block.header.timestamp_ms);
         let period_ms = interval_blocks.saturating_mul(NOMINAL_BLOCK_INTERVAL_MS).max(MIN_SNAPSHOT_PERIOD_MS);
         let ends_period = height > 1
@@ -277,6 +289,8 @@ impl CatchUp {
     /// Replaces the list of stored blocks that cannot be read.
     pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
         self.repair.set_damaged_blocks(blocks);
+        self.certifier.set_damaged_blocks(blocks);
+        self.new_damaged_blocks = Some(blocks.to_vec());
     }
 
     /// No frame is blamable.
@@ -312,7 +326,7 @@ impl CatchUp {
                 if let Some((checkpoint, epoch)) =
                     self.state_sync.finish_download(context, digest, replica_state)
                 {
-                    (self.history, self.repair) = Default::default();
+                    (self.history, self.repair, self.single_holder_repair) = Default::default();
                     self.backfill.record_restore(checkpoint.height);
                     self.events.push_back(SyncEvent::Restored { checkpoint, epoch });
                 }
@@ -378,6 +392,10 @@ impl CatchUp {
                 .or_else(|| self.repair.handle_response(now, position.epochs, peer, request, &body))
                 .or_else(|| Some(self.history.as_mut()?.handle_response(position, peer, request, body)))
                 .unwrap_or(Outcome::Missing),
+            _ if self.single_holder_repair.owns_request(request) => self
+                .single_holder_repair
+                .handle_response(context, peer, request, &body)
+                .unwrap_or(Outcome::Missing),
             SyncRequest::RecordDigests { .. } | SyncRequest::RetainedBlocks { .. } => {
                 self.backfill.handle_response(context, peer, request, &body)
             }
@@ -435,6 +453,9 @@ impl CatchUp {
         heights.sort_unstable_by_key(|&height| std::cmp::Reverse(height));
         self.highest_claim = heights.first().copied().unwrap_or(0);
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
+        let lost_height = (self.certifier.find_lost_record_height(newest.thresholds.quorum))
+            .min(self.certifier.get_last_damaged_record_height());
+        self.is_snapshot_demanded = heights.last().is_some_and(|&height| height < lost_height);
 
         let is_log_contradicted = self.history.as_ref().is_some_and(HistorySync::is_log_contradicted);
         if self.recoveries.is_history_abandoned(context, is_log_contradicted)
@@ -443,6 +464,9 @@ impl CatchUp {
             self.events.push_back(SyncEvent::HistoryAbandoned);
         }
 
+        if let Some(blocks) = self.new_damaged_blocks.take() {
+            self.single_holder_repair.set_damaged_blocks(now, &blocks);
+        }
         let first_confirmed_height = self.backfill.get_first_confirmed_height();
         self.certifier.set_first_height(first_confirmed_height);
         self.certifier.set_unconfirmed_count(first_confirmed_height - self.backfill.get_first_height());
@@ -460,7 +484,7 @@ impl CatchUp {
         }
     }
 
-    /// Returns whether a peer claims every block from this replica's first one to the last that any peer has pruned.
+    /// Returns whether an undamaged peer claims every block from this replica's first one to the last that any peer has pruned.
     fn has_archive_peer(&self) -> bool {
         let availability = self.certifier.get_availability(self.backfill.get_first_height());
         // Two replicas without snapshots or pruned blocks exchange no inventories.
@@ -469,7 +493,7 @@ impl CatchUp {
         } else {
             availability.get_all_holders()
         };
-        holders.iter().any(|peer| {
+        (holders - self.certifier.get_damaged_peers(self.backfill.get_first_height())).iter().any(|peer| {
             let next_height = self.peers[peer.to_index()].height.saturating_add(1);
             self.certifier.get_availability(next_height).pruners.is_empty()
         })
@@ -514,7 +538,11 @@ impl CatchUp {
         let mut needs: Vec<_> =
             history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
         needs.extend(self.collect_epoch_proof_need(context));
-        let get_availability = |height| self.certifier.get_availability(height);
+        let get_availability = |height| self.certifier.get_record_availability(height);
+        let get_holders = |height| (self.linked & context.peers) - get_availability(height).pruners;
+        needs.extend(self.single_holder_repair.collect_needs(context, get_holders).unwrap_or_default());
+        self.events
+            .extend(self.single_holder_repair.poll_block(context.position.epochs).map(SyncEvent::Repaired));
         needs.extend(self.backfill.collect_needs(context, self.is_catching_up, get_availability));
         while let Some(block) = self.backfill.poll_block(context.position.epochs) {
             self.events.push_back(SyncEvent::Service(ServiceOutput::PrependBlock(block)));

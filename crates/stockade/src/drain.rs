@@ -96,7 +96,9 @@ async fn check_removed_replica(report: &mut DrainReport, client: &Client) -> boo
             .ok()
             .filter(|&leader| leader != report.replica)
             .unwrap_or(report.leader);
-        report.is_only_archive &= !(status["retention_s"].is_null() && status["first_height"] == 1);
+        report.is_only_archive &= !(status["retention_s"].is_null()
+            && status["first_height"] == 1
+            && status["damaged_block_count"] == 0);
     }
     true
 }
@@ -218,7 +220,7 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
     }
     let DrainReport { replica, leader, spare_vote_count, is_draining, .. } = report;
     let archive_warning = if report.is_only_archive {
-        "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks"
+        "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks without damage"
     } else {
         ""
     };

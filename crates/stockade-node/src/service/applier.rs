@@ -144,6 +144,11 @@ impl Applier {
     /// Also returns the block's epoch.
     fn read_block(&self, height: u64) -> Result<(ServiceBlock, u64), ReadError> {
         let block = self.reader.read_block(height)?;
+        // The holder that repaired the record can have falsified `entry_replicas`.
+        let (first_height, unconfirmed_count, _) = self.reader.get_log_start();
+        if block.is_unconfirmed() && height >= first_height + unconfirmed_count {
+            return Err(ReadError::Damaged { height });
+        }
         let messages = self.reader.read_messages(height, 0..block.messages.len(), usize::MAX)?;
         let lanes = block.messages.iter().filter_map(|message| block.get_message_lane(message));
         let service_block = ServiceBlock {

@@ -43,6 +43,8 @@ fn changes_the_view_while_other_frames_exhaust_a_voters_signature_quota() -> Tes
     let inventory = SyncFrame::Inventory(Inventory {
         first_height: 1,
         unconfirmed_count: 0,
+        last_damaged_height: 0,
+        last_damaged_record_height: 0,
         takes_snapshots: true,
         is_space_low: false,
         space_report: Default::default(),

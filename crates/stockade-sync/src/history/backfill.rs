@@ -426,7 +426,9 @@ impl Backfill {
             Some(stored) => {
                 let get_holders = |height| get_availability(height).get_all_holders();
                 needs.extend(
-                    self.single_holder.collect_needs(context, stored, get_holders).unwrap_or_default(),
+                    self.single_holder
+                        .collect_needs(context, (stored.first_height, stored.parent_summary), get_holders)
+                        .unwrap_or_default(),
                 );
             }
             None => self.single_holder.stop_transfer(),

@@ -250,7 +250,7 @@ impl ChunkWindow {
     ///
     /// Each [`Outcome::Invalid`] is blamable. `append_entries` writes one to `entry_count` whole, consecutive entries
     /// from `first_id` and nothing else. The window has every entry of certified headers above the delivered height
-    /// up to its end, so ids, batch counts and tips are those of any correct member's log, and that member decoded
+    /// up to its end, so ids and tips are those of any correct member's log, and that member decoded
     /// the same batches before it stored them. An entry beyond the window's end is not judged.
     fn verify_entries(
         &self,
@@ -276,8 +276,12 @@ impl ChunkWindow {
                 continue;
             }
             let entry = self.entries.get(first_index + verified_entries.len()).ok_or(Outcome::Missing)?;
-            if (id, u64::from(batch_count)) != (entry.id, entry.batch_count) {
+            if id != entry.id {
                 return Err(Outcome::Invalid);
+            }
+            // The sender's record may be unconfirmed, and start the lane's range elsewhere.
+            if u64::from(batch_count) != entry.batch_count {
+                return Ok((verified_entries, false));
             }
             let batches = split_chain(position.epochs.get_group_id(), entry, &mut body);
             verified_entries.push(batches.ok_or(Outcome::Invalid)?);

@@ -24,6 +24,7 @@ mod record_parts;
 mod repair;
 mod serving;
 mod single_holder;
+mod single_holder_repair;
 #[cfg(test)]
 mod tests;
 
@@ -35,7 +36,10 @@ use stockade_types::{
     Batch, BlockHeader, Certificate, Digest, EpochChain, FinalBlock, HistoryRequest, LaneTip, ReplicaId,
 };
 
-pub(crate) use self::backfill::{Availability, Backfill};
+pub(crate) use self::{
+    backfill::{Availability, Backfill},
+    single_holder_repair::SingleHolderRepair,
+};
 use self::{
     chunks::ChunkWindow, claims::HeightClaims, encoding::DAMAGED_ENTRY_BODY, headers::HeaderWindow,
     repair::Job,

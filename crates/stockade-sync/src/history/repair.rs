@@ -23,12 +23,15 @@ use super::{
 };
 use crate::tuning::repair::{EXPECTED_RECORD_BYTES, JOB_TIMEOUT, MAX_FETCHED_BYTES, MAX_JOBS};
 
-/// A final height whose record or batches cannot be read.
+/// A final height whose record or batches cannot be read, or whose record a single holder has repaired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DamagedBlock {
     pub height: u64,
     /// `summary.previous` of the stored block at `height + 1`, if that block is readable.
     pub summary_digest: Option<Digest>,
+    pub is_record_readable: bool,
+    /// Whether the batches are readable too, so that the record only awaits the confirmation of `f + 1` members.
+    pub is_readable: bool,
 }
 
 /// A verified copy of a damaged block.
@@ -278,7 +281,11 @@ impl BlockRepair {
             }
             HistoryRequest::Batches { height, first_entry, entry_count: 1 } => {
                 let job = self.jobs.get_mut(&height).filter(|job| job.block.is_some())?;
-                if body == DAMAGED_ENTRY_BODY {
+                // The sender's record may be unconfirmed, and start the lane's range elsewhere.
+                let expected_count = get_entry_tips(job.block.as_ref()?, first_entry).count() as u32;
+                if body == DAMAGED_ENTRY_BODY
+                    || split_entry_prefix(&mut body.clone()).is_some_and(|(_, count)| count != expected_count)
+                {
                     return Some(Outcome::Missing);
                 }
                 let outcome = job.accept_entry(first_entry, body.clone());

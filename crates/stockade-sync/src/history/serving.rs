@@ -46,7 +46,13 @@ pub fn build_history_response(
 ) -> Bytes {
     let mut frame = encode(&(RESPONSE_FRAME_TAG, request_id, true));
     let request: SyncRequest = request.into();
-    let reader = if request.allows_unconfirmed() { reader } else { &ConfirmedHistory(reader) };
+    // The requester verifies headers and batches without the record.
+    let is_self_verifying = matches!(
+        request,
+        SyncRequest::History(HistoryRequest::Headers { .. } | HistoryRequest::Batches { .. })
+    );
+    let reader =
+        if is_self_verifying || request.allows_unconfirmed() { reader } else { &ConfirmedHistory(reader) };
     match request {
         SyncRequest::History(HistoryRequest::Headers { first_height }) => {
             append_headers(&mut frame, reader, first_height, max_frame_bytes);
@@ -121,7 +127,10 @@ fn append_entries(
     for height in first_height..first_height.saturating_add(MAX_BLOCKS_PER_CHUNK) {
         let Some(block) = reader.read_final_block(height).filter(|_| remaining_count > 0) else { return };
         let skipped_count = if height == first_height { usize::from(first_entry) } else { 0 };
-        if height == first_height && skipped_count >= block.header.cut.len() {
+        // Only a false unconfirmed record is unsorted. Its entries would be blamable.
+        if (height == first_height && skipped_count >= block.header.cut.len())
+            || !block.batches.is_sorted_by_key(|batch| batch.lane)
+        {
             return;
         }
         for (entry_index, tip) in block.header.cut.iter().enumerate().skip(skipped_count) {

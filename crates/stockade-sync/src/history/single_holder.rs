@@ -16,7 +16,7 @@ use stockade_types::{Digest, EpochChain, FinalBlock, Instant, MemberSet, Replica
 use super::backfill::{PendingBlock, Transfer};
 use super::encoding::{MAX_CHUNK_BYTES, MAX_HEADERS_PER_RESPONSE};
 use crate::tuning::backfill::{MAX_BUFFERED_BYTES, MAX_CHUNKS, PROGRESS_TIMEOUT};
-use crate::{RepairedBlock, StoredHistory, SyncContext, SyncRequest};
+use crate::{RepairedBlock, SyncContext, SyncRequest};
 
 /// A correct response has less than three chunks.
 const MAX_TRANSFER_BYTES: u64 = MAX_BUFFERED_BYTES + MAX_CHUNKS as u64 * 3 * MAX_CHUNK_BYTES;
@@ -90,20 +90,20 @@ impl SingleHolderBackfill {
         self.attempt.iter_mut().for_each(|attempt| attempt.transfer = None);
     }
 
-    /// `get_holders` returns the peers that claim a block, with a confirmed record or not.
+    /// Fetches the blocks below `first_height`. `get_holders` returns the peers that claim a block, with a confirmed record or not.
     pub fn collect_needs(
         &mut self,
         context: &SyncContext,
-        stored: StoredHistory,
+        (first_height, parent_summary): (u64, Option<Digest>),
         get_holders: impl Fn(u64) -> MemberSet,
     ) -> Option<Vec<(SyncRequest, FetchSpec)>> {
-        let (now, next_height) = (context.now, stored.first_height - 1);
+        let (now, next_height) = (context.now, first_height - 1);
         if self.attempt.as_ref().is_none_or(|attempt| now >= attempt.deadline) {
             let holders = get_holders(next_height) & context.peers;
             let previous_holder = self.attempt.as_ref().map(|attempt| attempt.holder);
             let holder =
                 holders.iter().find(|&holder| Some(holder) > previous_holder).or(holders.iter().next())?;
-            let next_summary = stored.parent_summary?;
+            let next_summary = parent_summary?;
             let previous = self.attempt.take().filter(|attempt| attempt.has_progressed);
             self.failed_attempt_count = if previous.is_some() { 0 } else { self.failed_attempt_count + 1 };
             let round_count = 1 + self.failed_attempt_count.saturating_sub(1) / holders.len() as u32;
@@ -119,7 +119,7 @@ impl SingleHolderBackfill {
         }
         let Attempt { holder, transfer, .. } = self.attempt.as_mut()?;
         let transfer = transfer.as_mut()?;
-        transfer.record_stored_blocks(stored.first_height);
+        transfer.record_stored_blocks(first_height);
         let select_holder = |height| get_holders(height) & MemberSet::EMPTY.with(*holder);
         transfer.has_driver_room().then(|| transfer.collect_needs(context, select_holder))
     }

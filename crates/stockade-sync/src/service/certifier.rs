@@ -19,7 +19,7 @@ use stockade_types::{
 };
 
 use super::{GroupSpace, ServiceOutput, SnapshotId, SpaceReport, group_space::evaluate_claims};
-use crate::history::Availability;
+use crate::{DamagedBlock, history::Availability};
 
 pub const MAX_HELD_SNAPSHOTS: usize = 3;
 use crate::tuning::certifier::REPEAT_INTERVAL;
@@ -38,6 +38,10 @@ pub struct Inventory {
     pub first_height: u64,
     /// The number of blocks below `first_height` that the sender stores with unconfirmed records.
     pub unconfirmed_count: u64,
+    /// The greatest height at which the sender cannot read the record or a batch, or 0.
+    pub last_damaged_height: u64,
+    /// The greatest height at which the sender cannot read the record, or 0.
+    pub last_damaged_record_height: u64,
     /// `false` if the sender is configured to take none.
     pub takes_snapshots: bool,
     /// Whether the sender has only its reserve of disk space left.
@@ -91,6 +95,8 @@ pub(crate) struct Certifier {
     loaded_offers: Vec<SnapshotOffer>,
     first_height: u64,
     unconfirmed_count: u64,
+    /// [`Inventory::last_damaged_height`] and [`Inventory::last_damaged_record_height`].
+    last_damaged_heights: (u64, u64),
     takes_snapshots: bool,
     is_space_low: bool,
     space_report: SpaceReport,
@@ -128,6 +134,17 @@ impl Certifier {
 
     pub fn set_unconfirmed_count(&mut self, unconfirmed_count: u64) {
         if std::mem::replace(&mut self.unconfirmed_count, unconfirmed_count) != unconfirmed_count {
+            self.informed = MemberSet::EMPTY;
+        }
+    }
+
+    pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
+        let find_last_height = |is_intact: fn(&DamagedBlock) -> bool| {
+            blocks.iter().filter(|block| !is_intact(block)).map(|block| block.height).max().unwrap_or(0)
+        };
+        let heights =
+            (find_last_height(|block| block.is_readable), find_last_height(|block| block.is_record_readable));
+        if std::mem::replace(&mut self.last_damaged_heights, heights) != heights {
             self.informed = MemberSet::EMPTY;
         }
     }
@@ -351,6 +368,7 @@ impl Certifier {
     pub fn is_unused(&self) -> bool {
         self.held.is_empty()
             && self.first_height <= 1
+            && self.last_damaged_heights == (0, 0)
             && !self.is_space_low
             && self.space_report == SpaceReport::default()
     }
@@ -371,6 +389,8 @@ impl Certifier {
         Inventory {
             first_height: self.first_height,
             unconfirmed_count: self.unconfirmed_count,
+            last_damaged_height: self.last_damaged_heights.0,
+            last_damaged_record_height: self.last_damaged_heights.1,
             takes_snapshots: self.takes_snapshots,
             is_space_low: self.is_space_low,
             space_report: self.space_report,
@@ -395,6 +415,35 @@ impl Certifier {
                 inventory.first_height.saturating_sub(inventory.unconfirmed_count) > height
             }),
         }
+    }
+
+    /// Like [`Self::get_availability`], but a peer whose record at `height` is damaged counts as having pruned it.
+    pub fn get_record_availability(&self, height: u64) -> Availability {
+        let Availability { holders, non_holders, pruners } = self.get_availability(height);
+        let damaged =
+            self.select_peers(|inventory| height > 0 && inventory.last_damaged_record_height == height);
+        Availability {
+            holders: holders - damaged,
+            non_holders: non_holders | damaged,
+            pruners: pruners | damaged,
+        }
+    }
+
+    /// Returns the peers that state a damaged record or batch at `height` or above.
+    pub fn get_damaged_peers(&self, height: u64) -> MemberSet {
+        self.select_peers(|inventory| inventory.last_damaged_height >= height.max(1))
+    }
+
+    /// Returns the greatest height whose record is damaged at one peer, and damaged or pruned at `quorum - 1` peers, or 0.
+    pub fn find_lost_record_height(&self, quorum: usize) -> u64 {
+        (self.inventories.values().map(|(inventory, _)| inventory.last_damaged_record_height))
+            .filter(|&height| height > 0 && self.get_record_availability(height).pruners.len() + 1 >= quorum)
+            .max()
+            .unwrap_or(0)
+    }
+
+    pub fn get_last_damaged_record_height(&self) -> u64 {
+        self.last_damaged_heights.1
     }
 
     /// Returns the lowest height that `threshold` peers claim to store.

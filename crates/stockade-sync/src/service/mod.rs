@@ -92,7 +92,7 @@ pub struct SyncStatus {
     pub blocker: Option<SyncBlocker>,
     /// An upper bound while the blocker is [`SyncBlocker::Backfill`], and otherwise 0.
     pub missing_retained_block_count: u64,
-    /// Whether the replica has no retention, and no linked peer claims its first block and all later pruned ones.
+    /// Whether the replica has no retention, and no undamaged linked peer claims its first block and all later pruned ones.
     pub is_only_archive: bool,
     /// The stored snapshots that a service may restore, best first.
     pub certified_snapshots: Vec<SnapshotId>,

@@ -41,6 +41,8 @@ impl CertifierFixture {
             let inventory = Inventory {
                 first_height: 1,
                 unconfirmed_count: 0,
+                last_damaged_height: 0,
+                last_damaged_record_height: 0,
                 takes_snapshots: true,
                 is_space_low: false,
                 space_report: Default::default(),

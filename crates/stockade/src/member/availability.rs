@@ -46,6 +46,7 @@ pub async fn wait_for_next_quorum(
 }
 
 /// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
+/// A remaining member with a damaged block does not count.
 pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Change]) -> anyhow::Result<()> {
     let departing: MemberSet = (changes.iter())
         .filter_map(|change| match change {
@@ -59,7 +60,9 @@ pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Chan
         async move {
             let status = client.get_status(replica).await.ok()?;
             let first_height = status["first_height"].as_u64()?.max(1);
-            Some((if status["retention_s"].is_null() { first_height } else { u64::MAX }, replica))
+            let is_archive = status["retention_s"].is_null()
+                && (departing.contains(replica) || status["damaged_block_count"] == 0);
+            Some((if is_archive { first_height } else { u64::MAX }, replica))
         }
     };
     let answers = (departing & members).iter().map(start_fetch).collect::<JoinSet<_>>().join_all().await;
@@ -74,9 +77,9 @@ pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Chan
     }
     ensure!(
         !has_answer,
-        "replica {archive} states that it is the only archive of the blocks from height {first_height}, and no member can \
-         fetch them from it after the change. Let a replica without snapshots.retention_s sync first with --add-learner, or \
-         back up replica {archive}"
+        "replica {archive} states that it is the only archive of the blocks from height {first_height}, apart from any with \
+         damaged blocks, and no member can fetch them from it after the change. Let a replica without \
+         snapshots.retention_s sync first with --add-learner, or back up replica {archive}"
     );
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod api_limits;
 mod bad_input;
+mod damaged_history;
 mod delay;
 mod dev;
 mod diagnosis;

@@ -8,16 +8,20 @@ use crate::harness::{
     Group, assert_command_fails, create_request, run_command, run_json_command, wait_until,
 };
 
-const SNAPSHOT_OPTIONS: &str = "--set snapshots.interval_blocks=16 --set snapshots.segment_bytes=1048576";
+pub const SNAPSHOT_OPTIONS: &str = "--set snapshots.interval_blocks=16 --set snapshots.segment_bytes=1048576";
 
 /// Fills a tenth of a segment with a message that expires soon.
-fn post_large_message(group: &Group) {
-    let mut request = create_request(&[0; 100_000]);
+pub fn post_large_message(group: &Group) {
+    post_expiring_message(group, &[0; 100_000]);
+}
+
+pub fn post_expiring_message(group: &Group, payload: &[u8]) {
+    let mut request = create_request(payload);
     request["expires_at_ms"] = (std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1_500).into();
     group.post_message(0, &request);
 }
 
-fn fetch_status_number(group: &Group, replica: usize, name: &str) -> u64 {
+pub fn fetch_status_number(group: &Group, replica: usize, name: &str) -> u64 {
     group.get(replica, "/v1/status").1[name].as_u64().unwrap()
 }
 

@@ -442,6 +442,6 @@ fn serves_an_unconfirmed_record_only_if_the_request_allows_it() {
     for allows_unconfirmed in [false, true] {
         let has_bodies =
             create_requests(allows_unconfirmed).map(|request| serve_body(&history, request).is_some());
-        assert_eq!(has_bodies, [allows_unconfirmed, allows_unconfirmed, false, false, false]);
+        assert_eq!(has_bodies, [allows_unconfirmed, allows_unconfirmed, false, false, true]);
     }
 }

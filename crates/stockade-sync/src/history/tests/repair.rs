@@ -19,7 +19,12 @@ impl Fixture {
         let mut history = History::new(4);
         history.append_blocks(2, 2, 100, 2);
         let mut repair = BlockRepair::default();
-        repair.set_damaged_blocks(&[DamagedBlock { height, summary_digest: None }]);
+        repair.set_damaged_blocks(&[DamagedBlock {
+            height,
+            summary_digest: None,
+            is_record_readable: false,
+            is_readable: false,
+        }]);
         repair.get_needs(Instant(0), history.group.epochs.get_newest().members);
         Self { history, repair, height }
     }
@@ -93,7 +98,12 @@ fn block_without_a_certificate_waits_for_its_successor() {
     }
     assert!(fixture.fetch_batches().is_none());
     let summary_digest = Some(fixture.get_block().summary.compute_digest());
-    fixture.repair.set_damaged_blocks(&[DamagedBlock { height: 1, summary_digest }]);
+    fixture.repair.set_damaged_blocks(&[DamagedBlock {
+        height: 1,
+        summary_digest,
+        is_record_readable: false,
+        is_readable: false,
+    }]);
     assert_eq!(fixture.send_record(1, |block| block.summary.first_index += 1), Outcome::Invalid);
     assert_eq!(*fixture.repair.poll_block().unwrap().block, fixture.get_block());
 }

@@ -1,0 +1,135 @@
+//! Groups in which fewer than `f + 1` members have an intact copy of an old block.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use stockade_types::Digest;
+
+use crate::{
+    harness::{Group, assert_command_fails, run_command, run_json_command, wait_until},
+    recovery::damage_pattern,
+    retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_expiring_message, post_large_message},
+};
+
+const FIRST_PAYLOAD: &[u8] = b"the payload of the first message";
+const FIRST_MESSAGE_PATH: &str = "/v1/messages?from_index=0&limit=1";
+
+/// Returns the id of the message at index 0. Only its block's record contains that id.
+fn save_first_message(group: &Group) -> Digest {
+    wait_until("the first message is saved", || {
+        post_expiring_message(group, FIRST_PAYLOAD);
+        group.get(3, FIRST_MESSAGE_PATH).1["messages"][0].is_object()
+    });
+    serde_json::from_value(group.get(3, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"].clone()).unwrap()
+}
+
+/// Returns a group in which only the replicas from `first_archive` on store the first message, and that message's id.
+fn start_pruned_group(first_archive: usize) -> (Group, Digest) {
+    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    for replica in first_archive..4 {
+        let config_path = group.get_path().join(format!("replica-{replica}/config.toml"));
+        fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+            .unwrap();
+    }
+    group.start_all();
+    let message_id = save_first_message(&group);
+    wait_until("the members with retention have pruned", || {
+        post_large_message(&group);
+        // An archive that falls behind the pruned blocks cannot catch up.
+        let height = fetch_status_number(&group, 0, "height");
+        wait_until("the archives have the message", || {
+            (first_archive..4).all(|replica| fetch_status_number(&group, replica, "height") >= height)
+        });
+        (0..first_archive).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
+    });
+    (group, message_id)
+}
+
+/// The restart empties the replica's block cache.
+fn restart_with_damage(group: &mut Group, replica: usize, pattern: &[u8]) {
+    assert!(group.stop_replica(replica, Signal::SIGTERM));
+    assert!(damage_pattern(group, replica, pattern) > 0);
+    group.start_replica(replica);
+    group.wait_until_ready();
+}
+
+fn replace_disk(group: &mut Group, replica: usize) {
+    assert!(group.stop_replica(replica, Signal::SIGTERM));
+    fs::remove_dir_all(group.get_path().join(format!("replica-{replica}/data"))).unwrap();
+    group.start_replica(replica);
+    group.wait_until_ready();
+}
+
+fn wait_for_first_message(group: &Group, replica: usize, message_id: Digest) {
+    wait_until("the replica serves the first message", || {
+        group.get(replica, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"] == serde_json::json!(message_id)
+            && fetch_status_number(group, replica, "damaged_block_count") == 0
+    });
+}
+
+#[test]
+fn archive_repairs_a_batch_and_a_record_from_the_only_other_archive_and_passes_them_on() {
+    let (mut group, message_id) = start_pruned_group(2);
+    for pattern in [FIRST_PAYLOAD, &message_id.0] {
+        restart_with_damage(&mut group, 3, pattern);
+        wait_for_first_message(&group, 3, message_id);
+    }
+    replace_disk(&mut group, 2);
+    wait_for_first_message(&group, 2, message_id);
+}
+
+#[test]
+fn damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archive() {
+    let (mut group, message_id) = start_pruned_group(2);
+    // Neither has the whole block, so neither is repaired.
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    assert!(damage_pattern(&group, 3, &message_id.0) > 0 && damage_pattern(&group, 3, FIRST_PAYLOAD) > 0);
+    assert!(damage_pattern(&group, 2, FIRST_PAYLOAD) > 0);
+    group.start_replica(3);
+    group.wait_until_ready();
+    let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
+    wait_until("replica 2 is the only archive", || {
+        run_json_command(&path, "drain --undo --config replica-2/config.toml")["is_only_archive"] == true
+    });
+    let key = run_command(&path, "keygen --output-file 2.key");
+    let member = format!("2,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
+    let propose = format!("member propose --config replica-0/config.toml --replace {member}");
+    assert_command_fails(&path, &propose, "it is the only archive");
+
+    replace_disk(&mut group, 2);
+    let retained_height = fetch_status_number(&group, 0, "first_height");
+    wait_until("replica 2 has fetched pruned blocks", || {
+        fetch_status_number(&group, 2, "first_height") < retained_height
+    });
+}
+
+#[test]
+fn empty_member_joins_a_group_without_snapshots_that_has_lost_an_old_record() {
+    let mut group = Group::start(&format!("--parameter max_lifetime_ms=10000 {SNAPSHOT_OPTIONS}"));
+    let message_id = save_first_message(&group);
+    // The snapshots cause checkpoints, whose replay range must start above the damage.
+    let saved_at_ms = fetch_status_number(&group, 3, "block_timestamp_ms");
+    wait_until("the message has expired", || {
+        fetch_status_number(&group, 0, "block_timestamp_ms") > saved_at_ms + 11_000
+    });
+    let height = fetch_status_number(&group, 0, "height");
+    wait_until("each replica has a later checkpoint", || {
+        post_expiring_message(&group, b"later");
+        (0..4).all(|replica| fetch_status_number(&group, replica, "height") > height + 32)
+    });
+    for replica in 0..4 {
+        assert!(group.stop_replica(replica, Signal::SIGTERM));
+        assert!(damage_pattern(&group, replica, &message_id.0) > 0);
+        let directory = group.get_path().join(format!("replica-{replica}"));
+        let config = fs::read_to_string(directory.join("config.toml")).unwrap();
+        assert!(config.contains("interval_blocks = 16"));
+        fs::write(directory.join("config.toml"), config.replace("interval_blocks = 16", "")).unwrap();
+        fs::remove_dir_all(directory.join("data/snapshots")).unwrap();
+    }
+    group.start_all();
+    replace_disk(&mut group, 3);
+    assert!(fetch_status_number(&group, 3, "first_index") > 0);
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    group.start_replica(3);
+    group.wait_until_ready();
+}
