@@ -101,7 +101,8 @@ pub enum RecoveryError {
     NotMember { replica: ReplicaId, epoch: u64 },
     #[error(
         "data directory {directory} holds a block at height {height} that the plan lacks; back it up and plan again \
-         with that backup too, or move the directory away to discard the block"
+         with that backup too, or move the directory away to discard the block. Only the second helps if `recovery plan` \
+         has printed `Omitted` for that backup"
     )]
     UncoveredBlock { directory: PathBuf, height: u64 },
     #[error(

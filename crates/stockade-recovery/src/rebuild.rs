@@ -6,21 +6,27 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{BlockProof, Digest, EpochProof, RecoveredState};
+use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, RecoveredState};
 
 use crate::{
     Backup, RecoveryError, backup::WholeBlock, chain_state::ChainState, snapshots::verify_snapshots,
     tail::Candidates,
 };
 
-/// Executes the block with `digest` on `state`, and makes it final.
-fn rebuild_block(state: &mut ChainState, candidates: &Candidates, digest: Digest) -> Option<WholeBlock> {
-    let membership = state.epochs.get_newest();
-    let header = candidates.get_header(digest).filter(|header| header.next_epoch.is_none())?;
+/// Executes the block with `header` on `state`, and makes it final. A closing block needs its `proof`.
+fn rebuild_block(
+    state: &mut ChainState,
+    candidates: &Candidates,
+    header: &BlockHeader,
+    proof: Option<&EpochProof>,
+) -> Option<WholeBlock> {
+    let (membership, digest) = (state.epochs.get_newest(), header.compute_digest());
     let batches =
         candidates.resolve_cut(header, &mut state.ledger.get_state().lane_tips.clone(), membership)?;
     state.ledger.execute_block(header, digest, &batches, membership);
-    Some((state.ledger.finalize_block(None, None)?.block, batches))
+    let (certificate, next_epoch) =
+        proof.map(|proof| (Arc::new(proof.certificate.clone()), proof.epoch.clone())).unzip();
+    Some((state.ledger.finalize_block(certificate, next_epoch)?.block, batches))
 }
 
 impl Backup {
@@ -37,7 +43,9 @@ impl Backup {
         &mut self,
         stored_proofs: &[Arc<EpochProof>],
     ) -> Result<(), RecoveryError> {
-        self.replay_certified_blocks().ok().and_then(|state| self.rebuild_damaged_blocks(state));
+        self.replay_certified_blocks()
+            .ok()
+            .and_then(|state| self.rebuild_damaged_blocks(state, stored_proofs));
         for snapshot in verify_snapshots(&self.directory)?.into_iter().filter_map(|(_, snapshot)| snapshot) {
             let height = snapshot.manifest.height;
             if height <= self.certified_height {
@@ -54,7 +62,7 @@ impl Backup {
                 continue;
             };
             let previous_height = self.certified_height;
-            self.rebuild_damaged_blocks(state);
+            self.rebuild_damaged_blocks(state, stored_proofs);
             if self.certified_height > previous_height {
                 (self.recovered.checkpoint, self.recovered.epoch_proofs) =
                     (recovered.checkpoint, recovered.epoch_proofs);
@@ -65,7 +73,11 @@ impl Backup {
 
     /// Raises the certified height as far as the blocks after `state` are readable or can be rebuilt. Returns `None` if
     /// it stops early.
-    fn rebuild_damaged_blocks(&mut self, mut state: ChainState) -> Option<()> {
+    fn rebuild_damaged_blocks(
+        &mut self,
+        mut state: ChainState,
+        stored_proofs: &[Arc<EpochProof>],
+    ) -> Option<()> {
         let (mut candidates, mut unproven_blocks) = (Candidates::default(), BTreeMap::new());
         candidates.add_disk(&self.recovered, None);
         for height in state.ledger.get_head().height + 1..=self.reader.get_stored_height() {
@@ -74,13 +86,21 @@ impl Backup {
                 state.ledger.replay_block(&block);
                 block
             } else {
-                let digest = self.find_block_digest(&candidates, height)?;
-                let rebuilt = rebuild_block(&mut state, &candidates, digest)?;
+                let proof =
+                    stored_proofs.iter().map(Arc::as_ref).find(|proof| proof.closing_header.height == height);
+                let header = match proof {
+                    Some(proof) => &proof.closing_header,
+                    None => candidates.get_header(self.find_block_digest(&candidates, height)?)?,
+                };
+                let rebuilt = rebuild_block(&mut state, &candidates, header, proof)?;
                 Arc::clone(&unproven_blocks.entry(height).or_insert(rebuilt).0)
             };
             (block.summary.previous == previous_summary && !block.is_unconfirmed()).then_some(())?;
             state.apply_governance(&block).ok()?;
-            if let Some(certificate) = block.certificate.as_deref().cloned() {
+            // The proof of the newest certified block is read from the log.
+            if let Some(certificate) = block.certificate.as_deref().cloned()
+                && !unproven_blocks.contains_key(&height)
+            {
                 BlockProof { summaries: vec![block.summary], certificate }.verify(&state.epochs).ok()?;
                 self.rebuilt_blocks.append(&mut unproven_blocks);
                 (self.certified_height, self.epochs) = (height, state.epochs.clone());

@@ -46,6 +46,7 @@ pub fn copy_snapshots(
 ) -> Result<(), RecoveryError> {
     let directory = target_directory.join(SNAPSHOT_DIRECTORY);
     (fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory))
+        .and_then(|()| File::open(target_directory)?.sync_all())
         .add_context("create", &directory)?;
     let mut copies = Vec::new();
     for (_, path) in list_files(source_directory)? {

@@ -136,6 +136,15 @@ impl Backup {
         Ok(self.report.get_or_init(|| report).clone())
     }
 
+    /// Returns the number of intact blocks above `height`, up to the last that has a certificate. Above the certified height,
+    /// they follow damage, so they are not verified and no plan keeps them.
+    pub fn count_intact_blocks_above(&self, height: u64) -> usize {
+        let blocks = (height + 1..=self.reader.get_stored_height())
+            .rev()
+            .filter_map(|height| self.read_block(height).ok());
+        blocks.skip_while(|block| block.certificate.is_none()).count()
+    }
+
     /// Copies the usable snapshots up to `max_height` that `is_selected` accepts. A replica signs every snapshot that it
     /// holds, so `f` hostile members could complete the certificate of a forged one.
     pub(crate) fn copy_usable_snapshots(

@@ -394,10 +394,12 @@ pub fn create_directory(path: &Path) -> Result<(), StorageError> {
     if path.is_dir() {
         return Ok(());
     }
+    let new_directories: Vec<_> =
+        path.ancestors().take_while(|path| !path.as_os_str().is_empty() && !path.exists()).collect();
     (path.parent().map_or(Ok(()), fs::create_dir_all))
         .and_then(|()| fs::DirBuilder::new().recursive(true).mode(0o700).create(path))
         .add_context("create directory", path)?;
-    sync_parent_directory(path)
+    new_directories.into_iter().try_for_each(sync_parent_directory)
 }
 
 /// Returns the temporary name under which `path` is written. [`list_files`] deletes such files.

@@ -45,12 +45,20 @@ impl Drop for DirectoryLock {
     }
 }
 
-/// Creates `directory` with `mode` if it is missing. Fails if another command has locked it.
+/// Durably creates `directory` with `mode` if it is missing. Fails if another command has locked it.
 pub fn lock_output_directory(directory: &Path, mode: u32) -> anyhow::Result<DirectoryLock> {
     let lock_directory = || {
         let directory = std::path::absolute(directory)?;
-        let new_directories = directory.ancestors().take_while(is_absent).map(Into::into).collect();
+        let new_directories: Vec<PathBuf> =
+            directory.ancestors().take_while(is_absent).map(Into::into).collect();
         fs::DirBuilder::new().recursive(true).mode(mode).create(&directory)?;
+        for parent in new_directories.iter().filter_map(|directory| directory.parent()) {
+            match fs::File::open(parent) {
+                // A directory may be writable but not readable.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                result => result?.sync_all()?,
+            }
+        }
         let file = fs::File::open(&directory)?;
         match file.try_lock() {
             Err(fs::TryLockError::WouldBlock) => anyhow::bail!("another command is writing to it"),

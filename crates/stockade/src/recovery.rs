@@ -321,10 +321,17 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     for other in &backups {
         let (directory, block_count) =
             (other.get_directory().display(), backup_report.count_omitted_blocks(&other.verify()?));
+        let later_count = other.count_intact_blocks_above(report.kept_height);
+        let block_count = block_count + later_count;
         if block_count > 0 {
             text += &format!(
                 "Omitted: {block_count} blocks that are intact in backup {directory}; keep that backup\n"
             );
+            if later_count > 0 {
+                text += &format!(
+                    "{later_count} of them follow damage that no backup repairs. If `sign` refuses their data directory, move it away\n"
+                );
+            }
             omissions.insert(directory.to_string(), block_count.into());
         }
     }

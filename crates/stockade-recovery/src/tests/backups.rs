@@ -115,6 +115,42 @@ fn rebuilds_a_damaged_block_record_and_keeps_the_blocks_after_it() {
 }
 
 #[test]
+fn rebuilds_a_damaged_closing_block_from_its_epoch_proof() {
+    let fixture = Fixture::new();
+    let mut backups = [fixture.write_disk(0, list_records(&fixture.build_expiring_chain(1), &[]), None)];
+    let mut closing_summaries = Vec::new();
+    for index in 1..=2 {
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 10_000 * index as u64);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        for member in (0..4).map(|index| fixture.get_member(index)) {
+            apply_plan(&recovery, backup, &member).unwrap();
+        }
+        closing_summaries.push(recovery.get_blocks().last().unwrap().0.summary);
+        create_backup(&fixture.get_member(0).storage, &fixture.get_backup_directory(index)).unwrap();
+        backups = [fixture.open_backup(index)];
+    }
+    damage_pattern(&fixture.get_backup_directory(2), &encode(&closing_summaries[0]));
+    let report = fixture.open_backup(2).verify().unwrap();
+    assert_eq!((report.epoch, report.certified_height), (2, closing_summaries[1].height));
+    assert_eq!((report.rebuilt_heights, report.damaged_heights), (vec![closing_summaries[0].height], vec![]));
+
+    // No later certificate covers the last block, so the usable log ends below it.
+    damage_pattern(&fixture.get_backup_directory(1), &encode(&closing_summaries[0]));
+    assert_eq!(fixture.open_backup(1).verify().unwrap().end_index, 1);
+}
+
+#[test]
+fn counts_the_intact_blocks_that_follow_damage() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(9);
+    fixture.write_disk(0, list_records(&chain, &[]), None);
+    damage_pattern(&fixture.get_backup_directory(0), &encode(&chain[4].block.summary));
+    let backup = fixture.open_backup(0);
+    assert_eq!(backup.get_certified_height(), 4);
+    assert_eq!([4, 7, 9].map(|height| backup.count_intact_blocks_above(height)), [4, 2, 0]);
+}
+
+#[test]
 fn refuses_a_backup_and_receipts_that_a_recovery_abandoned() {
     let fixture = Fixture::new();
     let chain = fixture.build_expiring_chain(4);

@@ -790,3 +790,28 @@ fn members_prune_a_recovered_archive_that_has_no_snapshot_and_exceeds_their_disk
     assert!((1..REPLICA_COUNT).all(|replica| get_status(&group, replica, "first_height") > 1));
     assert_eq!(back_up_replica(&group, 1, "pruned")["is_state_verified"], true);
 }
+
+#[test]
+fn backup_and_restore_sync_the_parent_of_each_new_directory() {
+    let (mut group, _) = start_group_with_old_backup();
+    stop_all(&mut group);
+    let (path, library) = (group.get_path(), compile_library(&group, include_str!("logged_sync.c")));
+    let config_path = path.join("replica-1/config.toml");
+    fs::write(
+        &config_path,
+        fs::read_to_string(&config_path).unwrap().replace("\"data\"", "\"../disk/new/data\""),
+    )
+    .unwrap();
+    for (arguments, parents) in [
+        ("backup create --config replica-0/config.toml --output-directory new/backup", [".", "new"]),
+        ("backup restore --config replica-1/config.toml --backup old", [".", "disk"]),
+    ] {
+        let output = create_command(path, arguments).env("LD_PRELOAD", &library).output().unwrap();
+        let text = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{text}");
+        for parent in parents {
+            let inode = std::os::unix::fs::MetadataExt::ino(&fs::metadata(path.join(parent)).unwrap());
+            assert!(text.contains(&format!("synced inode {inode}\n")), "{arguments} does not sync {parent}");
+        }
+    }
+}
