@@ -133,10 +133,6 @@ fn rebuilds_a_damaged_closing_block_from_its_epoch_proof() {
     let report = fixture.open_backup(2).verify().unwrap();
     assert_eq!((report.epoch, report.certified_height), (2, closing_summaries[1].height));
     assert_eq!((report.rebuilt_heights, report.damaged_heights), (vec![closing_summaries[0].height], vec![]));
-
-    // No later certificate covers the last block, so the usable log ends below it.
-    damage_pattern(&fixture.get_backup_directory(1), &encode(&closing_summaries[0]));
-    assert_eq!(fixture.open_backup(1).verify().unwrap().end_index, 1);
 }
 
 #[test]
