@@ -82,7 +82,9 @@ impl Backup {
         candidates.add_disk(&self.recovered, None);
         for height in state.ledger.get_head().height + 1..=self.reader.get_stored_height() {
             let previous_summary = state.ledger.get_head().summary;
-            let block = if let Ok(block) = self.reader.read_block(height) {
+            let block = if let Ok(block) = self.reader.read_block(height)
+                && !block.is_unconfirmed()
+            {
                 state.ledger.replay_block(&block);
                 block
             } else {
@@ -95,7 +97,7 @@ impl Backup {
                 let rebuilt = rebuild_block(&mut state, &candidates, header, proof)?;
                 Arc::clone(&unproven_blocks.entry(height).or_insert(rebuilt).0)
             };
-            (block.summary.previous == previous_summary && !block.is_unconfirmed()).then_some(())?;
+            (block.summary.previous == previous_summary).then_some(())?;
             state.apply_governance(&block).ok()?;
             // The proof of the newest certified block is read from the log.
             if let Some(certificate) = block.certificate.as_deref().cloned()

@@ -175,7 +175,12 @@ impl IdIndex {
     }
 
     /// See [`crate::Reader::find_recent_message`].
-    pub fn find_message(&self, message_id: Digest, is_later: &dyn Fn(u64) -> bool) -> IdLookup {
+    pub fn find_message(
+        &self,
+        message_id: Digest,
+        is_later: &dyn Fn(u64) -> bool,
+        is_expired: &dyn Fn(u64) -> bool,
+    ) -> IdLookup {
         let (key, Extent { first_height, final_height, .. }) =
             (self.compute_key(message_id), self.blocks.get_extent());
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
@@ -205,7 +210,9 @@ impl IdIndex {
         // Blocks that were pruned or prepended during the search were not searched.
         let first_height = first_height.max(self.blocks.get_extent().first_height);
         let older_heights = first_height..table_heights.start.min(final_height + 1);
-        let newest_gap = find_uncovered_ranges(&runs, older_heights).pop();
+        let newest_gap = find_uncovered_ranges(&runs, older_heights)
+            .into_iter()
+            .rfind(|heights| !is_expired(heights.start.saturating_sub(1)));
         if is_complete && newest_gap.is_none_or(|heights| is_later(heights.end)) {
             IdLookup::Absent { first_height, final_height }
         } else {

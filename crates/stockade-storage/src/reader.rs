@@ -235,13 +235,18 @@ impl Reader {
 
     /// Searches the retained history, up to at least the final height at the time of the call.
     pub fn find_message(&self, message_id: Digest) -> IdLookup {
-        self.find_recent_message(message_id, &|_| false)
+        self.find_recent_message(message_id, &|_| false, &|_| false)
     }
 
     /// Like [`Self::find_message`], but needs no index of the blocks below a height for which `is_later` holds. It must
-    /// hold only if none of those blocks can deliver the message.
-    pub fn find_recent_message(&self, message_id: Digest, is_later: &dyn Fn(u64) -> bool) -> IdLookup {
-        self.shared.ids.find_message(message_id, is_later)
+    /// hold only if none of those blocks can deliver the message. `is_expired` does the same for the blocks above a height.
+    pub fn find_recent_message(
+        &self,
+        message_id: Digest,
+        is_later: &dyn Fn(u64) -> bool,
+        is_expired: &dyn Fn(u64) -> bool,
+    ) -> IdLookup {
+        self.shared.ids.find_message(message_id, is_later, is_expired)
     }
 }
 

@@ -133,16 +133,22 @@ impl History {
                 compute_max_expiry_ms(&self.node.get_snapshot().epochs, block.header.timestamp_ms) < expiry_ms
             })
         };
-        let (first_height, final_height) = match self.reader.find_recent_message(message_id, &is_later) {
-            IdLookup::Found { height, index } => return Ok(Location::Saved { height, index }),
-            IdLookup::Absent { first_height, final_height } => (first_height, final_height),
-            IdLookup::Incomplete => {
-                return Err(ApiError::new(
-                    ErrorCode::Unavailable,
-                    "part of the history is damaged or not indexed yet",
-                ));
-            }
+        let is_expired = |height| {
+            expiry_ms.is_some_and(|expiry_ms| {
+                self.reader.read_block(height).is_ok_and(|block| expiry_ms < block.header.timestamp_ms)
+            })
         };
+        let (first_height, final_height) =
+            match self.reader.find_recent_message(message_id, &is_later, &is_expired) {
+                IdLookup::Found { height, index } => return Ok(Location::Saved { height, index }),
+                IdLookup::Absent { first_height, final_height } => (first_height, final_height),
+                IdLookup::Incomplete => {
+                    return Err(ApiError::new(
+                        ErrorCode::Unavailable,
+                        "part of the history is damaged or not indexed yet",
+                    ));
+                }
+            };
         let read_timestamp_ms = |height: u64| {
             let is_stored = (first_height.max(1)..=final_height).contains(&height);
             is_stored

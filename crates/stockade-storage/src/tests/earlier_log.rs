@@ -202,9 +202,15 @@ fn calls_a_recent_message_absent_although_an_earlier_block_is_not_indexed() {
     damage_pattern(directory.path(), &stockade_types::encode(&history.get_block(60).block.summary));
     fs::remove_dir_all(directory.path().join("ids")).unwrap();
     let fixture = Fixture::open(&config).unwrap();
-    let find_message =
-        |min_height| fixture.reader.find_recent_message(Digest::ZERO, &|height| height <= min_height);
+    let find_message = |min_height| {
+        fixture.reader.find_recent_message(Digest::ZERO, &|height| height <= min_height, &|_| false)
+    };
     let absent = IdLookup::Absent { first_height: 1, final_height: SNAPSHOT_HEIGHT };
     wait_until("the later blocks are indexed", || find_message(61) == absent);
     assert_eq!(find_message(60), IdLookup::Incomplete);
+    let find_expired_message = |expired_height| {
+        fixture.reader.find_recent_message(Digest::ZERO, &|_| false, &|height| height >= expired_height)
+    };
+    wait_until("the earlier blocks are indexed", || find_expired_message(59) == absent);
+    assert_eq!(find_expired_message(60), IdLookup::Incomplete);
 }

@@ -26,6 +26,7 @@ struct Fixture {
     now: Instant,
     /// In descending order.
     prepended: Vec<RepairedBlock>,
+    repaired: Vec<RepairedBlock>,
     blamed: MemberSet,
     blocker: Option<SyncBlocker>,
     is_only_archive: bool,
@@ -40,6 +41,7 @@ impl Fixture {
             epochs,
             now: Instant(0),
             prepended: Vec::new(),
+            repaired: Vec::new(),
             blamed: MemberSet::EMPTY,
             blocker: None,
             is_only_archive: false,
@@ -122,6 +124,7 @@ impl Fixture {
                     SyncEvent::Service(ServiceOutput::Status(status)) => {
                         (self.blocker, self.is_only_archive) = (status.blocker, status.is_only_archive)
                     }
+                    SyncEvent::Repaired(block) => self.repaired.push(block),
                     SyncEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
                     _ => {}
                 }
@@ -387,6 +390,26 @@ fn refuses_a_false_record_of_one_holder_and_fetches_from_the_next() {
         assert_eq!(*fixture.prepended[0].block, expected, "index={index}");
         assert!(fixture.blamed.is_empty());
     }
+}
+
+#[test]
+fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
+    let mut false_history = create_history_with_message();
+    let block = &mut false_history.blocks[0].0;
+    let expected = FinalBlock { certificate: None, ..block.to_unconfirmed() };
+    Arc::make_mut(block).messages[0].expires_at_ms = 1;
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 1, 1, 2, 2, 2]);
+    fixture.run_steps(10, |_, _, body| body);
+    let summary_digest = Some(expected.summary.compute_digest());
+    let damaged = DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    fixture.run_steps(400, |peer, request, body| match peer {
+        1 => serve_body(&false_history, request),
+        2 => None,
+        _ => body,
+    });
+    assert_eq!(fixture.repaired.iter().map(|repaired| &*repaired.block).collect::<Vec<_>>(), [&expected]);
+    assert!(fixture.blamed.is_empty());
 }
 
 #[test]
