@@ -2,7 +2,7 @@
 //!
 //! Invariant: a frame is blamed on its sender only if no correct member could have sent it, whatever the delay,
 //! loss, reordering, pause, restart or epoch change. Credit belongs to the link; quotas belong to the member and
-//! survive a reconnect.
+//! survive a reconnect. What a third party makes this member send never exhausts a quota that its statuses need.
 //! Memory: the assembler's and the fetcher's bounds, and the frames of one call until they are polled.
 
 use std::{collections::VecDeque, time::Duration};
@@ -10,7 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
-    Channel, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MemberSet, Reason, ReplicaId, Thresholds,
+    Channel, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MIN_LARGE_DATAGRAM_BYTES, MemberSet, Reason,
+    ReplicaId, Thresholds,
 };
 
 use crate::{
@@ -108,6 +109,10 @@ impl Quotas {
     }
 }
 
+fn create_small_symbol_quota(limits: &Limits) -> TokenBucket {
+    TokenBucket::new(limits.small_symbols_per_s, limits.small_symbols_per_s)
+}
+
 fn get_charge(encoding: &[u8]) -> u64 {
     (encoding.len() as u64).max(MIN_FRAME_CHARGE_BYTES)
 }
@@ -130,6 +135,8 @@ pub struct Gossip<A> {
     assembler: Assembler,
     /// Symbols from their source, with the time of the first. The source's credit bounds them.
     unforwarded: Option<(Instant, Vec<Symbol>)>,
+    /// The forwarded symbols below [`MIN_LARGE_DATAGRAM_BYTES`] of the current leader.
+    small_symbols: TokenBucket,
     forwarded_count: u64,
     transmits: VecDeque<Transmit>,
 }
@@ -152,6 +159,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             fetcher: Fetcher::new(seed),
             assembler: Assembler::new(),
             unforwarded: None,
+            small_symbols: create_small_symbol_quota(&limits),
             forwarded_count: 0,
             transmits: VecDeque::new(),
         }
@@ -160,6 +168,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     pub fn set_members(&mut self, members: MemberSet, limits: Limits) {
         if limits.bodies_per_s != self.limits.bodies_per_s {
             self.assembler.reset_budgets();
+            self.small_symbols = create_small_symbol_quota(&limits);
         }
         (self.members, self.limits) = (members, limits);
         self.shared_responses.set_rate(limits.shared_response_bytes_per_s);
@@ -174,7 +183,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     }
 
     pub fn set_leader(&mut self, leader: ReplicaId) {
-        self.leader = leader;
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            self.small_symbols = create_small_symbol_quota(&self.limits);
+        }
     }
 
     /// Names the members that claim to be too far behind to use new bodies. They need their downlink to catch up.
@@ -279,7 +290,8 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         encode_frame: impl FnOnce(CreditHeader) -> Bytes,
     ) -> bool {
         let Some(link) = &mut self.links[peer.to_index()] else { return false };
-        let has_credit = link.frames.try_spend(1);
+        let reserved_credit = if channel == Channel::Control { RESERVED_FRAME_CREDIT } else { 0 };
+        let has_credit = link.frames.can_spend(1 + reserved_credit) && link.frames.try_spend(1);
         let credit = link.issue_header(now);
         if has_credit {
             self.transmits.push_back(Transmit { peer, channel, frame: encode_frame(credit) });
@@ -375,9 +387,15 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     }
 
     /// Sends the symbols that came from the leader to every other member. Call it together with another send.
+    ///
+    /// Small symbols beyond a correct leader's rate are omitted: the receivers would drop statuses along with them.
     pub fn forward_slices(&mut self) {
-        let Some((_, mut symbols)) = self.unforwarded.take() else { return };
-        symbols.retain(|symbol| symbol.body.source == self.leader);
+        let Some((received_at, mut symbols)) = self.unforwarded.take() else { return };
+        symbols.retain(|symbol| {
+            symbol.body.source == self.leader
+                && (symbol.frame.len() >= MIN_LARGE_DATAGRAM_BYTES
+                    || self.small_symbols.try_consume(received_at, 1))
+        });
         self.forwarded_count += symbols.len() as u64;
         for peer in (self.members - self.lagging).without(self.id).without(self.leader).iter() {
             self.send_symbols(peer, &symbols);

@@ -21,6 +21,7 @@ pub struct Limits {
     /// Also the number of incomplete bodies that are kept per member.
     pub(crate) bodies_per_s: u64,
     pub(crate) max_forwarding_delay: Duration,
+    pub(crate) small_symbols_per_s: u64,
     pub(crate) frames: CreditLimit,
     pub(crate) batch_bytes: CreditLimit,
     pub(crate) symbol_bytes: CreditLimit,
@@ -56,6 +57,7 @@ impl Limits {
             bodies_per_s,
             max_forwarding_delay: Duration::from_millis(parameters.block_interval_ms)
                 / INTERVAL_PER_FORWARDING_DELAY,
+            small_symbols_per_s: SMALL_SYMBOLS_PER_BLOCK * blocks_per_s,
             frames: CreditLimit {
                 rate_per_s: MAX_REQUESTS_PER_S + BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s,
                 window: INITIAL_FRAME_CREDIT,

@@ -34,6 +34,9 @@ pub const MAX_BODY_BYTES: usize = MAX_SOURCE_SYMBOLS * STREAM_SYMBOL_BYTES;
 pub(crate) const INTERVAL_PER_FORWARDING_DELAY: u32 = 4;
 /// The largest slices that are kept per member: at the capacity, half a second between the first and the last relay.
 pub(crate) const BUFFERED_SLICES: u64 = 4;
+/// The forwarded symbols per block interval that count toward the receiver's `peer_datagrams_per_s`. They cover the
+/// longest slice of such symbols, and leave half of the lowest quota to statuses.
+pub(crate) const SMALL_SYMBOLS_PER_BLOCK: u64 = BASE_SPARE_SYMBOLS as u64 / 2 + 2;
 /// A stream delivers a frame within this time, unless its queue has overflowed or the link is congested.
 pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -49,6 +52,9 @@ pub(crate) const CAPACITY_PER_RESPONSE_RATE: u64 = 8;
 /// Signature checks that a member can cause outside the quorums that are needed anyway: 0.5% of a core.
 pub(crate) const SIGNATURE_CHECKS_PER_S: u64 = 100;
 
+/// The frame credit that stream frames leave to statuses, proposals and view changes. Third parties can raise the
+/// rate of requests, adverts and inventories.
+pub(crate) const RESERVED_FRAME_CREDIT: u64 = INITIAL_FRAME_CREDIT / 4;
 /// A data frame spends at least the charge of an empty batch, which bounds the number of frames.
 pub(crate) const MIN_FRAME_CHARGE_BYTES: u64 = BATCH_CHARGE_BYTES;
 pub const INITIAL_BYTE_CREDIT: u64 = INITIAL_FRAME_CREDIT * MIN_FRAME_CHARGE_BYTES;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant};
 
-use crate::tuning::state_sync::{DOWNLOAD_TIMEOUT, HISTORY_TIMEOUT};
+use crate::tuning::state_sync::{DOWNLOAD_TIMEOUT, HISTORY_TIMEOUT, REPLAY_WINDOW};
 use crate::{
     ServiceOutput, StoredHistory, SyncBlocker, SyncContext,
     history::Backfill,
@@ -22,6 +22,10 @@ pub(crate) struct StateSync {
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
     pruned_since: Option<(u64, Instant)>,
+    /// The final height and the time at the start of the current [`REPLAY_WINDOW`], while the next block is pruned.
+    replay_window_start: Option<(u64, Instant)>,
+    /// Whether the replay was below twice the highest block rate in the previous window.
+    is_replay_slow: bool,
     /// Set once nobody has supplied that block in time.
     blocker: Option<SyncBlocker>,
     /// The lowest height of a snapshot from which the service can continue, while the disk has none.
@@ -79,6 +83,7 @@ impl StateSync {
 
     pub fn cancel_download(&mut self) {
         (self.download, self.pruned_since, self.blocker, self.service_height) = Default::default();
+        (self.replay_window_start, self.is_replay_slow) = (None, false);
     }
 
     pub fn set_missing_chunks(&mut self, now: Instant, digest: Digest, indexes: Vec<u32>) {
@@ -89,6 +94,24 @@ impl StateSync {
 
     pub fn record_stored_chunk(&mut self) {
         self.unwritten_count = self.unwritten_count.saturating_sub(1);
+    }
+
+    /// The holders of pruned blocks may all be hostile. At twice the highest block rate, a replay takes no longer than
+    /// the outage did. Late blocks do not cancel a download that makes progress.
+    fn measure_replay(&mut self, context: &SyncContext, is_pruned: bool) {
+        if !is_pruned {
+            (self.replay_window_start, self.is_replay_slow) = (None, false);
+            return;
+        }
+        let (now, height) = (context.now, context.position.height);
+        let (start_height, started_at) = *self.replay_window_start.get_or_insert((height, now));
+        if now - started_at >= REPLAY_WINDOW {
+            let block_interval_ms = context.position.epochs.get_newest().epoch.parameters.block_interval_ms;
+            let min_block_count = 2 * (now - started_at).as_millis() as u64 / block_interval_ms;
+            self.is_replay_slow = height < start_height + min_block_count
+                || (self.is_replay_slow && self.is_replacing_log(now));
+            self.replay_window_start = Some((height, now));
+        }
     }
 
     /// Starts, replaces, cancels or completes the download.
@@ -105,10 +128,14 @@ impl StateSync {
         let since = self.pruned_since.filter(|since| since.0 == height).unwrap_or((height, now));
         self.pruned_since = is_pruned.then_some(since);
         let is_stalled = is_pruned && now - since.1 >= HISTORY_TIMEOUT;
+        self.measure_replay(context, is_pruned);
+        let prefers_snapshot = self.is_replay_slow
+            && self.has_retention
+            && certifier.list_certified_offers(threshold).any(|id| id.height > height);
         let previous_blocker = self.blocker.take();
         let lacks_space = (backfill.get_stored_history())
             .is_some_and(|stored| needs_snapshot_to_prune(stored, height, certifier, threshold));
-        let min_height = if !is_stalled && !lacks_space {
+        let min_height = if !is_stalled && !prefers_snapshot && !lacks_space {
             self.service_height
         } else if self.has_retention || !backfill.has_stored_blocks(height) {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
@@ -184,14 +211,14 @@ mod tests {
     use stockade_types::{ReplicaId, testing::TestGroup};
 
     use super::*;
-    use crate::{Inventory, SnapshotId, SnapshotOffer};
+    use crate::{HistoryPosition, Inventory, SnapshotId, SnapshotOffer};
 
-    /// Peer `k + 1` of four claims `first_heights[k]`, and offers the snapshots at heights 100 and 200.
-    fn create_certifier(first_heights: [u64; 3]) -> Certifier {
+    /// Peer `k + 1` of four claims `first_heights[k]`, and offers the snapshots at `snapshot_heights`.
+    fn create_certifier(first_heights: [u64; 3], snapshot_heights: [u64; 2]) -> Certifier {
         let (group, mut certifier) = (TestGroup::new(4), Certifier::default());
         for (index, first_height) in (1..).zip(first_heights) {
             let peer = ReplicaId::from_index(index);
-            let offers = [100, 200].map(|height| {
+            let offers = snapshot_heights.map(|height| {
                 let id = SnapshotId { height, digest: Digest::ZERO };
                 let signature = group.keys[index].sign_statement(group.membership.signing_id, &id);
                 SnapshotOffer { id, signatures: vec![(peer, signature)] }
@@ -204,6 +231,60 @@ mod tests {
         certifier
             .update_certificates(&group.membership, (ReplicaId::from_index(0), &group.keys[0]), |_| true);
         certifier
+    }
+
+    /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s. Returns whether the log then waits for a download.
+    fn is_downloading_after_replay(
+        has_retention: bool,
+        certifier: &Certifier,
+        blocks_per_s: [u64; 2],
+    ) -> bool {
+        let (group, mut height) = (TestGroup::new(4), 1);
+        let mut state_sync = StateSync { has_retention, ..StateSync::default() };
+        for step in 0..140 {
+            height += blocks_per_s[usize::from(step >= 60)] / 10;
+            let context = SyncContext {
+                now: Instant(step * 100_000),
+                key: &group.keys[0],
+                position: HistoryPosition {
+                    height,
+                    digest: Digest::ZERO,
+                    lane_tips: &[],
+                    epochs: &group.epochs,
+                },
+                delivered_epochs: &group.epochs,
+                signing_epoch: 0,
+                peers: (1..4).map(ReplicaId::from_index).collect(),
+                former_members: Default::default(),
+                round_trip: Default::default(),
+            };
+            // A download that has just started stands for one that makes progress.
+            state_sync.download = state_sync.download.map(|download| Download::new(context.now, download.id));
+            state_sync.select_snapshot(&context, certifier, &Backfill::default());
+        }
+        assert!(matches!(state_sync.get_blocker(), None | Some(SyncBlocker::Download(_))));
+        state_sync.get_blocker().is_some()
+    }
+
+    #[test]
+    fn downloads_a_snapshot_if_the_only_holder_of_pruned_blocks_is_slow() {
+        let (pruned, snapshots) = ([1, 9_000, 9_000], [9_000, 9_100]);
+        for case @ (has_retention, first_heights, snapshot_heights, blocks_per_s, expected) in [
+            (true, pruned, snapshots, [20, 20], true),
+            (true, pruned, snapshots, [30, 30], true),
+            (true, pruned, snapshots, [10, 500], true),
+            (true, pruned, snapshots, [60, 60], false),
+            (true, pruned, [1, 2], [20, 20], false),
+            (true, [1, 1, 9_000], snapshots, [20, 20], false),
+            (false, pruned, snapshots, [20, 20], false),
+        ] {
+            let certifier = create_certifier(first_heights, snapshot_heights);
+            assert_eq!(
+                is_downloading_after_replay(has_retention, &certifier, blocks_per_s),
+                expected,
+                "case={case:?}"
+            );
+        }
     }
 
     #[test]
@@ -224,7 +305,7 @@ mod tests {
                 expired_height,
                 is_space_low,
             };
-            let certifier = create_certifier(first_heights);
+            let certifier = create_certifier(first_heights, [100, 200]);
             assert_eq!(needs_snapshot_to_prune(stored, height, &certifier, 2), expected, "case={case:?}");
         }
     }

@@ -90,6 +90,8 @@ pub mod state_sync {
     pub const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
     /// A download without a delivery for this long gives way to a newer snapshot and to history requests.
     pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+    /// The rate of a replay of pruned blocks is measured over the time that a download gets to make progress.
+    pub const REPLAY_WINDOW: Duration = DOWNLOAD_TIMEOUT;
 }
 
 pub mod download {

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a sender within its [`SendQuota`] stays within the [`ReadQuota`] of a receiver that has the same
 //! limits: it uses lower rates and shorter bursts. A read burst also covers the backlog of a paused receiver.
+//! The exception is `peer_datagrams_per_s`, which the caller must keep, since only it knows which frames to omit.
 //!
 //! Packets cost CPU regardless of size, so each is charged [`PACKET_COST`] units of work, and each byte that
 //! reaches the application refunds one, except in small plain datagrams. Useful traffic is then limited by bytes,
@@ -12,7 +13,7 @@
 
 use std::time::{Duration, Instant};
 
-use stockade_types::Channel;
+use stockade_types::{Channel, MIN_LARGE_DATAGRAM_BYTES};
 
 use crate::{
     Limits, cipher::MAX_COPY_COUNT, config::MIN_UDP_PAYLOAD_BYTES, packing::RecordKind,
@@ -21,8 +22,6 @@ use crate::{
 
 const PACKET_COST: f64 = 512.0;
 const FRAME_COST: f64 = 64.0;
-/// A datagram frame of this size is limited by bytes, and a smaller one by `peer_datagrams_per_s`.
-const MIN_LARGE_DATAGRAM_BYTES: usize = 512;
 /// The debt that one read of coalesced packets can cause.
 const MAX_READ_COST: f64 = 128.0 * PACKET_COST;
 const MAX_DUPLICATES_PER_PACKET: usize = 3;

@@ -226,6 +226,8 @@ impl Thresholds {
 pub const WIRE_VERSION: u32 = 4;
 /// Largest frame on [`Channel::Datagram`].
 pub const MAX_DATAGRAM_FRAME_BYTES: usize = 1100;
+/// A datagram frame of this size is limited by bytes, and a smaller one by `peer_datagrams_per_s`.
+pub const MIN_LARGE_DATAGRAM_BYTES: usize = 512;
 /// Largest frame on [`Channel::Protected`].
 pub const MAX_PROTECTED_FRAME_BYTES: usize = 64 * 1024;
 

@@ -126,7 +126,7 @@ fn spends_the_highest_grant_and_no_more() {
 #[test]
 fn member_without_frame_credit_still_grants_and_asks_another_holder() {
     let mut member = create_member(0);
-    while member.send_control(at_ms(0), PEER, Channel::Control, &()) {}
+    while member.send_control(at_ms(0), PEER, Channel::Protected, &()) {}
     drain_transmits(&mut member);
     assert_eq!(issue_header(&mut member, 0).frames.spent, INITIAL_FRAME_CREDIT);
 
@@ -163,6 +163,75 @@ fn symbol_credit_covers_bodies_at_the_capacity() {
     }
     let slice_length: usize = bodies.iter().map(|body| body.symbols[0].layout.slice_length).sum();
     assert_eq!(relay.get_symbol_count(SOURCE), 1_000 * slice_length as u64);
+}
+
+/// For 10 s, the leader disperses a body of `body_bytes` per `interval_ms`. Returns the number of symbols that one of
+/// four members receives, and that it forwards to each other relay.
+fn count_forwarded_symbols(body_bytes: usize, interval_ms: usize) -> (u64, u64) {
+    let mut members = Network::new(4).members;
+    let [source, relay, other, _] = &mut members[..] else { unreachable!() };
+    let (coded, other_id) =
+        (source.encode_body(create_body(body_bytes, 0)).unwrap(), ReplicaId::from_index(2));
+    for now in (0..10_000).step_by(interval_ms).map(at_ms) {
+        let deliver_frames = |sender: &mut Member, sender_id, receiver: &mut Member, receiver_id| {
+            for transmit in
+                drain_transmits(sender).into_iter().filter(|transmit| transmit.peer == receiver_id)
+            {
+                receiver.handle_frame::<()>(now, sender_id, transmit.frame).unwrap();
+            }
+        };
+        relay.send_control(now, SOURCE, Channel::Datagram, &());
+        deliver_frames(relay, PEER, source, SOURCE);
+        other.send_control(now, PEER, Channel::Datagram, &());
+        deliver_frames(other, other_id, relay, PEER);
+        source.disperse_body(&coded);
+        deliver_frames(source, SOURCE, relay, PEER);
+        relay.forward_slices();
+        deliver_frames(relay, PEER, other, other_id);
+    }
+    assert_eq!(
+        other.get_symbol_count(PEER),
+        relay.get_symbol_count(PEER),
+        "the relay misstates forwarded_count"
+    );
+    (relay.get_symbol_count(SOURCE), other.get_symbol_count(PEER))
+}
+
+/// The lowest valid `peer_datagrams_per_s` is 300.
+#[test]
+fn hostile_leader_cannot_make_a_relay_exceed_half_of_the_datagram_quota() {
+    for body_bytes in [1, 400] {
+        let (received_count, forwarded_count) = count_forwarded_symbols(body_bytes, 1);
+        assert_eq!(received_count, 50_000);
+        assert!(forwarded_count <= 11 * 150, "body_bytes={body_bytes}, forwarded_count={forwarded_count}");
+    }
+}
+
+#[test]
+fn forwards_all_small_symbols_at_the_highest_block_rate_and_all_large_ones() {
+    for (body_bytes, interval_ms) in [(1, 37), (512, 1)] {
+        let (received_count, forwarded_count) = count_forwarded_symbols(body_bytes, interval_ms);
+        assert!(received_count > 1_000);
+        assert_eq!(forwarded_count, received_count, "body_bytes={body_bytes}");
+    }
+}
+
+#[test]
+fn stream_frames_cannot_exhaust_the_frame_credit_of_statuses() {
+    let (mut sender, mut receiver) = (create_member(0), create_member(1));
+    for time_ms in (0..20_000).step_by(40) {
+        let now = at_ms(time_ms);
+        assert!(sender.send_control(now, PEER, Channel::Control, &()), "time_ms={time_ms}");
+        while sender.send_control(now, PEER, Channel::Control, &()) {}
+        for channel in [Channel::Datagram, Channel::Duplicated, Channel::Duplicated, Channel::Protected] {
+            assert!(sender.send_control(now, PEER, channel, &()), "time_ms={time_ms}, channel={channel:?}");
+        }
+        for transmit in drain_transmits(&mut sender) {
+            receiver.handle_frame::<()>(now, SOURCE, transmit.frame).unwrap();
+        }
+        receiver.send_control(now, SOURCE, Channel::Datagram, &());
+        sender.handle_frame::<()>(now, PEER, receiver.poll_transmit().unwrap().frame).unwrap();
+    }
 }
 
 /// Returns how many requests for 100 kB are served at once.
