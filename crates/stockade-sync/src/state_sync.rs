@@ -153,9 +153,14 @@ impl StateSync {
         };
         let candidates: Vec<_> =
             certifier.list_certified_offers(threshold).filter(|id| id.height >= min_height).collect();
+        // Once the correct members have deleted a snapshot, its remaining holders set the rate of its download.
+        let has_correct_holder = |id: &_| certifier.get_holders(*id).len() >= threshold;
         let is_kept = self.download.as_ref().is_some_and(|download| {
             candidates.first() == Some(&download.id)
-                || (candidates.contains(&download.id) && self.is_downloading(now))
+                || (candidates.contains(&download.id)
+                    && self.is_downloading(now)
+                    && (has_correct_holder(&download.id)
+                        || !candidates.first().is_some_and(has_correct_holder)))
         });
         if !is_kept {
             self.download = candidates.first().map(|&id| {
@@ -233,6 +238,39 @@ mod tests {
         certifier
     }
 
+    fn create_context(group: &TestGroup, now: Instant, height: u64) -> SyncContext<'_> {
+        SyncContext {
+            now,
+            key: &group.keys[0],
+            position: HistoryPosition { height, digest: Digest::ZERO, lane_tips: &[], epochs: &group.epochs },
+            delivered_epochs: &group.epochs,
+            signing_epoch: 0,
+            peers: (1..4).map(ReplicaId::from_index).collect(),
+            former_members: Default::default(),
+            round_trip: Default::default(),
+        }
+    }
+
+    #[test]
+    fn replaces_the_download_of_a_snapshot_that_only_f_peers_still_hold() {
+        let (group, mut state_sync) = (TestGroup::new(4), StateSync::default());
+        let mut certifier = create_certifier([1; 3], [100, 200]);
+        let create_id = |height| SnapshotId { height, digest: Digest::ZERO };
+        state_sync.set_service_height(Some(1));
+        state_sync.download = Some(Download::new(Instant(0), create_id(100)));
+        for (index, expected_height) in [(1, 100), (2, 200)] {
+            let offers = vec![SnapshotOffer { id: create_id(200), signatures: Vec::new() }];
+            certifier
+                .handle_inventory(ReplicaId::from_index(index), Inventory { offers, ..Inventory::default() });
+            state_sync.select_snapshot(
+                &create_context(&group, Instant(0), 1),
+                &certifier,
+                &Backfill::default(),
+            );
+            assert_eq!(state_sync.download.as_ref().unwrap().id.height, expected_height);
+        }
+    }
+
     /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s. Returns whether the log then waits for a download.
     fn is_downloading_after_replay(
         has_retention: bool,
@@ -243,21 +281,7 @@ mod tests {
         let mut state_sync = StateSync { has_retention, ..StateSync::default() };
         for step in 0..140 {
             height += blocks_per_s[usize::from(step >= 60)] / 10;
-            let context = SyncContext {
-                now: Instant(step * 100_000),
-                key: &group.keys[0],
-                position: HistoryPosition {
-                    height,
-                    digest: Digest::ZERO,
-                    lane_tips: &[],
-                    epochs: &group.epochs,
-                },
-                delivered_epochs: &group.epochs,
-                signing_epoch: 0,
-                peers: (1..4).map(ReplicaId::from_index).collect(),
-                former_members: Default::default(),
-                round_trip: Default::default(),
-            };
+            let context = create_context(&group, Instant(step * 100_000), height);
             // A download that has just started stands for one that makes progress.
             state_sync.download = state_sync.download.map(|download| Download::new(context.now, download.id));
             state_sync.select_snapshot(&context, certifier, &Backfill::default());
