@@ -18,7 +18,7 @@ done
 check_replacement no-joining $monitor 'Some(Cause::Joined) }' 'None }'
 check_replacement joining-at-once $monitor 'is_accusing && *time >= JOIN_DELAY' 'is_accusing'
 check_replacement no-early-suspicion $monitor '(facts.is_current && self.check_silence' '(false && self.check_silence'
-check_replacement suspicion-while-cut-off $monitor 'context.select_responsive_members().len() + 1 >=' 'usize::MAX >='
+check_replacement suspicion-while-cut-off $monitor 'active_members.len() + 1 >=' 'usize::MAX >='
 check_replacement no-startup-grace $monitor '&& now >= self.grace_until' ''
 check_replacement constant-timeouts $monitor 'timeout.saturating_mul(factor)' 'timeout.saturating_mul(factor.min(1))'
 check_replacement pause-is-omission $monitor '| proposed_at - since >' '| now.max(proposed_at) - since >'

@@ -227,9 +227,14 @@ impl LeaderMonitor {
         // A leader has no timeout for itself, but it notices a pause that exceeds the others' timeout.
         let pause = now - std::mem::replace(&mut self.watched_at, now);
         self.has_timed_out |= leader == context.id && pause + MIN_LEADER_HEARTBEAT > SILENCE_TIMEOUT;
+        // Symbols count, since the leader can make its relays' heartbeats queue behind them.
+        let active_members = context.peers.select_members(|peer| {
+            peer.is_linked
+                && peer.get_last_activity().is_some_and(|active_at| now - active_at < RESPONSIVE_TIMEOUT)
+        });
         let is_connected = context.is_voter
             && now >= self.grace_until
-            && context.select_responsive_members().len() + 1 >= context.membership.thresholds.quorum;
+            && active_members.len() + 1 >= context.membership.thresholds.quorum;
         let own_cause = if is_connected && facts.is_current {
             self.measure_delays(context, orderer, facts);
             self.find_own_cause(context, orderer, facts)

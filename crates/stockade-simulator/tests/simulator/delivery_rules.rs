@@ -284,3 +284,27 @@ fn seals_batches_just_in_time_for_a_block_even_on_a_slower_path() -> TestResult 
     }
     Ok(())
 }
+
+/// The leader proposes nothing and disperses invalid bodies. The filter stands for the relays' full send queues.
+#[test]
+fn replaces_a_leader_whose_forwarded_symbols_displace_the_heartbeats_of_its_relays() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(4))?;
+    simulation.mark_hostile(0);
+    simulation.set_frame_filter(|envelope| {
+        let is_status = get_status_mut(&mut Frame::decode(envelope.frame.clone()).unwrap()).is_some();
+        match envelope.sender {
+            0 => is_status,
+            _ => !is_status || envelope.channel == Channel::Duplicated,
+        }
+    });
+    for step in 0..100 {
+        let coded = stockade_gossip::CodedBody::encode(to_replica(0), 3, vec![step; 900]).unwrap();
+        (1..4).for_each(|relay| simulation.inject_frame(0, relay, coded.symbols[relay].frame.clone()));
+        if step >= 20 {
+            (1..4).for_each(|host| _ = offer_payload(&mut simulation, host, 16));
+        }
+        simulation.run_for(Duration::from_millis(50))?;
+    }
+    assert!(simulation.get_status(1).unwrap().view > 0, "the leader was not replaced");
+    Ok(())
+}
