@@ -75,7 +75,7 @@ impl Readiness {
         self.round_trip = group.timing.round_trip.max(round_trip.unwrap_or_default());
         let mut has_lapsed = group.now.instant >= self.quorum_until;
         if final_height != self.progress.0 {
-            has_lapsed |= group.now.instant - self.progress.1 > MAX_DELIVERY_GAP;
+            has_lapsed |= self.is_stalled(group.now.instant);
             self.progress = (final_height, group.now.instant);
         }
         self.quorum_until =
@@ -93,6 +93,11 @@ impl Readiness {
     /// that is longer by a round trip.
     pub fn may_be_skipped(&self, now: Instant) -> bool {
         self.lag.get_duration(now) > MAX_LIVE_LAG / 2
+    }
+
+    /// Returns whether no block was delivered for [`MAX_DELIVERY_GAP`]. A quorum can be responsive and unable to vote.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        now - self.progress.1 > MAX_DELIVERY_GAP
     }
 
     /// Returns the sequence of the own main lane that must be sealed, if the replica is a voter with a quorum.

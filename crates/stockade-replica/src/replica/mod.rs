@@ -662,7 +662,7 @@ impl Protocol for Replica {
         match self.own_lanes.admit_message(
             &self.group.to_context(),
             &self.orderer,
-            is_ready && has_room,
+            is_ready && has_room && !self.readiness.is_stalled(now.instant),
             message,
         ) {
             Admission::Unavailable if is_ready && !has_room => {

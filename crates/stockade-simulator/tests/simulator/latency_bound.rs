@@ -149,6 +149,13 @@ impl SlowHost {
         Self { host, bytes_per_s, balance_bytes: 0, polled_at: simulation.get_elapsed(), frames }
     }
 
+    fn run_for(&mut self, simulation: &mut Simulation, duration: Duration) {
+        for _ in 0..duration.as_millis() / 7 {
+            self.pass_frames(simulation);
+            simulation.run_for(Duration::from_millis(7)).unwrap();
+        }
+    }
+
     fn pass_frames(&mut self, simulation: &mut Simulation) {
         let elapsed =
             simulation.get_elapsed() - std::mem::replace(&mut self.polled_at, simulation.get_elapsed());
@@ -161,8 +168,8 @@ impl SlowHost {
     }
 }
 
-/// Returns the p99 latency with `f` members silent, after `extra_duration` of load that host 3 cannot follow.
-fn measure_with_slow_host(extra_duration: Duration) -> Duration {
+/// Returns a group with `f` members silent, after `extra_duration` of load that host 3 cannot follow.
+fn start_with_slow_host(extra_duration: Duration) -> (Simulation, SlowHost) {
     let mut simulation = start_sized_group();
     let mut slow_host = SlowHost::install(&mut simulation, 3, 1_000_000);
     for step in 0..extra_duration.as_millis() / 7 {
@@ -171,6 +178,11 @@ fn measure_with_slow_host(extra_duration: Duration) -> Duration {
         simulation.run_for(Duration::from_millis(7)).unwrap();
     }
     (5..7).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host))).unwrap();
+    (simulation, slow_host)
+}
+
+fn measure_with_slow_host(extra_duration: Duration) -> Duration {
+    let (mut simulation, mut slow_host) = start_with_slow_host(extra_duration);
     measure_p99(&mut simulation, &[0, 1, 2], MEASURED_DURATION, |simulation| {
         slow_host.pass_frames(simulation)
     })
@@ -184,4 +196,65 @@ fn slow_member_keeps_up_so_that_the_group_can_lose_f_others() {
     let baseline = measure_with_slow_host(Duration::ZERO);
     assert!(baseline < Duration::from_millis(300), "baseline={baseline:?}");
     assert_within_bound(measure_with_slow_host(Duration::from_secs(6)), baseline);
+}
+
+/// The quorum needs the slow host, which is responsive and far behind. Admission does not consider its lag.
+#[test]
+#[should_panic(expected = "an admitted message had no outcome")]
+fn saves_or_refuses_a_message_within_5_seconds_while_the_quorum_needs_a_slow_member() {
+    let (mut simulation, mut slow_host) = start_with_slow_host(Duration::from_secs(10));
+    slow_host.run_for(&mut simulation, Duration::from_millis(700));
+    let message = simulation.create_message(16, LIFETIME);
+    if simulation.offer_message(1, message.clone()) == Admission::Admitted {
+        let request_index = simulation.submit_message(1, message);
+        slow_host.run_for(&mut simulation, Duration::from_secs(5));
+        assert!(
+            simulation.get_completion(request_index).is_some(),
+            "an admitted message had no outcome for 5 s"
+        );
+    }
+}
+
+#[test]
+fn refuses_messages_after_5_seconds_without_a_block_until_the_stall_ends() -> TestResult {
+    let (mut simulation, mut slow_host) = start_with_slow_host(Duration::from_secs(10));
+    slow_host.run_for(&mut simulation, Duration::from_millis(700));
+    let (height, request_index) = (simulation.get_blocks().len(), submit_payload(&mut simulation, 1, 16));
+    slow_host.run_for(&mut simulation, Duration::from_secs(5));
+    assert_eq!(simulation.get_blocks().len(), height);
+    assert_eq!(offer_payload(&mut simulation, 1, 16), Admission::Unavailable);
+    slow_host.bytes_per_s *= 100;
+    slow_host.run_for(&mut simulation, Duration::from_secs(15));
+    assert_eq!(offer_payload(&mut simulation, 1, 16), Admission::Admitted);
+    wait_for_index(&mut simulation, request_index).map(drop)
+}
+
+/// The leader gets its core for 80 ms of every 200 ms. The allowances follow the delays of `f + 1` hosts, not its own.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn keeps_an_honest_leader_whose_host_alone_is_short_of_cpu() {
+    let mut simulation = start_sized_group();
+    simulation.set_message_rate(200.0);
+    for _ in 0..25 {
+        simulation.report_cpu_wait(0, 0.6);
+        simulation.apply_fault(Fault::Pause(0)).unwrap();
+        simulation.schedule_fault(Duration::from_millis(120), Fault::Resume(0));
+        simulation.run_for(Duration::from_millis(200)).unwrap();
+    }
+    assert_eq!(get_highest_view(&simulation), 0, "an honest leader was replaced");
+}
+
+/// A burst ends before the leader has shrunk its blocks.
+#[test]
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn simultaneous_hostile_bursts_stay_within_the_bound() {
+    let mut simulation = start_sized_group();
+    let baseline = measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap();
+    for filler in FILLERS.repeat(60) {
+        offer_payload(&mut simulation, filler, 30_000);
+    }
+    assert_within_bound(
+        measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap(),
+        baseline,
+    );
 }

@@ -127,3 +127,23 @@ fn evicts_no_batch_while_a_proposal_of_the_prepared_chain_is_missing() {
     forks[0].proposals.clear();
     assert!(forks[0].is_recovered(&Fixture::open(&config).unwrap().recovered));
 }
+
+/// The declared memory counts two chains above the final block, and no abandoned fork.
+#[test]
+#[should_panic(expected = "exceeds the batches of two chains")]
+fn start_reads_only_the_batches_that_the_declared_memory_counts() {
+    let (history, directory) = (History::generate(1, 1), create_directory());
+    let config = create_config(directory.path(), &history);
+    let forks: Vec<_> = (0..12).map(|view| Fork::new(&history, LaneId(2), view)).collect();
+    let fixture = Fixture::open(&config).unwrap();
+    for (view, fork) in (0..).zip(&forks) {
+        fork.append_to(&fixture);
+        fork.sync_prepared(&fixture, view);
+    }
+    drop(fixture);
+    let batch_count = Fixture::open(&config).unwrap().recovered.batches.len();
+    assert!(
+        batch_count <= 2 * forks[0].batches.len(),
+        "batch_count {batch_count} exceeds the batches of two chains"
+    );
+}

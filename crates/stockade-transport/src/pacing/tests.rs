@@ -108,3 +108,11 @@ fn background_streams_fill_a_slower_link_with_a_short_queue() {
         }
     }
 }
+
+/// The minimum rate of a link exceeds a path of 4 Mbit/s, or a downlink of 8 Mbit/s that two senders share.
+#[test]
+#[should_panic(expected = "p95_queue_delay_ms exceeds 100")]
+fn background_streams_keep_a_short_queue_on_a_link_of_500_kb_per_s() {
+    let measurement = simulate_path(Scenario { bytes_per_ms: 500, rtt_ms: 60, ..Scenario::default() });
+    assert!(measurement.p95_queue_delay_ms <= 100, "p95_queue_delay_ms exceeds 100: {measurement:?}");
+}
