@@ -123,30 +123,30 @@ fn keeps_an_honest_leader_on_links_that_are_slower_than_the_capacity() {
     }
 }
 
-/// A host that handles `bytes_per_s` of frames. It drops datagrams while a quarter of a second of frames waits.
+/// A machine that handles `bytes_per_s` of its members' frames. It drops datagrams while a quarter of a second of frames waits.
 struct SlowHost {
-    host: HostId,
     bytes_per_s: i64,
     balance_bytes: i64,
     polled_at: Duration,
-    frames: Rc<RefCell<VecDeque<(HostId, Bytes)>>>,
+    frames: Rc<RefCell<VecDeque<(HostId, HostId, Bytes)>>>,
 }
 
 impl SlowHost {
-    fn install(simulation: &mut Simulation, host: HostId, bytes_per_s: i64) -> Self {
-        let frames = Rc::<RefCell<VecDeque<(HostId, Bytes)>>>::default();
+    fn install(simulation: &mut Simulation, members: &'static [HostId], bytes_per_s: i64) -> Self {
+        let frames = Rc::<RefCell<VecDeque<(HostId, HostId, Bytes)>>>::default();
         let queued = frames.clone();
         simulation.set_frame_filter(move |envelope| {
             let is_datagram =
                 matches!(envelope.channel, Channel::Datagram | Channel::Duplicated | Channel::Protected);
-            let is_full =
-                || queued.borrow().iter().map(|(_, frame)| frame.len() as i64).sum::<i64>() > bytes_per_s / 4;
-            if envelope.receiver == host && !(is_datagram && is_full()) {
-                queued.borrow_mut().push_back((envelope.sender, envelope.frame.clone()));
+            let is_full = || {
+                queued.borrow().iter().map(|(.., frame)| frame.len() as i64).sum::<i64>() > bytes_per_s / 4
+            };
+            if members.contains(&envelope.receiver) && !(is_datagram && is_full()) {
+                queued.borrow_mut().push_back((envelope.sender, envelope.receiver, envelope.frame.clone()));
             }
-            envelope.receiver != host
+            !members.contains(&envelope.receiver)
         });
-        Self { host, bytes_per_s, balance_bytes: 0, polled_at: simulation.get_elapsed(), frames }
+        Self { bytes_per_s, balance_bytes: 0, polled_at: simulation.get_elapsed(), frames }
     }
 
     fn run_for(&mut self, simulation: &mut Simulation, duration: Duration) {
@@ -161,9 +161,11 @@ impl SlowHost {
             simulation.get_elapsed() - std::mem::replace(&mut self.polled_at, simulation.get_elapsed());
         self.balance_bytes =
             self.balance_bytes.min(0) + self.bytes_per_s * elapsed.as_millis() as i64 / 1_000;
-        while let Some((sender, frame)) = self.frames.borrow_mut().pop_front_if(|_| self.balance_bytes > 0) {
+        while let Some((sender, receiver, frame)) =
+            self.frames.borrow_mut().pop_front_if(|_| self.balance_bytes > 0)
+        {
             self.balance_bytes -= frame.len() as i64;
-            simulation.misattribute_frame(sender, self.host, frame);
+            simulation.misattribute_frame(sender, receiver, frame);
         }
     }
 }
@@ -171,7 +173,7 @@ impl SlowHost {
 /// Returns a group with `f` members silent, after `extra_duration` of load that host 3 cannot follow.
 fn start_with_slow_host(extra_duration: Duration) -> (Simulation, SlowHost) {
     let mut simulation = start_sized_group();
-    let mut slow_host = SlowHost::install(&mut simulation, 3, 1_000_000);
+    let mut slow_host = SlowHost::install(&mut simulation, &[3], 1_000_000);
     for step in 0..extra_duration.as_millis() / 7 {
         slow_host.pass_frames(&mut simulation);
         (step % 2 == 0).then(|| offer_payload(&mut simulation, 5, 30_000));
@@ -257,4 +259,32 @@ fn simultaneous_hostile_bursts_stay_within_the_bound() {
         measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap(),
         baseline,
     );
+}
+
+/// Members 5 and 6 miss 16 MB. `colocated_members` share a machine that handles 4 MB/s after that load.
+fn check_latency_after_heal(colocated_members: &'static [HostId]) {
+    let mut simulation = start_sized_group();
+    simulation.apply_fault(Fault::Partition(vec![5, 6])).unwrap();
+    run_load(&mut simulation, &HONEST_HOSTS, 16_000, 200).unwrap();
+    let mut slow_host = SlowHost::install(&mut simulation, colocated_members, 4_000_000);
+    let mut measure_latency = |simulation: &mut Simulation| {
+        measure_p99(simulation, &[0, 1, 2], MEASURED_DURATION, |simulation| slow_host.pass_frames(simulation))
+            .unwrap()
+    };
+    let baseline = measure_latency(&mut simulation);
+    simulation.apply_fault(Fault::UnblockPaths).unwrap();
+    assert_within_bound(measure_latency(&mut simulation), baseline);
+    assert!(simulation.get_status(5).unwrap().height > 100, "member 5 did not catch up");
+}
+
+#[test]
+fn catch_up_after_a_heal_stays_within_the_bound() {
+    check_latency_after_heal(&[3]);
+}
+
+/// The returning member fetches history as fast as it can, and delays the votes of member 3, which the quorum needs.
+#[test]
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn catch_up_on_the_core_of_a_voter_stays_within_the_bound() {
+    check_latency_after_heal(&[3, 5]);
 }
