@@ -131,6 +131,8 @@ impl Link {
         let [send_secret, receive_secret] = [*local_id, peer]
             .map(|sender| session.export_secret(DATAGRAM_SECRET_LABEL, &[sender.to_index() as u8]));
         let route = session.get_route();
+        // Nothing can be acknowledged within the first round trip.
+        let progressed_at = now + session.connection.rtt();
         let connection = &mut session.connection;
         connection.set_max_concurrent_streams(Dir::Uni, VarInt::from_u32(STREAM_COUNT as u32));
         Self {
@@ -158,7 +160,7 @@ impl Link {
             is_backlogged: false,
             timeout: None,
             checked_totals: PathTotals::default(),
-            progressed_at: now,
+            progressed_at,
             full_packets: FullPacketProgress::default(),
             session,
         }
@@ -588,12 +590,12 @@ impl Link {
             self.is_dirty = true;
         }
         if totals.acknowledged_bytes > previous.acknowledged_bytes {
-            self.progressed_at = now;
+            self.progressed_at = self.progressed_at.max(now);
         } else if now > self.progressed_at + limits.idle_timeout {
             return Err(LinkError::TimedOut(limits.idle_timeout));
         }
         if self.full_packets.measure_stall(self.session.get_acknowledged_full_count(), now)
-            > limits.idle_timeout
+            > limits.idle_timeout + stats.rtt
         {
             return Err(LinkError::FullPacketsLost(limits.idle_timeout));
         }

@@ -15,16 +15,21 @@ use nix::sys::{
     signal::{SigSet, Signal, raise},
     signalfd::{SfdFlags, SignalFd},
 };
-use serde::Serialize;
-use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket, fetch_running_epoch};
+use serde::{Deserialize, Serialize};
+use stockade_client::Client;
+use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket};
+use stockade_types::{GroupFile, ReplicaId};
 
 use crate::{
-    client::parse_seconds,
+    client::{TlsOptions, block_on, parse_seconds},
     diagnosis::format_ids,
+    group_update::read_stored_epochs,
     output::{OutputFormat, format_error, print_progress},
+    status::query_current_members,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const API_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Hand over leadership, stop admitting messages, and report whether stopping this replica is safe
 ///
@@ -49,6 +54,9 @@ pub struct DrainArguments {
     timeout_s: Duration,
     #[command(flatten)]
     format: OutputFormat,
+    // A removed replica has no links, so the command asks the members' APIs.
+    #[command(flatten)]
+    tls: TlsOptions,
 }
 
 #[derive(Serialize)]
@@ -65,6 +73,32 @@ fn discount_stale_members(report: &mut DrainReport, drain_height: u64) {
         report.uncounted_members.push(member);
     }
     report.uncounted_members.sort_unstable();
+}
+
+/// If the group's newest epoch does not list the replica, fills in its `report` from the members' APIs and returns `true`.
+/// The replica may not know that epoch. It may have the only copy of the blocks before it, so only a member that is ready
+/// in it counts.
+async fn check_removed_replica(report: &mut DrainReport, client: &Client) -> bool {
+    let members = query_current_members(client).await;
+    let newest = client.get_epochs().get_newest().clone();
+    if newest.members.contains(report.replica) {
+        return false;
+    }
+    let (ready, others): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| {
+        member.status["is_ready"] == true && member.status["epoch"] == newest.epoch.number
+    });
+    // Its lanes have ended, so what it admitted is never ordered.
+    report.unordered_bytes = 0;
+    report.spare_vote_count = ready.len() as i64 - newest.thresholds.quorum as i64;
+    report.uncounted_members = others.iter().map(|member| member.replica).collect();
+    for status in ready.iter().map(|member| &member.status) {
+        report.leader = ReplicaId::deserialize(&status["leader"])
+            .ok()
+            .filter(|&leader| leader != report.replica)
+            .unwrap_or(report.leader);
+        report.is_only_archive &= !(status["retention_s"].is_null() && status["first_height"] == 1);
+    }
+    true
 }
 
 /// Returns why stopping is not safe; it is safe if the list is empty.
@@ -117,7 +151,8 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
 
 fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> bool) -> anyhow::Result<()> {
     let DrainArguments { undo, min_spare_votes, format, .. } = arguments;
-    let path = NodeConfig::read_from(&arguments.config)?.admin_socket;
+    let config = NodeConfig::read_from(&arguments.config)?;
+    let path = config.admin_socket.clone();
     let call_replica = |request| {
         call_admin_socket(&path, request).with_context(|| {
             format!("cannot call admin_socket {}; is the replica running as this user?", path.display())
@@ -135,9 +170,11 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
     };
     call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain }).map_err(undo_own_drain)?;
     let (mut drain_height, mut is_yielding) = (None, false);
-    let (mut report, obstacles) = loop {
-        std::thread::sleep(POLL_INTERVAL);
+    let mut is_unlinked = false;
+    let (mut report, obstacles, is_unlinked_nonmember) = loop {
+        std::thread::sleep(if is_unlinked { API_POLL_INTERVAL } else { POLL_INTERVAL });
         let mut report = call_replica(AdminRequest::GetDrainReport).map_err(undo_own_drain)?;
+        is_unlinked = !undo && report.counted_heights.is_empty() && report.draining_members.is_empty();
         // Of simultaneous drains that leave too few votes, the one with the lowest id goes first.
         let must_yield = is_own_drain
             && (is_yielding || report.spare_vote_count - report.unavailable_count < min_spare_votes.into())
@@ -153,12 +190,25 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         if let Some(drain_height) = drain_height {
             discount_stale_members(&mut report, drain_height);
         }
+        let mut is_unlinked_nonmember = false;
+        if is_unlinked {
+            block_on(async {
+                let epochs = GroupFile::read_from(&config.group_file)?.epochs;
+                // The members supply the epochs that an unreadable data directory does not.
+                let epochs = read_stored_epochs(&epochs, &config).unwrap_or(epochs);
+                let client_config = arguments.tls.to_client_config()?;
+                is_unlinked_nonmember =
+                    check_removed_replica(&mut report, &Client::new(epochs, client_config)).await;
+                Ok(())
+            })
+            .map_err(undo_own_drain)?;
+        }
         let obstacles = list_obstacles(&report, min_spare_votes);
         if (if undo { !report.is_draining } else { obstacles.is_empty() })
             || Instant::now() >= deadline
             || is_interrupted()
         {
-            break (report, obstacles);
+            break (report, obstacles, is_unlinked_nonmember);
         }
     };
     let mut advice = "It keeps voting; `stockade drain --undo` ends the drain";
@@ -172,8 +222,6 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
     } else {
         ""
     };
-    let is_unlinked_nonmember = report.counted_heights.is_empty()
-        && fetch_running_epoch(&path).is_ok_and(|epoch| epoch.get_member(replica).is_none());
     let result = DrainResult { report, is_safe_to_stop: obstacles.is_empty() };
     let outcome = match (undo, is_draining) {
         (true, false) => Ok(format!("replica {replica} is no longer draining")),
@@ -181,10 +229,10 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         (false, _) if obstacles.is_empty() => Ok(format!(
             "replica {replica} is drained and safe to stop: replica {leader} leads; spare votes without it: {spare_vote_count}{archive_warning}"
         )),
-        // It may still have the only copy of the last blocks of its epoch.
         (false, _) if is_unlinked_nonmember => Err(format!(
-            "replica {replica} is not a member and has no link to a voter, so it cannot check the group; stop it once \
-             `stockade status` shows a quorum of ready members"
+            "replica {replica} is not a member, and is not safe to stop according to the members' APIs: {}. `stockade status` \
+             names the causes; pass any --tls-* options that it needs to this command too. {advice}",
+            obstacles.join("; ")
         )),
         (false, _) => {
             Err(format!("replica {replica} is not safe to stop: {}. {advice}", obstacles.join("; ")))

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -23,8 +22,7 @@ use crate::{
     backup::{describe_damage, fill_backup_directory, format_time, load_member, open_backup},
     client::{TlsOptions, block_on},
     diagnosis::format_ids,
-    files::replace_file,
-    group_update::format_group_file,
+    group_update::store_recovered_epochs,
     member::{ChangeOptions, describe_change, format_replicas},
     options::GroupOption,
     output::{OutputFormat, print_progress},
@@ -323,10 +321,17 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     for other in &backups {
         let (directory, block_count) =
             (other.get_directory().display(), backup_report.count_omitted_blocks(&other.verify()?));
+        let later_count = other.count_intact_blocks_above(report.kept_height);
+        let block_count = block_count + later_count;
         if block_count > 0 {
             text += &format!(
                 "Omitted: {block_count} blocks that are intact in backup {directory}; keep that backup\n"
             );
+            if later_count > 0 {
+                text += &format!(
+                    "{later_count} of them follow damage that no backup repairs. If `sign` refuses their data directory, move it away\n"
+                );
+            }
             omissions.insert(directory.to_string(), block_count.into());
         }
     }
@@ -411,18 +416,7 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let outcome = apply_plan(&recovery, &backup, &member)?;
     let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
     let epoch = epochs.get_newest().epoch.number;
-    // Two plans from one backup can give the same epoch, with different closing headers.
-    let list_closing_headers = |epochs: &EpochChain| {
-        let proofs = epochs.get_proofs().iter().take(epoch as usize);
-        proofs.map(|proof| proof.closing_header.compute_digest()).collect::<Vec<_>>()
-    };
-    if list_closing_headers(&member.known_epochs) != list_closing_headers(&epochs) {
-        let path = fs::canonicalize(&config.group_file)?;
-        let text = format_group_file(epochs).with_context(|| {
-            format!("the data directory has epoch {epoch}, but group_file {} lacks it", path.display())
-        })?;
-        replace_file(&path, fs::metadata(&path)?.permissions().mode(), &text)?;
-    }
+    store_recovered_epochs(&config.group_file, &member.known_epochs, epochs)?;
     // The log now ends with the plan, and the group file agrees with it.
     let abandoned_path = config.data_directory.join(ABANDONED_FILE);
     if outcome != ApplyOutcome::Unchanged && abandoned_path.exists() {
