@@ -105,3 +105,5 @@ Two rules were rejected, because the fetcher's model test then starved a request
 bound on a chunk's first timer (4 of 60 instead of 7). What remains is the group itself. While a member syncs beside the withholder, two of
 four relays are missing, and each 2 MiB message needs a repair of several seconds. **The schedule stays marginal, and a later change of timing
 can make this seed fail again.**
+
+After the correctness fixes, the same schedule passed with all 120 values of `Config::seed` from 26563. The median recovery took 13.2 s, and the slowest 24.4 s of the allowed 30.

@@ -1,0 +1,24 @@
+# Bursts, large messages and a heal miss their latency limits
+
+Known from the timed scenarios. A model developer looked for a wrong rule with `stockade-testbed simulate`, which runs the same rules and attacks without processing time.
+
+| Scenario | Simulated, group and worst entry replica | Documented on real processes |
+|---|---|---|
+| `hostile_lanes` stage 1, 13 members, 30 s | 1.05, 1.06 | 1.22, 1.23 |
+| The same, 40 members, 16 s | 1.06, 1.11 | 2.15, 3.35 |
+| `withholding` stage 2, 13 members, 30 s | 1.06, 1.08 | 1.25, 1.26 |
+| `equivocation`, 13 members | 1.09, 1.13 | 1.13, 1.30 |
+| `burst`: p99, limit 380 ms | 292 ms | 1,286 ms |
+| `large_messages`, 12 s: slowest, limit 900 ms | 687 ms | 1,958 ms |
+
+All are within their limits, with no repair request. The excess thus comes from what the simulator omits: processing time, the transport and clients' failover.
+In new real runs, the hostile lanes raised the cores per replica from 0.11 to 0.16, and `withholding` from 0.11 to 0.14 at a ratio of 1.27. Both send valid messages that are
+charged to their lanes. No uncharged work was found, but no profile was taken, and no rule was changed.
+
+**Test.** `simultaneous_hostile_bursts_stay_within_the_bound` is expected to fail: on links of 100 Mbit/s the bytes alone cost 1.29. `burst`, `large_messages` and
+`equivocation` have no deterministic test that fails.
+
+## After a heal
+
+With 27 replicas on four cores, of which seven were cut off for 25 s, p99 rose from 630 to 1,040 ms for 10 s after the heal. In the simulator a heal stays within the bound, unless a returning
+member shares its machine with a voter that the quorum needs. `catch_up_on_the_core_of_a_voter_stays_within_the_bound` is expected to fail.
