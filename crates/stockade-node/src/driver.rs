@@ -156,7 +156,8 @@ impl<P: Protocol> Driver<P> {
                         (&mut self.protocol, &self.writer, &self.api),
                     ),
                     Notification::Damage(blocks) => {
-                        self.state.damaged_block_count = blocks.len();
+                        self.state.damaged_block_count =
+                            blocks.iter().filter(|block| !block.is_readable).count();
                         self.protocol.handle_input(now, Input::Damage(blocks));
                     }
                     Notification::GroupFile(epochs) => {

@@ -14,8 +14,9 @@ use stockade_types::{
 
 use crate::tuning::catch_up::{
     BEHIND_MARGIN, EPOCH_PROOF_DELAY, EPOCH_PROOFS_PER_S, HISTORY_LINGER, MAX_CAUGHT_UP_LAG_BLOCKS,
-    MAX_LIVE_LAG_BLOCKS, MIN_SNAPSHOT_PERIOD_MS, NOMINAL_BLOCK_INTERVAL_MS, SIGNATURE_CHECK_BURST,
-    SIGNATURE_CHECKS_PER_S, SLOW_BLOCK_INTERVAL_MS,
+    MAX_LIVE_LAG_BLOCKS, MIN_SNAPSHOT_PERIOD_MS, NOMINAL_BLOCK_INTERVAL_MS,
+    ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS, SIGNATURE_CHECK_BURST, SIGNATURE_CHECKS_PER_S,
+    SLOW_BLOCK_INTERVAL_MS,
 };
 use crate::{
     BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SnapshotSource,
@@ -26,9 +27,6 @@ use crate::{
     service::{ArtifactPool, Certifier, DivergenceMonitor},
     state_sync::StateSync,
 };
-
-/// The snapshot interval of a replica that has none configured, while a peer cannot replay past a lost record.
-const ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS: u64 = 256;
 
 #[derive(Debug)]
 struct Peer {
@@ -453,6 +451,9 @@ impl CatchUp {
         heights.sort_unstable_by_key(|&height| std::cmp::Reverse(height));
         self.highest_claim = heights.first().copied().unwrap_or(0);
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
+        if self.vouched_claim > 0 && context.position.height >= self.vouched_claim {
+            self.state_sync.finish_initial_sync();
+        }
         let lost_height = (self.certifier.find_lost_record_height(newest.thresholds.quorum))
             .min(self.certifier.get_last_damaged_record_height());
         self.is_snapshot_demanded = heights.last().is_some_and(|&height| height < lost_height);

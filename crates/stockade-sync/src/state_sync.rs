@@ -2,7 +2,8 @@
 //! a replay of their blocks has filled its disk.
 //!
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
-//! deletes the stored blocks, so a replica without retention does it only while it stores none.
+//! deletes the stored blocks, so a replica without retention does it only while it stores none, or
+//! if damage at the peers that it has just copied them from ends its first replay.
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
@@ -18,6 +19,8 @@ use crate::{
 #[derive(Debug, Default)]
 pub(crate) struct StateSync {
     has_retention: bool,
+    /// Whether the replica started without blocks and has not caught up since. `None` until the driver reports its disk.
+    is_initial_sync: Option<bool>,
     /// Verified chunks that the driver has not written yet.
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
@@ -55,6 +58,18 @@ impl StateSync {
 
     pub fn has_retention(&self) -> bool {
         self.has_retention
+    }
+
+    pub fn finish_initial_sync(&mut self) {
+        self.is_initial_sync = Some(false);
+    }
+
+    /// Returns whether a first replay that stalls after `height` has only damaged holders, one of which claims block 1.
+    fn can_discard_replay(&self, height: u64, certifier: &Certifier) -> bool {
+        let damaged_peers = certifier.get_damaged_peers(height + 1);
+        self.is_initial_sync == Some(true)
+            && (certifier.get_availability(height + 1).holders - damaged_peers).is_empty()
+            && !(certifier.get_availability(1).get_all_holders() & damaged_peers).is_empty()
     }
 
     pub fn set_service_height(&mut self, height: Option<u64>) {
@@ -124,7 +139,12 @@ impl StateSync {
         let (now, height, newest) =
             (context.now, context.position.height, context.position.epochs.get_newest());
         let threshold = newest.thresholds.one_honest;
-        let is_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold;
+        let stored = backfill.get_stored_history();
+        self.is_initial_sync = self.is_initial_sync.or(stored.map(|stored| stored.stored_height == 0));
+        let lost_height = certifier.find_lost_record_height(newest.thresholds.quorum);
+        // No replay passes a lost record, and the headers of a closed epoch below it cannot be verified.
+        let is_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold
+            || lost_height > height.max(stored.map_or(0, |stored| stored.stored_height));
         let since = self.pruned_since.filter(|since| since.0 == height).unwrap_or((height, now));
         self.pruned_since = is_pruned.then_some(since);
         let is_stalled = is_pruned && now - since.1 >= HISTORY_TIMEOUT;
@@ -137,9 +157,12 @@ impl StateSync {
             .is_some_and(|stored| needs_snapshot_to_prune(stored, height, certifier, threshold));
         let min_height = if !is_stalled && !prefers_snapshot && !lacks_space {
             self.service_height
-        } else if self.has_retention || !backfill.has_stored_blocks(height) {
+        } else if self.has_retention
+            || !backfill.has_stored_blocks(height)
+            || self.can_discard_replay(height, certifier)
+        {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
-            Some(height + 1)
+            Some(lost_height.max(height + 1))
         } else {
             let blocker = *self.blocker.insert(SyncBlocker::CompleteHistory(height));
             if previous_blocker != self.blocker {

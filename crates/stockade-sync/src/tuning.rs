@@ -19,6 +19,8 @@ pub mod catch_up {
     /// a block in this time, but at most once in [`MIN_SNAPSHOT_PERIOD_MS`]. All members need the same three values.
     pub const NOMINAL_BLOCK_INTERVAL_MS: u64 = 20;
     pub const MIN_SNAPSHOT_PERIOD_MS: u64 = 5_000;
+    /// The snapshot interval of a replica that has none configured, while a peer cannot replay past a lost record.
+    pub const ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS: u64 = 256;
     /// A block that follows its parent sooner is one of a group that reaches the next multiple of the interval in time.
     pub const SLOW_BLOCK_INTERVAL_MS: u64 = 5 * NOMINAL_BLOCK_INTERVAL_MS;
     pub const SIGNATURE_CHECKS_PER_S: u64 = 100;
