@@ -13,6 +13,7 @@ An empty archive also stopped below a damaged block of the only other archive.
 
 **Cost.** The new member does not get the blocks below the lost one; `backup restore` copies them, and `drain` warns at their last holder. Up to three snapshots stay on the disks of a group without
 `snapshots.interval_blocks`, and a hostile member of such a group can keep them being taken. An archive that restarts during its first replay still needs its data directory moved away.
+A learner that replaces a damaged only archive is ready before it has that archive's old blocks, which then stay only on the removed disk; `drain` warns there.
 
 **Tests.** `empty_member_joins_a_group_without_snapshots_that_has_lost_an_old_record`, `damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archive`,
 `calls_a_recent_message_absent_although_an_earlier_block_is_not_indexed`.

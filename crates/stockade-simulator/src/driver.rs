@@ -216,6 +216,7 @@ impl Simulation {
             Output::Repair(RepairedBlock { block, batches }) => {
                 let stored = self.hosts[host].disk.read_final_block(block.header.height);
                 let is_equal = stored.is_none_or(|stored| {
+                    let stored = if block.is_unconfirmed() { stored.to_unconfirmed().into() } else { stored };
                     *stored
                         == FinalBlock { certificate: stored.certificate.clone(), ..FinalBlock::clone(&block) }
                         && batches.iter().map(|batch| batch.to_tip()).eq(stored.batches.iter().copied())
@@ -226,7 +227,9 @@ impl Simulation {
                     Agreement,
                     "host {host} repaired height {height} with a different block"
                 );
-                self.hosts[host].disk.damaged_heights.remove(&height);
+                if !block.is_unconfirmed() {
+                    self.hosts[host].disk.damaged_heights.remove(&height);
+                }
             }
             Output::Append(record) => self.hosts[host].disk.append_record(record),
             Output::Sync { token, signing_state } => {
