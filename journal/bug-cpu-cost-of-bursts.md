@@ -22,3 +22,5 @@ charged to their lanes. No uncharged work was found, but no profile was taken, a
 
 With 27 replicas on four cores, of which seven were cut off for 25 s, p99 rose from 630 to 1,040 ms for 10 s after the heal. In the simulator a heal stays within the bound, unless a returning
 member shares its machine with a voter that the quorum needs. `catch_up_on_the_core_of_a_voter_stays_within_the_bound` is expected to fail.
+
+**Attempt.** With a `sync_bytes_per_s` of 1 MB/s the ratio was still 1.21, and none of the seven had caught up when the run ended. The default stays.

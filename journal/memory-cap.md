@@ -74,3 +74,9 @@ member had over the last 32 s, which a lasting load gets gradually.
 | With the reserve | 7,528 | 2,308; 3,008 | 3,327 |
 
 The scenario still fails. It expects 3,000 messages/s from 30 s on, and its first entries are freed at 31 s.
+
+## Growth in a soak
+
+In a model tester's 40 minutes of `mixed_attack` with seven members, one RSS grew 1.12 times. A repeat of 16 minutes, with `slow_reader` again from half time, showed no growth:
+the five honest replicas peaked at 79 to 85 MiB in the second quarter, and at 71 to 75 in the last. One replica's peaks of consecutive two minutes differed by over 20%, so the
+limit of 1.10 is within that noise. The shorter run does not exclude a slow leak.

@@ -35,7 +35,7 @@ const STREAM_BYTES_PER_FEEDBACK: usize = 16 * 1024;
 /// Header, authentication tag and frame header of a packet, rounded up.
 const PACKET_OVERHEAD_BYTES: usize = 64;
 /// The links from 39 members together fit a downlink of 300 Mbit/s at this rate.
-const MIN_LINK_BYTES_PER_S: f64 = 800_000.0;
+pub(crate) const MIN_LINK_BYTES_PER_S: f64 = 800_000.0;
 /// Random loss does not take this many full packets in a row.
 const MIN_STALLED_PACKETS: usize = 32;
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::link::MIN_LINK_BYTES_PER_S;
 
 const DURATION_MS: u64 = 60_000;
 /// The first burst at the configured rate is not measured.
@@ -30,7 +31,7 @@ struct Measurement {
 fn simulate_path(scenario: Scenario) -> Measurement {
     let Scenario { bytes_per_ms, rtt_ms, steady_bytes, own_burst_bytes, foreign_burst_bytes } = scenario;
     let (limits, start) = (Limits::default(), Instant::now());
-    let mut pacer = Pacer::new(800_000.0, limits.peer_bytes_per_s, &limits, start);
+    let mut pacer = Pacer::new(MIN_LINK_BYTES_PER_S, limits.peer_bytes_per_s, &limits, start);
     let mut monitor = PathMonitor::new(Duration::from_millis(rtt_ms), start);
     // The arrival time, the round trip and the delivered total of each feedback record in flight.
     let mut records = VecDeque::new();
