@@ -308,3 +308,35 @@ fn replaces_a_leader_whose_forwarded_symbols_displace_the_heartbeats_of_its_rela
     assert!(simulation.get_status(1).unwrap().view > 0, "the leader was not replaced");
     Ok(())
 }
+
+/// On uplinks of 5 MB/s, the leader sends each relay `symbol_count` invalid symbols within 0.4 s, and then nothing.
+fn check_progress_after_invalid_symbols(symbol_count: usize) -> TestResult {
+    let mut config = create_wide_area_config(7);
+    config.network.uplink_bytes_per_s = Some(5_000_000);
+    let mut simulation = start_steady_group(config)?;
+    simulation.mark_hostile(0);
+    simulation.set_frame_filter(|envelope| envelope.sender != 0);
+    let coded = stockade_gossip::CodedBody::encode(to_replica(0), 6, vec![0; 900]).unwrap();
+    for _ in 0..40 {
+        for relay in (1..7).cycle().take(6 * symbol_count / 40) {
+            simulation.misattribute_frame(0, relay, coded.symbols[relay].frame.clone());
+        }
+        simulation.run_for(Duration::from_millis(10))?;
+    }
+    let block_count = simulation.get_blocks().len();
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(simulation.get_throttled().is_empty(), "a member exceeded its credit");
+    assert!(simulation.get_blocks().len() > block_count, "no block became final within 2 s");
+    Ok(())
+}
+
+#[test]
+fn resumes_within_2_seconds_after_a_silent_leader_on_slow_uplinks() -> TestResult {
+    check_progress_after_invalid_symbols(40)
+}
+
+#[test]
+#[should_panic(expected = "no block became final within 2 s")]
+fn resumes_within_2_seconds_after_a_leader_has_filled_the_send_queues_of_its_relays() {
+    check_progress_after_invalid_symbols(3_000).unwrap();
+}
