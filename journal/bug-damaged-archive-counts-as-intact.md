@@ -16,4 +16,4 @@ disk was replaced no member could read the block's messages.
 always warns, and removing a running archive without a learner needs `--force`. A holder must supply the whole block within 5 s. A peer states only the damage that a read or the scrub has found.
 
 **Tests.** `archive_repairs_a_batch_and_a_record_from_the_only_other_archive_and_passes_them_on`, `damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archive`,
-`repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one`.
+`repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one`, `unconfirmed_repair_replaces_only_a_damaged_record_and_stays_listed_until_it_is_confirmed`.

@@ -214,3 +214,28 @@ fn calls_a_recent_message_absent_although_an_earlier_block_is_not_indexed() {
     wait_until("the earlier blocks are indexed", || find_expired_message(59) == absent);
     assert_eq!(find_expired_message(60), IdLookup::Incomplete);
 }
+
+#[test]
+fn unconfirmed_repair_replaces_only_a_damaged_record_and_stays_listed_until_it_is_confirmed() {
+    let (history, directory) = (History::generate(3, 120), create_directory());
+    let config = StorageConfig { scrub_bytes_per_s: 64 << 20, ..create_config(directory.path(), &history) };
+    prepend_blocks(&restore_snapshot(&config, &history, SNAPSHOT_HEIGHT), &history, 1).unwrap();
+    let (intact, damaged) = (history.get_block(50), history.get_block(60));
+    damage_pattern(directory.path(), &stockade_types::encode(&damaged.block.summary));
+    let mut fixture = Fixture::open(&config).unwrap();
+    for model in [intact, damaged] {
+        fixture.writer.repair_block(model.block.to_unconfirmed().into(), model.batches.clone());
+    }
+    for is_restarted in [false, true] {
+        if is_restarted {
+            drop(fixture);
+            fixture = Fixture::open(&config).unwrap();
+        }
+        wait_until("the repair is listed", || fixture.reader.get_unconfirmed_repairs() == [60]);
+        assert_eq!(fixture.reader.read_block(50).unwrap(), intact.block);
+        assert_eq!(fixture.reader.get_log_start().1, 0);
+    }
+    fixture.writer.repair_block(damaged.block.clone(), damaged.batches.clone());
+    wait_until("the repair is confirmed", || fixture.reader.get_unconfirmed_repairs().is_empty());
+    fixture.check_all_reads(&history);
+}
