@@ -342,6 +342,7 @@ impl HostileMember {
         let (previous_sequence, (first_entry, entry_count)) = (draw_near(input, 0)?, input.arbitrary()?);
         let ranges =
             header.cut.iter().map(|&tip| BatchRange { tip, previous_sequence, stated_bytes: 0 }).collect();
+        let allows_unconfirmed = entry_count % 2 == 1;
         let artifacts = [
             Artifact::Block(BlockArtifact::Proposals { height, digest, count: input.arbitrary()? }),
             Artifact::Block(BlockArtifact::Batches { height, digest, ranges }),
@@ -352,12 +353,12 @@ impl HostileMember {
             Artifact::Sync(SyncRequest::RecordDigests {
                 last_height: height,
                 holder: self.get_identity().0,
-                allows_unconfirmed: false,
+                allows_unconfirmed,
             }),
             Artifact::Sync(SyncRequest::RetainedBlocks {
                 height,
                 first_item: draw_near(input, 0)? as u32,
-                allows_unconfirmed: false,
+                allows_unconfirmed,
             }),
         ];
         input.choose(&artifacts).cloned()

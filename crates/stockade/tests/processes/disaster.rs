@@ -437,9 +437,10 @@ fn check_abandoned_snapshot(is_of_later_epoch: bool) {
     let get_status = |group: &Group, key: &str| group.get(3, "/v1/status").1[key].as_u64();
     group.save_message(3, &create_request(b"kept"));
     let mut base_height = back_up_replica(&group, 3, "old")["certified_height"].as_u64().unwrap();
-    // The plan precedes the block time of the snapshots.
-    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
+    let create_plan = || run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
     if is_of_later_epoch {
+        // The plan precedes the block time of the snapshots.
+        create_plan();
         group.adopt_changes("--parameter block_interval_ms=11", 3);
         wait_until("replica 3 is in epoch 1", || get_status(&group, "epoch") == Some(1));
         base_height = get_status(&group, "height").unwrap();
@@ -457,6 +458,9 @@ fn check_abandoned_snapshot(is_of_later_epoch: bool) {
     fs::rename(path.join("snapshots"), path.join("replica-3/data/snapshots")).unwrap();
 
     fs::copy(path.join("group.toml"), path.join("old.toml")).unwrap();
+    if !is_of_later_epoch {
+        create_plan();
+    }
     for step in ["sign", "sign", "apply"] {
         (0..3).for_each(|replica| drop(run_command(&path, &format_step(step, replica, "old"))));
     }
@@ -665,6 +669,9 @@ fn learner_serves_no_message_that_a_recovery_abandoned() {
     assert_eq!(status, 503, "{reply}");
 
     run_command(&path, "drain --config replica-3/config.toml --timeout-s 90");
+    group.stop_replica(2, Signal::SIGKILL);
+    let arguments = "drain --config replica-3/config.toml --timeout-s 1";
+    assert_command_fails(&path, arguments, "is not a member, and is not safe to stop");
 }
 
 #[test]
@@ -678,6 +685,31 @@ fn member_that_a_recovery_replaced_serves_no_abandoned_message() {
     }
     // The members reply to its next dial.
     wait_until("replica 3 stops", || group.get_path().join("replica-3/data/abandoned").exists());
+    assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
+}
+
+/// Replica 3 dials the former addresses, so it cannot distinguish the recovery from a partition.
+#[test]
+#[should_panic(expected = "the replaced member serves an abandoned message")]
+fn replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members() {
+    let (mut group, lost) = start_group_with_old_backup();
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    let mut options = format!("--replace {}", create_member(&group, 3, reserve_base_port()));
+    for replica in 0..3 {
+        let config_path = group.get_path().join(format!("replica-{replica}/config.toml"));
+        let old_address = stockade_node::NodeConfig::read_from(&config_path).unwrap().peer_listen_address;
+        let new_address = format!("127.0.0.1:{}", reserve_base_port());
+        let config = fs::read_to_string(&config_path).unwrap();
+        let format_setting = |address: &str| format!("peer_listen_address = \"{address}\"");
+        let config = config.replace(&format_setting(&old_address.to_string()), &format_setting(&new_address));
+        fs::write(&config_path, config).unwrap();
+        options += &format!(" --address {replica},{new_address},127.0.0.1:{}", group.base_port + replica);
+    }
+    recover_three_replicas(&mut group, &options);
+    // An idle group makes a block per second, and replica 3 dials about as often.
+    let get_height = || group.get(0, "/v1/status").1["height"].as_u64().unwrap();
+    let start_height = get_height();
+    wait_until("the group makes blocks", || get_height() >= start_height + 5);
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
