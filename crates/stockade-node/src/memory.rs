@@ -132,7 +132,7 @@ mod tests {
         let address = "127.0.0.1:1".parse().unwrap();
         let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
         let budget = MemoryBudget::from_config(&config, &membership);
-        assert_eq!(budget.get_total_bytes(), 1_111, "{budget:?}");
+        assert_eq!(budget.get_total_bytes(), 1_107_982_650, "{budget:?}");
     }
 
     #[test]

@@ -304,26 +304,44 @@ mod tests {
         );
     }
 
+    /// Returns the duplicates per second that the last of `member_count` flooding members gets admitted.
+    fn count_last_members_duplicates(limits: &Limits, member_count: usize) -> u64 {
+        let start = Instant::now();
+        let mut shared_quota = create_duplicate_quota(limits, start);
+        let mut quotas: Vec<_> = (0..member_count).map(|_| ReadQuota::new(limits, false, start)).collect();
+        let mut last_second_count = 0;
+        for elapsed_ms in (0..15_000).step_by(25) {
+            let now = start + Duration::from_millis(elapsed_ms);
+            for (index, quota) in quotas.iter_mut().enumerate() {
+                while quota.is_available(now) {
+                    quota.charge_packets(1, 100);
+                    quota.refund_duplicate(100);
+                    quota.refund_extra_duplicate(&mut shared_quota, now);
+                    last_second_count += u64::from(index + 1 == member_count && elapsed_ms >= 14_000);
+                }
+            }
+        }
+        last_second_count
+    }
+
+    /// A path duplicates 400 packets/s 50 times. The receiver cannot distinguish it from the 13 hostile members.
+    #[test]
+    #[should_panic(expected = "hostile members throttle the duplicating path")]
+    fn duplicating_path_is_not_throttled_beside_f_members_that_send_duplicates() {
+        let (limits, required_count) = (Limits::default(), 400 * 50);
+        assert!(count_last_members_duplicates(&limits, 1) >= required_count);
+        let admitted_count = count_last_members_duplicates(&limits, 14);
+        assert!(
+            admitted_count >= required_count,
+            "hostile members throttle the duplicating path to {admitted_count} duplicates/s"
+        );
+    }
+
     #[test]
     fn last_member_of_each_read_pass_gets_four_fifths_of_an_equal_share_of_the_extra_duplicates() {
         let limits = Limits::default();
         for member_count in [1, 2, 14] {
-            let start = Instant::now();
-            let mut shared_quota = create_duplicate_quota(&limits, start);
-            let mut quotas: Vec<_> =
-                (0..member_count).map(|_| ReadQuota::new(&limits, false, start)).collect();
-            let mut last_second_count = 0;
-            for elapsed_ms in (0..15_000).step_by(25) {
-                let now = start + Duration::from_millis(elapsed_ms);
-                for (index, quota) in quotas.iter_mut().enumerate() {
-                    while quota.is_available(now) {
-                        quota.charge_packets(1, 100);
-                        quota.refund_duplicate(100);
-                        quota.refund_extra_duplicate(&mut shared_quota, now);
-                        last_second_count += u64::from(index + 1 == member_count && elapsed_ms >= 14_000);
-                    }
-                }
-            }
+            let last_second_count = count_last_members_duplicates(&limits, member_count);
             let expected =
                 limits.extra_duplicates_per_s / member_count as u64 * 4 / 5 + limits.peer_packets_per_s;
             assert!(

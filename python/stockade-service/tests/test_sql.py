@@ -1093,6 +1093,22 @@ def test_altered_table_keeps_the_digests_equal_if_the_schema_has_other_whitespac
     assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("edited_schema", "script"),
+    [
+        (INDEXED_SCHEMA.replace("PRIMARY KEY", "primary key"), "ALTER TABLE items ADD COLUMN extra"),
+        (INDEXED_SCHEMA.replace(" ON ", " on "), "DROP INDEX by_value; CREATE INDEX by_value ON items (value)"),
+        (INDEXED_SCHEMA.partition(";")[0], "ALTER TABLE items RENAME COLUMN value TO other"),
+    ],
+)
+def test_changed_object_keeps_the_digests_equal_if_the_schema_edited_or_lost_it(tmp_path, edited_schema, script):
+    unedited, _ = (State(ScriptRunner(INDEXED_SCHEMA), tmp_path / name) for name in ("unedited", "earlier"))
+    earlier, later = (State(ScriptRunner(edited_schema), tmp_path / name) for name in ("earlier", "later"))
+    outcomes = [apply_statements(state, 1, script) for state in (unedited, earlier, later)]
+    assert outcomes[0] == outcomes[1] == outcomes[2]
+
+
 def test_restore_keeps_a_renamed_column_whose_index_the_schema_gained(tmp_path):
     State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "state")
     state = State(service := ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / "state")

@@ -323,6 +323,8 @@ fn gives_a_lagging_pruning_member_only_the_retained_blocks_of_an_archive() {
 enum Service {
     Socket,
     Embedded,
+    /// Embedded in an earlier release, which did not create `EMBEDDED_SERVICE_FILE`.
+    EmbeddedWithoutMarker,
 }
 
 /// Returns what a member at `stored_height` stores after a recovery from an archive of 10 blocks.
@@ -374,6 +376,13 @@ fn gives_a_service_on_an_empty_disk_the_whole_log_and_no_snapshot_that_lacks_its
 fn gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state() {
     let first_height = recover_lagging_service(Service::Embedded, 0, false).first_height;
     assert_eq!(first_height, 1, "the service cannot replay height 1");
+}
+
+#[test]
+#[should_panic(expected = "the service cannot replay")]
+fn keeps_the_log_of_a_lagging_embedded_service_of_an_earlier_release() {
+    let first_height = recover_lagging_service(Service::EmbeddedWithoutMarker, 2, false).first_height;
+    assert!(first_height <= 3, "the service cannot replay height 3, since first_height is {first_height}");
 }
 
 #[test]

@@ -55,12 +55,12 @@ impl Strategy for RequestFlood {
                 (Kind::History, 0) => Some(Artifact::Sync(SyncRequest::RecordDigests {
                     last_height: old_height,
                     holder: target,
-                    allows_unconfirmed: false,
+                    allows_unconfirmed: old_height % 2 == 1,
                 })),
                 (Kind::History, 1) => Some(Artifact::Sync(SyncRequest::RetainedBlocks {
                     height: old_height,
                     first_item: 0,
-                    allows_unconfirmed: false,
+                    allows_unconfirmed: old_height % 2 == 1,
                 })),
                 (Kind::History, _) => {
                     let request =
