@@ -34,3 +34,6 @@ delivery decides about `m` is the same in all three. Saving it contradicts `expi
 
 **Tests.** `block_time.rs` in the simulator, which has the open case as an expected failure, the tests of `group_clock.rs`, and
 `expiry_counts_from_...` in both clients.
+
+**Second review.** The argument for the expected failure holds. The certificate of block `T` already proves `expired` to any client, and no member knows who has received it, so no later rule may save `m`.
+A reply of `unavailable` would pass the test's assertion, and would save nothing. `CLOCK_BOOTTIME` distinguishes a suspension from a step, but not a correct step from a wrong one.

@@ -18,3 +18,10 @@ That of the unreachable outdated ledger is `test_reset_ledgers_beside_an_unreach
 
 Neither was fixed, because each execution equals one of a new group. A reset ledger equals a new one that has not yet applied the issuer's first transfer, so it would refuse the funded account's next transfer.
 Three reset ledgers beside an unreachable one equal a new group with one member down, whose first transfer must succeed.
+
+**Review.** A model refuted that equality. The ledgers' states are equal, but the logs are not: the headers that 66b9789 wrote have version 1, and a new group has none of those. The first epoch has the same format in both.
+
+- `create_transfer` could verify the header of block 1, and require `activate` if it has version 1 or is pruned. That covers the unreachable ledger. The Python client would need a public call for that header, and a new group that prunes before its first transfer would need `activate` too.
+- The replica could pass the same fact to its service, which would then omit `created_by_version_2`. That covers the admission, and needs a new field in the service protocol.
+
+Neither was built. Both extend a public interface and add a refusal to new groups, for a trigger that needs a ledger without any transfer and a reset during the upgrade. The bugs are open, and not impossible to fix.

@@ -27,3 +27,5 @@ members start. Like any member that missed a recovery, it learns nothing while i
 
 **Test.** `member_that_a_recovery_replaced_serves_no_abandoned_message`, which now waits for that dial, `member_signs_only_for_a_block_that_a_later_recovery_abandoned`,
 `log_is_abandoned_only_if_f_plus_one_members_signed_for_its_newest_block` and `notices_of_a_stranger_are_rate_limited_and_get_no_larger_reply`.
+
+**Open.** A model's review reproduced the remaining case on real processes: `replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members` is expected to fail.

@@ -33,3 +33,9 @@ embed a service, and in the other they do not. `sign` and `apply` have equal inp
 A fix therefore needs a new input from the operator, or a replay that fetches the log from the archive while it prunes.
 
 **Test.** `gives_a_pruning_member_only_the_retained_blocks_if_no_backup_has_a_snapshot` is expected to fail.
+
+**Review.** A model refuted the argument in part. Its first group runs the service on only some members, which `docs/services.md` advises against. If every member runs it, the archive's configuration or its file `embedded-service` distinguishes the two groups.
+The argument holds for a group with a service, whose state exists only as the log, and for disks of earlier releases, which lack that file.
+
+For a group without a service, `backup create` could record that fact, the signers could compute and sign two snapshots from the log, and `apply` could omit the blocks below them. That was not built.
+It changes the backup and the plan, and a group that runs its service on only some members would lose that service's state, where it now only needs more space.

@@ -13,4 +13,4 @@ The configuration shows a gRPC service. A replica that embeds one creates the fi
 `gives_a_service_on_an_empty_disk_the_whole_log_and_no_snapshot_that_lacks_its_state`.
 
 **Open.** An empty disk, or one that this release has never started on, does not show an embedded service, and gets only the retained blocks. Giving the whole log to every member would restore `bug-recovered-archive-fills-members.md`.
-It matters only if the other members run no service. `gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state` is expected to fail.
+It matters only if the other members run no service. `gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state` and `keeps_the_log_of_a_lagging_embedded_service_of_an_earlier_release` are expected to fail.

@@ -59,3 +59,6 @@ Let a rule convict member M on the evidence that the other members can hold afte
 Every frame and signature is the same in both, so the rule convicts an honest member in B. No new field helps, since in A the correct program fills it in. B can be excluded only if a start
 hears from every member that might hold X, and then one crashed member blocks every start; or with a counter outside the disk, which the hosts do not have. Announcing each sequence to a quorum
 before signing it would exclude B too, but adds a round trip to every message, and the pair of the expected failure would then not come from a correct program at all. That is another data path, and was not built.
+
+**Review.** A seventh model could not refute this. Its premise is that a member which is started on a file copy of its disk is honest. `backup restore` starts a new incarnation, so it cannot produce B.
+Without that premise the rule exists, but it expels a member after a disk rollback, in exchange for convicting one whose second fork is never ordered.

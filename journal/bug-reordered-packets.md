@@ -44,3 +44,5 @@ the latter, since it cannot tell those members from the path. A single member st
 
 **Tests.** `fifty_duplicates_of_each_packet_do_not_throttle_the_sender` and `members_share_the_extra_duplicates_and_throttled_ones_get_none`.
 `further_duplicates_count_toward_the_packet_quota` asserted the opposite of the first for the same traffic, so it now runs with a shared quota of 100/s.
+
+**Open.** A path that needs more than its share is still throttled only because of hostile members. `duplicating_path_is_not_throttled_beside_f_members_that_send_duplicates` is expected to fail.

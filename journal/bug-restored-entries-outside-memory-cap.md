@@ -21,3 +21,4 @@ As in `66b9789`, a restore read the replica state into a growing buffer, built t
 **Cost.** The declared cap grows by 120 MiB at the default `max_live_messages`, further from its target of 768 MiB; no replica uses more. Streaming the state through state sync, the log's record format and recovery would avoid that, and was not built.
 
 **Tests.** `restore_peaks_within_the_declared_deduplication_bytes`, which now includes the replaced table, and `holds_one_copy_of_a_checkpoint_to_store_or_recover_it`. They measure components, not a process.
+`default_configuration_of_40_members_declares_1056_mib` asserts the exact sum. It replaces a test that subtracted the newly counted terms before it compared the rest with the target.

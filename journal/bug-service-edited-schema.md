@@ -30,3 +30,6 @@ A differential check ran 250 random histories of DDL and DML per row. A cell has
 **Open.** A message and an edit still must not change the same object. The digest of a fixed schema must equal that of 66b9789, so the record is a difference from `schema`.
 A service whose `schema` lacks an index must record its creation, and one that was created with it sees no change. Only a digest without the record would be equal, and it would not cover the schema.
 Expected failures: `test_replay_keeps_the_digests_equal_if_the_schema_gained_the_index_of_an_earlier_message`, and the rename in `test_changed_table_keeps_the_digests_equal_if_the_schema_gained_its_index`.
+
+A model's review found that the fix covers only edits of whitespace and comments. After an edit of a keyword's case, of quotes or of a sort order, or the removal of an index, a message that changes that object still gives different digests.
+Expected failure: `test_changed_object_keeps_the_digests_equal_if_the_schema_edited_or_lost_it`.

@@ -20,3 +20,10 @@ Found by a model tester of the operator's tools, before the release.
   outdated ones do, until the issuer activates it through the log. Asking every member for its release was rejected: a hostile one could block all transfers, and a program could skip the check.
   The cost is one upgrade step, which needs the issuer's key. A ledger without any transfer needs none, so new groups work as before. An early activation still makes the outdated ledgers diverge.
   Test: `test_upgraded_ledger_keeps_the_state_of_an_outdated_one_until_the_issuer_activates`.
+
+**Review.** A model found that "no fix exists" holds only for an upgrade without an operator's step. Two premises are design choices:
+
+- The digest could omit a message's indexes of initial tables, while snapshots keep them. Both tests compare only digests, so they would pass. That is no fix: the snapshots of an upgraded and a replayed
+  service would still differ in one of the two cases, and a missing UNIQUE index would go undetected.
+- The log can state the height of the upgrade, as the ledger's `activate` does. Below that message every service uses the digest of 66b9789. At it, each one resets the indexes and views of the initial tables to those of `schema`, and starts recording.
+  Upgraded, restored and replayed services then agree. This was not built: payloads are opaque, so each service would need a new message, and the reset drops an index unless the operator first adds it to `schema`, which is the workaround already.
