@@ -26,6 +26,7 @@ struct Fixture {
     now: Instant,
     /// In descending order.
     prepended: Vec<RepairedBlock>,
+    repaired: Vec<RepairedBlock>,
     blamed: MemberSet,
     blocker: Option<SyncBlocker>,
     is_only_archive: bool,
@@ -40,6 +41,7 @@ impl Fixture {
             epochs,
             now: Instant(0),
             prepended: Vec::new(),
+            repaired: Vec::new(),
             blamed: MemberSet::EMPTY,
             blocker: None,
             is_only_archive: false,
@@ -122,6 +124,7 @@ impl Fixture {
                     SyncEvent::Service(ServiceOutput::Status(status)) => {
                         (self.blocker, self.is_only_archive) = (status.blocker, status.is_only_archive)
                     }
+                    SyncEvent::Repaired(block) => self.repaired.push(block),
                     SyncEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
                     _ => {}
                 }
@@ -390,6 +393,26 @@ fn refuses_a_false_record_of_one_holder_and_fetches_from_the_next() {
 }
 
 #[test]
+fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
+    let mut false_history = create_history_with_message();
+    let block = &mut false_history.blocks[0].0;
+    let expected = FinalBlock { certificate: None, ..block.to_unconfirmed() };
+    Arc::make_mut(block).messages[0].expires_at_ms = 1;
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 1, 1, 2, 2, 2]);
+    fixture.run_steps(10, |_, _, body| body);
+    let summary_digest = Some(expected.summary.compute_digest());
+    let damaged = DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    fixture.run_steps(400, |peer, request, body| match peer {
+        1 => serve_body(&false_history, request),
+        2 => None,
+        _ => body,
+    });
+    assert_eq!(fixture.repaired.iter().map(|repaired| &*repaired.block).collect::<Vec<_>>(), [&expected]);
+    assert!(fixture.blamed.is_empty());
+}
+
+#[test]
 fn stops_fetching_a_record_that_exceeds_the_backlog_of_its_header() {
     let mut block = FinalBlock::clone(&create_history_with_message().blocks[0].0);
     block.records.push((ReplicaId::from_index(1), vec![0; 40 << 20].into()));
@@ -442,6 +465,6 @@ fn serves_an_unconfirmed_record_only_if_the_request_allows_it() {
     for allows_unconfirmed in [false, true] {
         let has_bodies =
             create_requests(allows_unconfirmed).map(|request| serve_body(&history, request).is_some());
-        assert_eq!(has_bodies, [allows_unconfirmed, allows_unconfirmed, false, false, false]);
+        assert_eq!(has_bodies, [allows_unconfirmed, allows_unconfirmed, false, false, true]);
     }
 }
