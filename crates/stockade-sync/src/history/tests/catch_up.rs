@@ -332,6 +332,18 @@ fn archive_that_restored_a_snapshot_fetches_the_earlier_blocks_from_one_archive(
     assert!(fixture.prepended.len() == 1, "the replica lacks a block that an archive serves");
 }
 
+/// Five of the six peers have pruned the block. The archive that claims it does not answer, as a hostile member would not.
+#[test]
+#[should_panic(expected = "the archive is ready without block 1")]
+fn archive_is_not_ready_before_it_has_the_earlier_blocks_of_another_archive() {
+    let mut history = History::new(7);
+    history.append_blocks(1, 2, 100, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[2, 2, 2, 2, 2, 1]);
+    fixture.run_steps(100, |_, _, _| None);
+    assert!(fixture.prepended.is_empty());
+    assert!(!fixture.catch_up.has_retained_history(), "the archive is ready without block 1");
+}
+
 #[test]
 fn confirms_the_blocks_of_one_holder_once_f_plus_one_respond() {
     let mut fixture = Fixture::from_snapshot(create_history(), &[1; 6]);
