@@ -125,10 +125,16 @@ fn spends_the_highest_grant_and_no_more() {
 
 #[test]
 fn member_without_frame_credit_still_grants_and_asks_another_holder() {
+    check_exhausted_frame_credit(Channel::Protected, INITIAL_FRAME_CREDIT);
+    // `Channel::Control` cannot spend the reserved quarter, but the datagram of `issue_header` can.
+    check_exhausted_frame_credit(Channel::Control, INITIAL_FRAME_CREDIT * 3 / 4 + 1);
+}
+
+fn check_exhausted_frame_credit(channel: Channel, expected_spent_count: u64) {
     let mut member = create_member(0);
-    while member.send_control(at_ms(0), PEER, Channel::Protected, &()) {}
+    while member.send_control(at_ms(0), PEER, channel, &()) {}
     drain_transmits(&mut member);
-    assert_eq!(issue_header(&mut member, 0).frames.spent, INITIAL_FRAME_CREDIT);
+    assert_eq!(issue_header(&mut member, 0).frames.spent, expected_spent_count);
 
     let spec = FetchSpec { fallback: create_set(2..3), ..create_spec(create_set(1..2), Urgency::Early) };
     member.request_artifacts(at_ms(0), vec![((), spec)], MemberSet::EMPTY);
