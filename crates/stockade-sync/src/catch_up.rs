@@ -137,7 +137,8 @@ impl CatchUp {
         Self { unreplayed_headers, unreplayed_heads, ..self }
     }
 
-    /// Sets the states after a recovery's last two blocks. They become snapshots if space is low while the log ends there.
+    /// Sets the states after a recovery's last two blocks. While the log ends there, they become snapshots if space is low or
+    /// fewer than two earlier snapshots exist. A service may pass both heights before the peers state that their space is low.
     /// A recovered log can exceed the disk limit and lack the two snapshots that allow pruning, and no block would follow.
     pub fn with_recovery_snapshots(self, recovery_snapshots: Vec<SnapshotSource>) -> Self {
         Self { recovery_snapshots, ..self }
@@ -147,8 +148,10 @@ impl CatchUp {
         if self.recovery_snapshots.last().is_some_and(|source| source.height != context.position.height) {
             self.recovery_snapshots.clear();
         }
+        let lacks_snapshots = (self.recovery_snapshots.first())
+            .is_some_and(|source| self.certifier.count_snapshots_below(source.height) < 2);
         if self.snapshot_interval_blocks.is_some()
-            && (self.certifier.is_space_low() || self.is_group_space_low())
+            && (lacks_snapshots || self.certifier.is_space_low() || self.is_group_space_low())
         {
             let sources = self
                 .recovery_snapshots
@@ -309,7 +312,11 @@ impl CatchUp {
                 self.state_sync.set_retention(has_retention);
                 self.certifier.set_takes_snapshots(interval_blocks.is_some());
             }
-            ServiceInput::StoredHistory(stored) => self.backfill.set_stored_history(stored),
+            ServiceInput::StoredHistory(stored) => {
+                self.backfill.set_stored_history(stored);
+                // At a start, this input follows the stored snapshots and precedes the service's first block.
+                self.create_recovery_snapshots(context);
+            }
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(),
@@ -478,7 +485,7 @@ impl CatchUp {
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
         self.create_recovery_snapshots(context);
         self.divergence.compare_samples(context.peers, newest.thresholds);
-        let status = self.build_status(newest.thresholds.one_honest);
+        let status = self.build_status(context, newest.thresholds.one_honest);
         if status != self.status {
             self.status = status.clone();
             self.events.push_back(SyncEvent::Service(ServiceOutput::Status(status)));
@@ -486,7 +493,9 @@ impl CatchUp {
     }
 
     /// Returns whether an undamaged peer claims every block from this replica's first one to the last that any peer has pruned.
-    fn has_archive_peer(&self) -> bool {
+    /// Without links to a quorum, as after a removal, the pruned range is unknown, so the peer must claim the whole log.
+    fn has_archive_peer(&self, context: &SyncContext) -> bool {
+        let has_quorum = self.linked.len() + 1 >= context.position.epochs.get_newest().thresholds.quorum;
         let availability = self.certifier.get_availability(self.backfill.get_first_height());
         // Two replicas without snapshots or pruned blocks exchange no inventories.
         let holders = if self.certifier.is_unused() {
@@ -496,11 +505,12 @@ impl CatchUp {
         };
         (holders - self.certifier.get_damaged_peers(self.backfill.get_first_height())).iter().any(|peer| {
             let next_height = self.peers[peer.to_index()].height.saturating_add(1);
-            self.certifier.get_availability(next_height).pruners.is_empty()
+            (has_quorum || next_height > context.position.height)
+                && self.certifier.get_availability(next_height).pruners.is_empty()
         })
     }
 
-    fn build_status(&self, threshold: usize) -> SyncStatus {
+    fn build_status(&self, context: &SyncContext, threshold: usize) -> SyncStatus {
         let first_height = (!self.backfill.is_complete()).then(|| self.backfill.get_first_height());
         let count_missing_blocks = |first_height: u64| {
             first_height.saturating_sub(self.certifier.find_group_first_height(threshold).unwrap_or(1))
@@ -508,7 +518,7 @@ impl CatchUp {
         SyncStatus {
             blocker: self.state_sync.get_blocker().or(first_height.map(SyncBlocker::Backfill)),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
-            is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(),
+            is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(context),
             certified_snapshots: self.certifier.list_restorable(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),

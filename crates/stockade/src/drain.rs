@@ -16,9 +16,10 @@ use nix::sys::{
     signalfd::{SfdFlags, SignalFd},
 };
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use stockade_client::Client;
-use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket};
-use stockade_types::{GroupFile, ReplicaId};
+use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket, read_key_file};
+use stockade_types::{GroupFile, PublicKey, ReplicaId};
 
 use crate::{
     client::{TlsOptions, block_on, parse_seconds},
@@ -75,40 +76,78 @@ fn discount_stale_members(report: &mut DrainReport, drain_height: u64) {
     report.uncounted_members.sort_unstable();
 }
 
-/// If the group's newest epoch does not list the replica, fills in its `report` from the members' APIs and returns `true`.
+/// If the group's newest epoch does not list `public_key`, fills in `report` from the members' APIs, and returns
+/// [`list_dependent_archives`].
 /// The replica may not know that epoch. It may have the only copy of the blocks before it, so only a member that is ready
 /// in it counts.
-async fn check_removed_replica(report: &mut DrainReport, client: &Client) -> bool {
+async fn check_removed_replica(
+    report: &mut DrainReport,
+    config: &NodeConfig,
+    public_key: PublicKey,
+    client: &Client,
+) -> Option<Vec<ReplicaId>> {
     let members = query_current_members(client).await;
     let newest = client.get_epochs().get_newest().clone();
-    if newest.members.contains(report.replica) {
-        return false;
+    if newest.epoch.get_member(report.replica).is_some_and(|member| member.public_key == public_key) {
+        return None;
     }
     let (ready, others): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| {
         member.status["is_ready"] == true && member.status["epoch"] == newest.epoch.number
     });
+    // A link to a member that is still in an earlier epoch is no evidence of another copy.
+    report.is_only_archive |= config.snapshots.retention_s.is_none();
     // Its lanes have ended, so what it admitted is never ordered.
     report.unordered_bytes = 0;
     report.spare_vote_count = ready.len() as i64 - newest.thresholds.quorum as i64;
     report.uncounted_members = others.iter().map(|member| member.replica).collect();
     for status in ready.iter().map(|member| &member.status) {
-        report.leader = ReplicaId::deserialize(&status["leader"])
-            .ok()
-            .filter(|&leader| leader != report.replica)
-            .unwrap_or(report.leader);
+        report.leader = ReplicaId::deserialize(&status["leader"]).unwrap_or(report.leader);
         report.is_only_archive &= !(status["retention_s"].is_null()
             && status["first_height"] == 1
             && status["damaged_block_count"] == 0);
     }
-    true
+    let ready: Vec<_> = ready.into_iter().map(|member| member.status).collect();
+    let others: Vec<_> = others.into_iter().map(|member| (member.replica, member.status)).collect();
+    Some(if report.is_only_archive {
+        list_dependent_archives(report.height, &ready, &others)
+    } else {
+        Vec::new()
+    })
 }
 
-/// Returns why stopping is not safe; it is safe if the list is empty.
-fn list_obstacles(report: &DrainReport, min_spare_votes: u8) -> Vec<String> {
+/// Returns the archives among `others` whose next block is at most `own_height`, and is stored by no `ready` member.
+fn list_dependent_archives(
+    own_height: u64,
+    ready: &[Value],
+    others: &[(ReplicaId, Value)],
+) -> Vec<ReplicaId> {
+    let first_height = ready.iter().filter_map(|status| status["first_height"].as_u64()).min();
+    let required_height = first_height.map_or(0, |height| height.saturating_sub(1)).min(own_height);
+    let is_dependent = |status: &Value| {
+        status["retention_s"].is_null()
+            && status["height"].as_u64().is_some_and(|height| height < required_height)
+    };
+    others.iter().filter(|(_, status)| is_dependent(status)).map(|&(replica, _)| replica).collect()
+}
+
+/// Returns why stopping is not safe; it is safe if the list is empty. `dependent_archives` is `None` for a member.
+fn list_obstacles(
+    report: &DrainReport,
+    min_spare_votes: u8,
+    dependent_archives: Option<&[ReplicaId]>,
+) -> Vec<String> {
     let DrainReport { replica, leader, unordered_bytes, spare_vote_count, .. } = *report;
     let obstacles = [
         (!report.is_draining).then(|| "it is not draining".into()),
-        (leader == replica).then(|| "it still leads".into()),
+        // The successor of a replaced host has the same id, and may lead.
+        (leader == replica && dependent_archives.is_none()).then(|| "it still leads".into()),
+        dependent_archives.filter(|archives| !archives.is_empty()).map(|archives| {
+            format!(
+                "it is the only complete archive, and other archives still need blocks that the ready members have \
+                 pruned (replicas {})",
+                format_ids(archives)
+            )
+        }),
         (unordered_bytes > 0).then(|| format!("{unordered_bytes} admitted bytes are not ordered")),
         (spare_vote_count < min_spare_votes.into()).then(|| {
             format!(
@@ -192,25 +231,31 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         if let Some(drain_height) = drain_height {
             discount_stale_members(&mut report, drain_height);
         }
-        let mut is_unlinked_nonmember = false;
+        let mut dependent_archives = None;
         if is_unlinked {
             block_on(async {
                 let epochs = GroupFile::read_from(&config.group_file)?.epochs;
                 // The members supply the epochs that an unreadable data directory does not.
                 let epochs = read_stored_epochs(&epochs, &config).unwrap_or(epochs);
                 let client_config = arguments.tls.to_client_config()?;
-                is_unlinked_nonmember =
-                    check_removed_replica(&mut report, &Client::new(epochs, client_config)).await;
+                let public_key = read_key_file(&config.key_file)?.get_public_key();
+                dependent_archives = check_removed_replica(
+                    &mut report,
+                    &config,
+                    public_key,
+                    &Client::new(epochs, client_config),
+                )
+                .await;
                 Ok(())
             })
             .map_err(undo_own_drain)?;
         }
-        let obstacles = list_obstacles(&report, min_spare_votes);
+        let obstacles = list_obstacles(&report, min_spare_votes, dependent_archives.as_deref());
         if (if undo { !report.is_draining } else { obstacles.is_empty() })
             || Instant::now() >= deadline
             || is_interrupted()
         {
-            break (report, obstacles, is_unlinked_nonmember);
+            break (report, obstacles, dependent_archives.is_some());
         }
     };
     let mut advice = "It keeps voting; `stockade drain --undo` ends the drain";
@@ -244,5 +289,32 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         Ok(text) => format.print_result(&result, text),
         Err(message) if format.json => format.print_result(&result, "").and_then(|()| bail!(message)),
         Err(message) => bail!(message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn archive_depends_on_a_removed_archive_until_it_has_the_pruned_blocks() {
+        let ready = [json!({"first_height": 1_500}), json!({"first_height": 1_400})];
+        for (own_height, status, expected_count) in [
+            (2_000, json!({"height": 0}), 1),
+            (2_000, json!({"height": 1_398}), 1),
+            (2_000, json!({"height": 1_399}), 0),
+            (1_000, json!({"height": 1_000}), 0),
+            (2_000, json!({"height": 0, "retention_s": 60}), 0),
+            (2_000, Value::Null, 0),
+        ] {
+            let others = [(ReplicaId::from_index(4), status)];
+            assert_eq!(
+                list_dependent_archives(own_height, &ready, &others).len(),
+                expected_count,
+                "{others:?}"
+            );
+        }
     }
 }

@@ -184,6 +184,16 @@ fn recover_without_snapshots(group: &Group) {
 
 #[test]
 fn services_replay_a_recovered_log_that_exceeds_the_disk_limit_before_it_is_pruned() {
+    check_recovery_above_disk_limit(0);
+}
+
+#[test]
+fn recovery_above_the_disk_limit_of_two_members_completes_if_the_other_services_replay_first() {
+    check_recovery_above_disk_limit(2);
+}
+
+/// The first `unlimited_count` replicas have no `max_disk_bytes`, and replay the log before the others start.
+fn check_recovery_above_disk_limit(unlimited_count: usize) {
     let mut group = Group::create(4, enable_retention);
     group.configs.iter_mut().for_each(|config| config.snapshots.retention_s = None);
     let nodes = start_nodes(&group);
@@ -199,11 +209,20 @@ fn services_replay_a_recovered_log_that_exceeds_the_disk_limit_before_it_is_prun
     });
     drop(nodes);
     assert!(group.configs[0].data_directory.join(EMBEDDED_SERVICE_FILE).exists());
-    for config in &mut group.configs {
+    for config in &mut group.configs[unlimited_count..] {
         (config.snapshots.retention_s, config.max_disk_bytes) = (Some(0), Some(SMALL_DISK_BYTES));
     }
     recover_without_snapshots(&group);
-    let _nodes = start_nodes(&group);
+    let mut nodes = Vec::new();
+    for replica in 0..4 {
+        nodes.push(group.start_node(replica, Arc::new(KeyValueStore::default())));
+        if replica < unlimited_count {
+            wait_until("the service has replayed the log", || {
+                let status = group.get_status(replica);
+                status["height"].as_u64() > Some(0) && status["service_applied_height"] == status["height"]
+            });
+        }
+    }
     group.save_message(0, "delete filler");
     for replica in 0..4 {
         let reply = group.query_until_answered(replica, "key", saved["height"].as_u64().unwrap()).1;

@@ -174,7 +174,7 @@ impl ServiceHost {
                 findings,
             ));
             // The protocol's first step may require snapshots of stored blocks, which the service must not pass before.
-            progress.set_paused(host.reader.get_disk_usage().is_space_low);
+            progress.set_paused(true);
             handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, membership))?;
             handle.connect_event_loop(notifier.clone());
             let attachment = host.attachment.insert(Attachment {

@@ -122,6 +122,10 @@ impl Certifier {
         self.held.keys().any(|id| id.height == height)
     }
 
+    pub fn count_snapshots_below(&self, height: u64) -> usize {
+        self.held.keys().filter(|id| id.height < height).count()
+    }
+
     pub fn is_space_low(&self) -> bool {
         self.is_space_low
     }

@@ -3,7 +3,7 @@
 //! Invariant: a member is counted only if it votes now, holds the retained history, is not draining, and keeps its
 //! incarnation and peer address. A group without a quorum cannot adopt the change that would undo the mistake.
 
-use std::time::Instant;
+use std::{cmp::Reverse, time::Instant};
 
 use anyhow::{Context, ensure};
 use stockade_client::Client;
@@ -45,8 +45,38 @@ pub async fn wait_for_next_quorum(
     }
 }
 
+/// The blocks that a member states that it will never prune.
+struct KeptBlocks {
+    replica: ReplicaId,
+    /// `u64::MAX` if the member has `retention_s`.
+    first_height: u64,
+    height: u64,
+    is_ready: bool,
+    is_intact: bool,
+}
+
+impl KeptBlocks {
+    fn from_status(replica: ReplicaId, status: &serde_json::Value) -> Option<Self> {
+        let first_height = status["first_height"].as_u64()?.max(1);
+        Some(Self {
+            replica,
+            first_height: if status["retention_s"].is_null() { first_height } else { u64::MAX },
+            height: status["height"].as_u64()?,
+            is_ready: status["is_ready"] == true,
+            is_intact: status["damaged_block_count"] == 0,
+        })
+    }
+
+    /// A ready member is at the group's height, whatever `other.height` claims.
+    fn includes_blocks(&self, other: &Self) -> bool {
+        self.is_intact
+            && self.first_height <= other.first_height
+            && (self.is_ready || self.height >= other.height)
+    }
+}
+
 /// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
-/// A remaining member with a damaged block does not count.
+/// A remaining member that is catching up or has a damaged block does not count.
 pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Change]) -> anyhow::Result<()> {
     let departing: MemberSet = (changes.iter())
         .filter_map(|change| match change {
@@ -54,32 +84,30 @@ pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Chan
             _ => None,
         })
         .collect();
-    // Yields the first height that the member will never prune, or `None` without an answer.
     let start_fetch = |replica| {
         let client = client.clone();
-        async move {
-            let status = client.get_status(replica).await.ok()?;
-            let first_height = status["first_height"].as_u64()?.max(1);
-            let is_archive = status["retention_s"].is_null()
-                && (departing.contains(replica) || status["damaged_block_count"] == 0);
-            Some((if is_archive { first_height } else { u64::MAX }, replica))
-        }
+        async move { KeptBlocks::from_status(replica, &client.get_status(replica).await.ok()?) }
     };
     let answers = (departing & members).iter().map(start_fetch).collect::<JoinSet<_>>().join_all().await;
-    let Some((first_height, archive)) = answers.into_iter().flatten().min() else { return Ok(()) };
+    let longest = answers
+        .into_iter()
+        .flatten()
+        .min_by_key(|kept| (kept.first_height, Reverse(kept.height), kept.replica));
+    let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else { return Ok(()) };
+    let KeptBlocks { replica: archive, first_height, .. } = departing_blocks;
     let mut fetches: JoinSet<_> = (members - departing).iter().map(start_fetch).collect();
     let mut has_answer = false;
     while let Some(answer) = fetches.join_next().await {
         match answer? {
-            Some((height, _)) if height <= first_height => return Ok(()),
+            Some(kept) if kept.includes_blocks(&departing_blocks) => return Ok(()),
             answer => has_answer |= answer.is_some(),
         }
     }
     ensure!(
         !has_answer,
-        "replica {archive} states that it is the only archive of the blocks from height {first_height}, apart from any with \
-         damaged blocks, and no member can fetch them from it after the change. Let a replica without \
-         snapshots.retention_s sync first with --add-learner, or back up replica {archive}"
+        "replica {archive} states that it is the only archive of the blocks from height {first_height}, apart from any that are \
+         catching up or have damaged blocks, and no member can fetch them from it after the change. Wait until another \
+         archive is ready, let a replica without snapshots.retention_s sync first with --add-learner, or back up replica {archive}"
     );
     Ok(())
 }
@@ -136,6 +164,25 @@ mod tests {
 
     use super::*;
     use crate::diagnosis::tests::create_status;
+
+    #[test]
+    fn archive_that_is_catching_up_replaces_no_complete_archive() {
+        let create_archive = |height: u64, is_ready: bool| {
+            let status =
+                json!({"first_height": 1, "height": height, "is_ready": is_ready, "damaged_block_count": 0});
+            KeptBlocks::from_status(ReplicaId::from_index(0), &status).unwrap()
+        };
+        let departing = create_archive(2_000, true);
+        for (height, is_ready, expected) in
+            [(0, false, false), (399, false, false), (1_999, true, true), (2_000, false, true)]
+        {
+            assert_eq!(
+                create_archive(height, is_ready).includes_blocks(&departing),
+                expected,
+                "height={height}"
+            );
+        }
+    }
 
     #[test]
     fn counts_only_voters_with_the_history_that_are_not_draining() {

@@ -170,6 +170,15 @@ fn start_group_with_unnoticed_removal() -> Group {
 }
 
 #[test]
+fn replaced_host_drains_although_its_id_is_still_a_member() {
+    let (group, port) = (Group::start(""), crate::harness::reserve_base_port());
+    let key = run_command(group.get_path(), "keygen --output-file 3.key");
+    group.adopt_changes(&format!("--replace 3,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim()), 3);
+    let report = run_json_command(group.get_path(), "drain --config replica-3/config.toml --timeout-s 60");
+    assert!(report["is_safe_to_stop"] == true && report["is_only_archive"] == false, "{report}");
+}
+
+#[test]
 fn replica_that_does_not_know_of_its_removal_drains() {
     let group = start_group_with_unnoticed_removal();
     let report = run_json_command(group.get_path(), "drain --config replica-3/config.toml --timeout-s 90");

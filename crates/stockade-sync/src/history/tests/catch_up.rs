@@ -297,6 +297,13 @@ fn is_the_only_archive_until_the_other_one_has_fetched_the_pruned_blocks() {
         fixture.run_steps(1, |_, _, _| None);
         assert_eq!(fixture.is_only_archive, expected, "height={height}");
     }
+    // After a removal, only the archive that is still in the previous epoch keeps its link.
+    (2..7).for_each(|peer| fixture.catch_up.reset_link(fixture.now, ReplicaId::from_index(peer), false));
+    for (height, expected) in [(5, true), (8, true), (9, false)] {
+        fixture.catch_up.record_claim(ReplicaId::from_index(1), height, 0);
+        fixture.run_steps(1, |_, _, _| None);
+        assert_eq!(fixture.is_only_archive, expected, "height={height} with one link");
+    }
 }
 
 #[test]
