@@ -23,10 +23,20 @@ A service first replays the log, so its state is in them. It does not begin befo
 
 **Test.** `members_prune_a_recovered_archive_that_has_no_snapshot_and_exceeds_their_disk_limit` on real processes, and `services_replay_a_recovered_log_that_exceeds_the_disk_limit_before_it_is_pruned`.
 
+## Services passed both heights before the group's space was known
+
+A model tester of the fixes started the two members with free space first. Their services replayed the log before the other two stated that their space was low, so no quorum had the snapshots and the group halted.
+
+**Fix.** A replica that takes snapshots and holds fewer than two earlier ones takes both regardless of space, as soon as it knows its stored snapshots. Every service waits for the protocol's first step.
+A replica with two earlier snapshots still takes them only if space is low, since it holds at most three.
+
+**Cost.** Two snapshots after each such recovery. The service waits until the first is written.
+
+**Test.** `recovery_above_the_disk_limit_of_two_members_completes_if_the_other_services_replay_first`.
+
 ## Open: the file system must hold the archive once
 
-`apply` still writes the whole log, and fails on a smaller file system. The members also stay paused if fewer than a quorum take the two snapshots: if at most `f` lack space while their votes are needed,
-or if services that store their state passed the two blocks at an earlier start.
+`apply` still writes the whole log, and fails on a smaller file system. The members also stay paused if fewer than a quorum take the two snapshots, which a member with free space and two earlier snapshots on its own disk may omit.
 
 Omitting blocks in `apply`, with snapshots that the signers compute and sign, was designed and rejected. Take two groups with the same keys, configurations and log, in which only the archive's disk survives. In one, the other members
 embed a service, and in the other they do not. `sign` and `apply` have equal inputs in both. The first group's state exists only as the whole log, so omitting a block leaves its services `restoring` for good.
