@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The service gets exactly the block after the height that it last reported or applied, or a certified snapshot
-//!   above that height if the block is pruned or stays damaged.
+//!   above that height if the block is pruned or stays damaged or unconfirmed.
 //! - A service whose state is of another group, or above the log, gets nothing.
 //!
 //! Memory: one block.
@@ -52,6 +52,25 @@ pub(super) struct Applier {
     pub notifier: Notifier,
     /// The next block's height, and since when it has been unreadable.
     pub unreadable_since: Option<(u64, Instant)>,
+}
+
+/// Also returns the block's epoch.
+fn read_service_block(reader: &Reader, height: u64) -> Result<(ServiceBlock, u64), ReadError> {
+    let block = reader.read_block(height)?;
+    // The holder that supplied the record can have falsified `entry_replicas`.
+    if block.is_unconfirmed() {
+        return Err(ReadError::Damaged { height });
+    }
+    let messages = reader.read_messages(height, 0..block.messages.len(), usize::MAX)?;
+    let lanes = block.messages.iter().filter_map(|message| block.get_message_lane(message));
+    let service_block = ServiceBlock {
+        height,
+        timestamp_ms: block.summary.timestamp_ms,
+        first_index: block.summary.first_index,
+        messages,
+        entry_replicas: lanes.map(|lane| lane.get_owner()).collect(),
+    };
+    Ok((service_block, block.header.epoch))
 }
 
 impl Applier {
@@ -127,7 +146,7 @@ impl Applier {
             if !self.reader.wait_for_height(height, STORAGE_TIMEOUT) {
                 continue;
             }
-            parent_timestamp_ms = match self.read_block(height) {
+            parent_timestamp_ms = match read_service_block(&self.reader, height) {
                 Ok((block, epoch)) => {
                     self.apply_block(&block, epoch, parent_timestamp_ms).map(|()| Some(block.timestamp_ms))?
                 }
@@ -139,26 +158,6 @@ impl Applier {
             lock(&self.progress.health).outage = None;
         }
         Ok(())
-    }
-
-    /// Also returns the block's epoch.
-    fn read_block(&self, height: u64) -> Result<(ServiceBlock, u64), ReadError> {
-        let block = self.reader.read_block(height)?;
-        // The holder that repaired the record can have falsified `entry_replicas`.
-        let (first_height, unconfirmed_count, _) = self.reader.get_log_start();
-        if block.is_unconfirmed() && height >= first_height + unconfirmed_count {
-            return Err(ReadError::Damaged { height });
-        }
-        let messages = self.reader.read_messages(height, 0..block.messages.len(), usize::MAX)?;
-        let lanes = block.messages.iter().filter_map(|message| block.get_message_lane(message));
-        let service_block = ServiceBlock {
-            height,
-            timestamp_ms: block.summary.timestamp_ms,
-            first_index: block.summary.first_index,
-            messages,
-            entry_replicas: lanes.map(|lane| lane.get_owner()).collect(),
-        };
-        Ok((service_block, block.header.epoch))
     }
 
     fn apply_block(
@@ -292,6 +291,57 @@ impl Applier {
             };
             lock(&self.progress.queries).charge_time(started_at, started_at.elapsed());
             pending.reply.send(answer).ok();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_storage::StorageConfig;
+    use stockade_types::{
+        BlockHeader, DeliverySummary, FORMAT_VERSION, FinalBlock, LogRecord, MerkleTree, PublicKey,
+    };
+
+    use super::*;
+
+    fn create_first_block() -> FinalBlock {
+        let header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: Digest::ZERO,
+            epoch: 0,
+            view: 0,
+            height: 1,
+            parent: Digest::ZERO,
+            timestamp_ms: 0,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: None,
+        };
+        let summary = DeliverySummary {
+            previous: Digest::ZERO,
+            height: 1,
+            block: header.compute_digest(),
+            timestamp_ms: 0,
+            first_index: 0,
+            message_count: 0,
+            root: MerkleTree::from_leaves(Vec::new()).get_root(),
+        };
+        let (certificate, batches, messages, records, next_epoch) = Default::default();
+        FinalBlock { header, summary, certificate, batches, messages, records, next_epoch }
+    }
+
+    #[test]
+    fn refuses_an_unconfirmed_record_at_the_start_of_the_log() {
+        let block = create_first_block();
+        for (block, expected) in
+            [(block.to_unconfirmed(), Err(ReadError::Damaged { height: 1 })), (block, Ok(1))]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
+            let storage = stockade_storage::open(&config, drop).unwrap();
+            storage.writer.append(LogRecord::Final(block.into()));
+            assert!(storage.reader.wait_for_height(1, Duration::from_secs(60)));
+            assert_eq!(read_service_block(&storage.reader, 1).map(|(block, _)| block.height), expected);
         }
     }
 }
