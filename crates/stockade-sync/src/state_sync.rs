@@ -294,6 +294,37 @@ mod tests {
         }
     }
 
+    /// The replay of an archive stalls at height 5, below a damaged batch of the only other archive.
+    fn find_blocker_of_stalled_replay(stored_height_at_start: u64) -> Option<SyncBlocker> {
+        let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
+        let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
+        certifier.handle_inventory(ReplicaId::from_index(1), inventory);
+        let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
+        for (step, height) in (0..).zip([stored_height_at_start, 5, 5]) {
+            backfill.set_stored_history(StoredHistory {
+                first_height: 1,
+                unconfirmed_count: 0,
+                parent_summary: None,
+                final_height: height,
+                stored_height: height,
+                expired_height: 0,
+                is_space_low: false,
+            });
+            let context = create_context(&group, Instant(0) + HISTORY_TIMEOUT * step, height);
+            state_sync.select_snapshot(&context, &certifier, &backfill);
+        }
+        state_sync.get_blocker()
+    }
+
+    /// Open, see `journal/bug-lost-record-blocks-sync.md`.
+    #[test]
+    #[should_panic(expected = "the restarted archive refuses the snapshot")]
+    fn archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot() {
+        let expected = Some(SyncBlocker::Download(200));
+        assert_eq!(find_blocker_of_stalled_replay(0), expected);
+        assert_eq!(find_blocker_of_stalled_replay(5), expected, "the restarted archive refuses the snapshot");
+    }
+
     /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s. Returns whether the log then waits for a download.
     fn is_downloading_after_replay(
         has_retention: bool,

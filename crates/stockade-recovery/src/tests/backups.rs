@@ -115,6 +115,28 @@ fn rebuilds_a_damaged_block_record_and_keeps_the_blocks_after_it() {
 }
 
 #[test]
+fn rebuilds_an_unconfirmed_record_in_the_replay_range_instead_of_replaying_it() {
+    for has_proposal in [true, false] {
+        let fixture = Fixture::new();
+        let create_chain = || fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c"), (0, "d")]);
+        let (chain, mut stored) = (create_chain(), create_chain());
+        stored[1].block = stored[1].block.to_unconfirmed().into();
+        let proposed = if has_proposal { &chain[1..2] } else { &[] };
+        let records = [list_records(&stored[..1], proposed), list_records(&stored[1..], &[])].concat();
+        let backups = [fixture.write_disk(0, records, None)];
+        assert_eq!(backups[0].get_certified_height(), if has_proposal { 4 } else { 1 });
+        if has_proposal {
+            fixture.delete_disk(0);
+            let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+            fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+            fixture.check_recovery(&recovery, backup, &chain);
+            let reader = stockade_storage::open(&fixture.get_member(3).storage, drop).unwrap().reader;
+            assert!(!reader.read_block(2).unwrap().is_unconfirmed());
+        }
+    }
+}
+
+#[test]
 fn rebuilds_a_damaged_closing_block_from_its_epoch_proof() {
     let fixture = Fixture::new();
     let mut backups = [fixture.write_disk(0, list_records(&fixture.build_expiring_chain(1), &[]), None)];

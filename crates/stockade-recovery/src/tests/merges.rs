@@ -202,6 +202,27 @@ fn lets_a_disk_with_blocks_above_a_damaged_one_sign_the_plan_of_a_merged_backup(
     assert_eq!(fixture.get_member(0).list_replaced_logs().len(), 1);
 }
 
+/// Open, see `journal/bug-plan-silent-about-blocks-after-damage.md`.
+#[test]
+#[should_panic(expected = "the disk with a gap cannot sign")]
+fn lets_a_disk_with_blocks_above_a_gap_sign_the_plan_of_a_backup_that_ends_in_the_gap() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(9);
+    fixture.write_disk(0, list_records(&chain, &[]), None);
+    for directory in [fixture.get_backup_directory(0), fixture.get_member(0).storage.directory] {
+        for damaged in &chain[3..6] {
+            damage_pattern(&directory, &encode(&damaged.block.summary));
+        }
+    }
+    let mut backups =
+        vec![fixture.open_backup(0), fixture.write_disk(1, list_records(&chain[..5], &[]), None)];
+    backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).expect("the disk with a gap cannot sign");
+    fixture.check_recovery(&recovery, backup, &chain[..5]);
+    assert_eq!(fixture.get_member(0).list_replaced_logs().len(), 1);
+}
+
 #[test]
 fn takes_the_service_snapshot_above_a_damaged_block_from_a_shorter_backup() {
     for own_height in [None, Some(1)] {
