@@ -15,3 +15,7 @@ Test: `test_update_is_refused_only_for_a_duplicate_in_the_collation_of_the_index
 **Open.** The check starts after the block that creates those objects; see `bug-service-boolean-default-collision.md`.
 If the conflict is in the primary key, SQLite overwrites the kept row and leaves its index entries, which only a scan of each index finds.
 Expected failure: `test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the_delete_of_a_replace`.
+
+**Second find.** A model tester of the fixes updated 1,000 of 50,000 rows of a table with a partial UNIQUE index, which took all services down for 60 s.
+The check used a range, to which the planner preferred an index on a column of the predicate. It now uses an `IN` with one value, which is estimated like an equality, and the case takes 0.05 s on real processes.
+A `likelihood` on the range was not kept, since three other schemas scanned with it. Test: `test_unique_guard_scans_no_table`.

@@ -10,3 +10,7 @@ The parts are matched by all fields of their messages, since a recovered log can
 **Cost.** A part writes each changed row twice more. The undo takes time and disk space for the whole state. One more name is reserved.
 
 **Test.** `test_partly_committed_block_that_a_recovery_lost_is_undone`, `test_undone_block_leaves_none_of_its_rows_or_schema_changes` and `test_partly_committed_block_is_applied_again_if_its_time_differs`.
+
+**Second find.** A model tester of the fixes saw the undo drop an index that a message had created under 66b9789, since a restore creates only initial and recorded objects.
+The undo now takes the unrecorded indexes from the database. One that the lost part itself dropped or rewrote is still not restored.
+Test: `test_undone_block_keeps_an_index_that_a_message_created_in_a_released_database`. The tester's case passes on real processes.

@@ -56,8 +56,8 @@ pub enum ClientError {
     /// A recovery from backups has abandoned a block that the subscription had passed, so earlier indexes may now
     /// hold other messages. Subscribe again from the message count that the recovery's plan states.
     #[error(
-        "a recovery of the group has abandoned the block at height {height}; the indexes below {next_index} may \
-         now hold other messages"
+        "a recovery of the group may have abandoned the block at height {height}; the indexes below {next_index} \
+         may now hold other messages"
     )]
     HistoryReplaced {
         /// The height of the abandoned block.

@@ -3,6 +3,7 @@ import time
 from queue import SimpleQueue
 
 from stockade_client import workers
+from stockade_client.calls import CallSet
 
 
 def wait_until(condition):
@@ -33,3 +34,17 @@ def test_jobs_run_concurrently_and_idle_threads_are_reused_and_then_end(monkeypa
     assert len(used) == 8
     assert used <= existing
     wait_until(lambda: not any(thread.is_alive() for thread in used))
+
+
+def test_timeout_that_expires_before_the_wait_begins_does_not_block():
+    """`SimpleQueue.get` of CPython 3.11 then waits without a timeout."""
+
+    def poll_results():
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            CallSet(int).receive_result(1e-9)
+
+    thread = threading.Thread(target=poll_results, daemon=True)
+    thread.start()
+    thread.join(60)
+    assert not thread.is_alive()

@@ -1177,6 +1177,37 @@ def test_undone_block_leaves_none_of_its_rows_or_schema_changes(tmp_path, monkey
     check_copies(tmp_path, service, state, 3)
 
 
+@pytest.mark.parametrize("earlier_script", ["", "CREATE TABLE earlier (key PRIMARY KEY) WITHOUT ROWID"])
+def test_undone_block_keeps_an_index_that_a_message_created_in_a_released_database(tmp_path, earlier_script):
+    state = State(ScriptRunner(), create_released_database(tmp_path, "CREATE INDEX released ON items (value)"))
+    apply_statements(state, 2, earlier_script)
+    lost_part = ["CREATE TABLE lost (key PRIMARY KEY) WITHOUT ROWID", "INSERT OR ROLLBACK INTO lost VALUES (NULL)"]
+    with pytest.raises(OSError):
+        apply_statements(state, 3, *lost_part, "SELECT 'fail'")
+    apply_statements(state, 3, "SELECT 1")
+    query = b"SELECT name FROM sqlite_schema WHERE name IN ('released', 'lost')"
+    assert state.answer_query(query) == b"[('released',)]"
+
+
+@pytest.mark.parametrize(
+    "index", ["(email) WHERE status = 'active'", "(email) WHERE tenant = 1", "(lower(email), tenant)"]
+)
+def test_unique_guard_scans_no_table(tmp_path, index):
+    row_count, progress_calls = 20_000, []
+    service = ScriptRunner(f"""
+        CREATE TABLE users (tenant, id, email, status, credit, PRIMARY KEY (tenant, id)) WITHOUT ROWID;
+        CREATE TRIGGER audit AFTER DELETE ON users BEGIN SELECT 1; END;
+        CREATE UNIQUE INDEX by_email ON users {index};
+        CREATE INDEX by_status ON users (status);
+        WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {row_count})
+        INSERT INTO users SELECT 1, id, 'e' || id, 'active', 0 FROM ids
+    """)
+    state = State(service, tmp_path / "state")
+    state._database.set_progress_handler(lambda: progress_calls.append(None), 1)
+    assert apply_statements(state, 1, "UPDATE users SET credit = 1 WHERE tenant = 1 AND id = 7").results == [b"done"]
+    assert 0 < len(progress_calls) < row_count
+
+
 def test_partly_committed_block_is_applied_again_if_its_time_differs(tmp_path):
     with pytest.raises(OSError):
         apply_statements(State(CountingRunner(b"fail"), tmp_path / "state"), 1, *CONFLICTING_INSERTS[:2], "fail")

@@ -80,6 +80,8 @@ pub struct Log {
     pub recovered_epoch_version: u16,
     /// The replicas that answer `GetBlock` and `GetBlockRange` with `pruned`.
     pub pruned_replicas: Vec<usize>,
+    /// The replicas that answer requests for pages and blocks with `unavailable`.
+    pub unavailable_replicas: Vec<usize>,
     /// The error with which each replica answers `GetEpochs`.
     pub epoch_refusals: [Option<ErrorCode>; SERVER_COUNT],
     /// The time that each replica takes to answer `GetEpochs`.
@@ -336,6 +338,9 @@ fn create_malformed_status() -> Status {
 
 impl MockReplica {
     fn check_retention(&self) -> Result<(), Status> {
+        if self.log.lock().unwrap().unavailable_replicas.contains(&self.index) {
+            return Err(create_refusal(ErrorCode::Unavailable));
+        }
         let is_pruned = self.log.lock().unwrap().behaviors[self.index] == Behavior::PruneLog;
         if is_pruned { Err(create_refusal(ErrorCode::Pruned)) } else { Ok(()) }
     }
@@ -595,6 +600,7 @@ impl MockGroup {
             stale_replicas: Vec::new(),
             recovered_epoch_version: RECOVERED_EPOCH_VERSION,
             pruned_replicas: Vec::new(),
+            unavailable_replicas: Vec::new(),
             epoch_refusals: Default::default(),
             epoch_delays: Default::default(),
             epoch_request_counts: [0; SERVER_COUNT],

@@ -154,3 +154,23 @@ async fn subscription_fails_if_the_certificate_of_a_recovery_proves_a_block_that
         assert_eq!(result, Err(ClientError::HistoryReplaced { height: 1, next_index: 1 }));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a kept block is reported as replaced")]
+async fn subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a_recovery() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().append_block(1, &[]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+    {
+        let mut log = group.lock_log();
+        (0..4).for_each(|_| log.append_block(0, &[]));
+        log.recover_from_height(5);
+        log.append_block(2, &[]);
+        (log.pruned_replicas, log.unavailable_replicas) = (vec![0, 1, 2], vec![3]);
+    }
+    let result = tokio::time::timeout(Duration::from_secs(60), subscription.receive_messages()).await;
+    group.lock_log().unavailable_replicas.clear();
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
+    assert!(result.is_err(), "a kept block is reported as replaced");
+}

@@ -52,6 +52,9 @@ use crate::snapshot::get_unix_ms;
 
 /// The HTTP/2 receive window of a connection, which only a client that stops reading results can fill.
 const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
+/// Without this limit the kernel accepts data in bursts of up to a megabyte, between which a slow reader appears idle.
+#[cfg(target_os = "linux")]
+const MAX_SOCKET_UNSENT_BYTES: u32 = 32 << 10;
 /// The window of up to [`MAX_LARGE_WINDOWS`] HTTP/2 connections. A connection uploads one window per round trip.
 const LARGE_WINDOW_BYTES: u32 = 1 << 20;
 pub(super) const MAX_LARGE_WINDOWS: usize = 16;
@@ -227,6 +230,8 @@ impl Server {
         let (mut refusal, mut charge) = (admission.as_ref().err().cloned(), admission.ok());
         // This fails only for a socket that is already closed.
         let _ = socket.set_nodelay(true);
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_SOCKET_UNSENT_BYTES);
         let Some(mut tls) = self.api.tls.clone() else {
             return self.serve_http(socket, address_client, ClientRole::Write, refusal).await;
         };

@@ -26,8 +26,12 @@ use super::{
 
 /// The HTTP library holds at most two chunks of a stream.
 const CHUNK_BYTES: usize = 16 << 10;
-/// A page can be evicted once no chunk of it was taken for this long.
-const EVICTION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A page can be evicted once its client has taken no chunk of any page for this long. While the client's link is busy,
+/// an eviction would only admit another page to share it, until no page arrives within the subscriber's timeout.
+const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A page can also be evicted once no chunk of it was taken for this long.
+const PAGE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const EVICTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Pages are evicted while a limit of unsent bytes is used beyond this share.
 const EVICTION_PERCENT: usize = 50;
 
@@ -71,13 +75,13 @@ impl Content {
 
 async fn evict_when_stalled(client: Arc<ClientQuota>, content: Arc<Mutex<Content>>) {
     loop {
-        sleep(EVICTION_TIMEOUT / 2).await;
+        sleep(EVICTION_CHECK_INTERVAL).await;
         let mut content = lock(&content);
         let Content::Loaded { message, used_at, .. } = &*content else { return };
         let budgets = [&client.subscription_bytes, &client.unsent_bytes];
-        if used_at.elapsed() >= EVICTION_TIMEOUT
-            && budgets.iter().any(|budget| budget.check_room(0, EVICTION_PERCENT).is_err())
-        {
+        let is_stalled = lock(&client.chunk_taken_at).elapsed() >= CLIENT_IDLE_TIMEOUT
+            || used_at.elapsed() >= PAGE_IDLE_TIMEOUT;
+        if is_stalled && budgets.iter().any(|budget| budget.is_used_beyond(EVICTION_PERCENT)) {
             *content = Content::Evicted(hash_page(message));
         }
     }
@@ -117,6 +121,7 @@ impl PageBuffer {
         let remainder = &message[message.len() - self.remaining_bytes..];
         let bytes = remainder[..remainder.len().min(CHUNK_BYTES)].to_vec();
         *used_at = Instant::now();
+        *lock(&self.client.chunk_taken_at) = *used_at;
         self.remaining_bytes -= bytes.len();
         if !self.is_empty() && self.eviction_task.is_empty() {
             self.eviction_task.spawn(evict_when_stalled(self.client.clone(), self.content.clone()));
@@ -137,5 +142,42 @@ impl PageBuffer {
         *content = Content::new(&self.client, message, charge);
         self.eviction_task = JoinSet::new();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{
+        ApiConfig,
+        quota::{ClientKey, Quotas},
+    };
+
+    fn create_buffer(quotas: &Quotas, host: u8, page_bytes: usize) -> PageBuffer {
+        let client = quotas.get_client(ClientKey::from_address([127, 0, 0, host].into()));
+        let page = proto::Page { block_proof: vec![0; page_bytes].into(), ..Default::default() };
+        PageBuffer::new(client.clone(), &page, client.subscription_bytes.force_charge(page_bytes))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pages_that_share_a_slow_link_are_kept_unless_they_are_not_read() {
+        let quotas = Quotas::new(&ApiConfig::default());
+        let mut buffers: Vec<_> = (0..6).map(|_| create_buffer(&quotas, 1, 1 << 20)).collect();
+        assert!(buffers[5].take_chunk().is_some());
+        for index in (0..5).cycle().take(30) {
+            assert!(buffers[index].take_chunk().is_some());
+            sleep(Duration::from_millis(500)).await;
+        }
+        assert!(buffers[5].take_chunk().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_pages_within_the_basic_share_are_evicted() {
+        let quotas = Quotas::new(&ApiConfig::default());
+        let mut buffers: Vec<_> = (0..80).map(|host| create_buffer(&quotas, host, 200_000)).collect();
+        assert_eq!(buffers.iter_mut().filter_map(PageBuffer::take_chunk).count(), 80);
+        sleep(Duration::from_secs(2)).await;
+        let kept_count = buffers.iter_mut().filter_map(PageBuffer::take_chunk).count();
+        assert_eq!(kept_count, ApiConfig::default().max_unsent_bytes / 2 / 200_000);
     }
 }

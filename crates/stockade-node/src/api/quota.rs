@@ -15,7 +15,7 @@ use std::{
 };
 
 use stockade_types::Digest;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     ApiConfig,
@@ -72,6 +72,11 @@ impl Budget {
 
     pub fn get_used(&self) -> usize {
         self.used.load(Relaxed)
+    }
+
+    /// Returns whether more than `percent` of the limit or of the parent's limit is used.
+    pub fn is_used_beyond(&self, percent: usize) -> bool {
+        self.list_levels().any(|level| level.get_used() > level.limit.saturating_mul(percent) / 100)
     }
 
     /// Fails unless `amount` more fits within `percent` of the limit, and of the part of the parent's limit that is
@@ -181,6 +186,8 @@ pub(super) struct ClientQuota {
     pub unsent_bytes: Arc<Budget>,
     /// The part of `unsent_bytes` that subscriptions may use. A subscriber may need a response before it reads on.
     pub subscription_bytes: Arc<Budget>,
+    /// When the HTTP library last took a chunk of any subscription of the client.
+    pub chunk_taken_at: Mutex<Instant>,
     pub subscriptions: Arc<Budget>,
     pub large_windows: Arc<Budget>,
     pub http2_bytes: Arc<Budget>,
@@ -262,6 +269,7 @@ impl Quotas {
                 config.client_max_unsent_bytes,
                 Some(&self.unsent_bytes),
             ),
+            chunk_taken_at: Mutex::new(Instant::now()),
             subscription_bytes: Budget::new(
                 "client_max_unsent_bytes",
                 config.client_max_unsent_bytes / 8 * 7,

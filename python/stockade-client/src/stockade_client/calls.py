@@ -1,7 +1,7 @@
 """Concurrent blocking calls to replicas. An abandoned call ends at its own timeout."""
 
 from collections.abc import Callable
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 from typing import Generic, TypeVar
 
 from .failures import REPLICA_ERRORS, ReplicaError, convert_error
@@ -13,7 +13,8 @@ T = TypeVar("T")
 class CallSet(Generic[T]):
     def __init__(self, call: Callable[[int], T]) -> None:
         self._call = call
-        self._results: SimpleQueue[tuple[int, T | Exception]] = SimpleQueue()
+        # `SimpleQueue.get` of CPython 3.11 can block forever if its timeout is short.
+        self._results: Queue[tuple[int, T | Exception]] = Queue()
         self.open_count = 0
 
     def start_call(self, replica: int) -> None:

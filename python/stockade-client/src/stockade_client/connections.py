@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from queue import SimpleQueue
+from queue import Queue
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import grpc
@@ -82,7 +82,7 @@ class StreamCall(Protocol):
 class Stream:
     """Puts a call's responses, and finally a `ReplicaError`, on `events`, so that a thread can wait with a timeout."""
 
-    def __init__(self, replica: int, call: StreamCall, events: SimpleQueue[tuple["Stream", Any]]) -> None:
+    def __init__(self, replica: int, call: StreamCall, events: Queue[tuple["Stream", Any]]) -> None:
         self.replica = replica
         # When the newest response arrived. The next one replaces it only after `acknowledge_response`.
         self.received_at = 0.0
@@ -91,7 +91,7 @@ class Stream:
         self._is_cancelled = False
         threading.Thread(target=self._forward_responses, args=(events,), name="stockade-stream", daemon=True).start()
 
-    def _forward_responses(self, events: SimpleQueue[tuple["Stream", Any]]) -> None:
+    def _forward_responses(self, events: Queue[tuple["Stream", Any]]) -> None:
         try:
             for response in self._call:
                 self._credit.acquire()

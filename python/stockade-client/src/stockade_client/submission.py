@@ -9,7 +9,7 @@ Memory: the chunk, once for each of at most f + 1 concurrent attempts.
 import time
 from collections import defaultdict
 from contextlib import suppress
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 from typing import Any
 
 from . import stockade_pb2 as pb
@@ -67,7 +67,7 @@ class ChunkSubmission:
         self._message_ids = [message.compute_id(connections.group.group_id) for message in messages]
         self._pending = set(range(len(messages)))
         self._results: dict[int, Receipt | StockadeError] = {}
-        self._events: SimpleQueue[tuple[Stream, Any]] = SimpleQueue()
+        self._events: Queue[tuple[Stream, Any]] = Queue()
         # The unanswered tags of each attempt, in order of start time.
         self._attempts: dict[Stream, set[int]] = {}
         self._attempt_epochs: dict[Stream, Epoch] = {}

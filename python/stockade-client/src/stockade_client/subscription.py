@@ -9,7 +9,7 @@ Memory: three pages.
 import math
 import time
 from collections import deque
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 from typing import Any, Self
 
 from .connections import RETRY_DELAY_S, Connections, LogPosition, Stream
@@ -38,7 +38,7 @@ class Subscription:
         # The value of `_stream_index` when this round began.
         self._round_index = from_index
         self._buffer: deque[LogMessage] = deque()
-        self._events: SimpleQueue[tuple[Stream, Any]] = SimpleQueue()
+        self._events: Queue[tuple[Stream, Any]] = Queue()
         self._stream: Stream | None = None
         self._is_closed = False
         # Since the last progress.
@@ -146,7 +146,7 @@ class Subscription:
         try:
             if position and not confirm_block(connections, self._checker, position):
                 raise HistoryReplacedError(
-                    f"a recovery of the group has abandoned the block at height {position.summary.height}; "
+                    f"a recovery of the group may have abandoned the block at height {position.summary.height}; "
                     f"the indexes below {self._stream_index} may now hold other messages"
                 )
         except UnavailableError as error:
@@ -203,7 +203,7 @@ class Subscription:
 
     def _open_stream(self, replica: int) -> Stream:
         # A new queue drops what the previous stream had sent.
-        self._events, self._waiting_since, self._stream_limit_index = SimpleQueue(), None, self._limit_index
+        self._events, self._waiting_since, self._stream_limit_index = Queue(), None, self._limit_index
         call = self._connections.start_subscription(replica, self._stream_index, PAGE_LIMITS[self._limit_index])
         return Stream(replica, call, self._events)
 

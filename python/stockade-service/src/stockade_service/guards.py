@@ -56,8 +56,9 @@ def format_unique_guard(database: Connection, table: str, key_collations: dict[s
         comparisons = []
         for rank, (term, rule) in enumerate(terms, 1):
             value = f"(SELECT {term} {rows} AND {key_condition})"
-            # With only equalities, SQLite would stop at the first row of a UNIQUE index.
-            comparison = f"= {value}" if rank < len(terms) else f"BETWEEN {value} AND {value}"
+            # With only equalities, SQLite would stop at the first row of a UNIQUE index. The planner estimates one row
+            # for this IN too, whereas it would prefer any index on a column of `predicate` to a range.
+            comparison = f"= {value}" if rank < len(terms) else f"IN (+{value})"
             comparisons.append(f"({term}) COLLATE {quote_name(rule)} {comparison}")
         condition = f"(SELECT (SELECT count(*) > 1 {rows} AND {' AND '.join(comparisons)}) FROM ({key_query}))"
         if statement:

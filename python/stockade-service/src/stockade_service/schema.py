@@ -281,6 +281,14 @@ def list_rewritten_triggers(database: Connection, initial: Connection, has_renam
     return {("trigger", name) for name in rewritten_names} if has_difference else set()
 
 
+def list_local_objects(database: Connection, initial: Objects) -> Objects:
+    """Return `initial` with the unrecorded indexes of `database`, which messages may have changed in a past release."""
+    recorded_keys = set(database.run_statement(f"SELECT type, name FROM {SCHEMA_TABLE}"))
+    objects = list_objects(database)
+    keys = [key for key in initial | objects if key[0] == "index" and key not in recorded_keys]
+    return apply_changes(initial, {key: objects.get(key, "") for key in keys})
+
+
 def apply_changes(initial: Objects, changes: Objects) -> Objects:
     """An initial index keeps its position. Every other changed object follows the unchanged ones of its type."""
     objects = {key: sql for key, sql in initial.items() if key not in changes or key[0] == "index"} | changes

@@ -172,7 +172,7 @@ class State:
                 database.rollback()
             snapshot.write(KEPT_INTEGERS_ROW)
             snapshot.seek(0)
-            self.restore_snapshot(height - 1, snapshot)
+            self.restore_snapshot(height - 1, snapshot, schema.list_local_objects(database, self._initial_objects))
 
     def bind_group(self, group_id: bytes) -> tuple[int, bytes]:
         """Store `group_id` unless the state has a group, and return the applied height and the state's group."""
@@ -312,7 +312,8 @@ class State:
             if has_kept_integers(database, columns):
                 yield KEPT_INTEGERS_ROW
 
-    def restore_snapshot(self, height: int, snapshot: IO[bytes]) -> None:
+    def restore_snapshot(self, height: int, snapshot: IO[bytes], initial_objects: schema.Objects | None = None) -> None:
+        """`initial_objects` overrides the objects to which the snapshot's schema changes apply."""
         if (header := snapshot.readline(len(SNAPSHOT_HEADER))) != SNAPSHOT_HEADER:
             raise ValueError(f"the snapshot starts with {header!r} instead of {SNAPSHOT_HEADER!r}")
         with self._lock:
@@ -321,13 +322,13 @@ class State:
             self._database.run_statement("PRAGMA foreign_keys = OFF")
             try:
                 with self._open_transaction() as database:
-                    self._restore_rows(snapshot)
+                    self._restore_rows(snapshot, initial_objects)
                     clear_partial_block(database)
                     database.run_statement(f"UPDATE {PROGRESS_TABLE} SET height = ?", height)
             finally:
                 self._database.run_statement(f"PRAGMA foreign_keys = {has_foreign_keys}")
 
-    def _restore_rows(self, snapshot: IO[bytes]) -> None:
+    def _restore_rows(self, snapshot: IO[bytes], initial_objects: schema.Objects | None) -> None:
         database, rows = self._database, map(decode_row, snapshot)
         leading_rows = []
         for table, values in rows:
@@ -337,7 +338,7 @@ class State:
         record = sorted(row for table, row in leading_rows if table == SCHEMA_TABLE)
         changes = {(str(kind), str(name)): str(statement) for _, kind, name, statement in record}
         is_changed = database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone()
-        initial_objects = self._initial_objects if is_changed else schema.list_objects(database)
+        initial_objects = (initial_objects or self._initial_objects) if is_changed else schema.list_objects(database)
         objects = [(kind, sql) for (kind, _), sql in schema.apply_changes(initial_objects, changes).items()]
         drop_digest_triggers(database)
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
