@@ -19,3 +19,7 @@ Expected failure: `test_update_of_a_primary_key_keeps_the_index_intact_if_a_trig
 **Second find.** A model tester of the fixes updated 1,000 of 50,000 rows of a table with a partial UNIQUE index, which took all services down for 60 s.
 The check used a range, to which the planner preferred an index on a column of the predicate. It now uses an `IN` with one value, which is estimated like an equality, and the case takes 0.05 s on real processes.
 A `likelihood` on the range was not kept, since three other schemas scanned with it. Test: `test_unique_guard_scans_no_table`.
+
+**Third find.** With `PRAGMA legacy_alter_table`, a rename left the old table name in the check, and the next UPDATE stopped all services. The check now exists only for a DELETE trigger with `RAISE(IGNORE)`; SQLite itself refuses a row that a trigger inserts again or moves.
+With that pragma there is no check, so the first bug remains there, as in 66b9789. The tester's case passes on real processes.
+Tests: `test_table_with_a_delete_trigger_can_be_updated_after_a_legacy_rename` and `test_unique_guard_exists_only_for_a_trigger_that_can_keep_a_deleted_row`.

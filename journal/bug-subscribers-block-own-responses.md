@@ -16,3 +16,16 @@ The HTTP library held each unread page whole. It now gets chunks of 16 KiB. Whil
 A stream ends as `unavailable` if that page then differs. A `Read` whose room another client takes meanwhile is repeated with a smaller page.
 The cost is one more copy of each page, and one more read per eviction.
 Tests: `subscriber_receives_pages_beside_stalled_ones_of_its_address` and `stalled_subscribers_receive_every_message_after_their_pages_were_evicted`.
+
+**Third find.** The same tester shared a downlink of 1 to 2 MB/s among subscriptions with large messages. They counted as stalled, and each eviction admitted another page, until none arrived within its timeout.
+A page is now evicted once its client has taken no chunk of any page for 1 s, or none of that page for 10 s. That alone left the last case below at 0 MB, because the kernel accepted data in large bursts. API sockets now have a `TCP_NOTSENT_LOWAT` of 32 KiB.
+
+| Delivered MB, one run each | Without eviction | After 200 ms | Now |
+|---|---|---|---|
+| 16 Python subscriptions, 2 MB messages | 126 | 12 | 118 |
+| 32 Python subscriptions, 1.1 MB messages | 116 | 8 | 104 |
+| 48 Rust subscribers, 2 MB messages | 98 | 0 | 96 |
+
+The cost is that stalled pages hold their room for 1 to 10 s, and that a response to a slow reader stays charged for longer.
+Pages within a client's share of the reserve were never evicted, so 100 stalled addresses blocked all reads. The eviction now tests the replica's use itself.
+Tests: `pages_that_share_a_slow_link_are_kept_unless_they_are_not_read` and `stalled_pages_within_the_basic_share_are_evicted`. Only the tester's script covers the socket option.

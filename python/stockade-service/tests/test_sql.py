@@ -1196,7 +1196,7 @@ def test_unique_guard_scans_no_table(tmp_path, index):
     row_count, progress_calls = 20_000, []
     service = ScriptRunner(f"""
         CREATE TABLE users (tenant, id, email, status, credit, PRIMARY KEY (tenant, id)) WITHOUT ROWID;
-        CREATE TRIGGER audit AFTER DELETE ON users BEGIN SELECT 1; END;
+        CREATE TRIGGER keep_rows BEFORE DELETE ON users BEGIN SELECT RAISE(IGNORE); END;
         CREATE UNIQUE INDEX by_email ON users {index};
         CREATE INDEX by_status ON users (status);
         WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {row_count})
@@ -1206,6 +1206,46 @@ def test_unique_guard_scans_no_table(tmp_path, index):
     state._database.set_progress_handler(lambda: progress_calls.append(None), 1)
     assert apply_statements(state, 1, "UPDATE users SET credit = 1 WHERE tenant = 1 AND id = 7").results == [b"done"]
     assert 0 < len(progress_calls) < row_count
+
+
+GUARDED_SCHEMA = """
+    CREATE TABLE items (owner, key, value UNIQUE, PRIMARY KEY (key, owner)) WITHOUT ROWID;
+    CREATE TRIGGER on_delete {} DELETE ON items BEGIN {}; END;
+    INSERT INTO items VALUES (1, 1, 'a'), (1, 2, 'b')
+"""
+
+
+@pytest.mark.parametrize("body", ["SELECT 1", "SELECT RAISE(IGNORE)"])
+def test_table_with_a_delete_trigger_can_be_updated_after_a_legacy_rename(tmp_path, body):
+    service = ScriptRunner("PRAGMA legacy_alter_table = ON;" + GUARDED_SCHEMA.format("BEFORE", body))
+    script = "ALTER TABLE items RENAME TO renamed; UPDATE renamed SET value = key"
+    assert apply_statements(State(service, tmp_path / "state"), 1, script).results == [b"done"]
+
+
+@pytest.mark.parametrize(
+    ("timing", "body", "guard_count"),
+    [
+        ("AFTER", "SELECT count(*) FROM items", 0),
+        ("BEFORE", "SELECT RAISE(ABORT, 'ignore')", 0),
+        ("", "SELECT RAISE ( IGNORE )", 1),
+        ("AFTER", 'INSERT INTO "Items" VALUES (OLD.owner, OLD.key, OLD.value)', 0),
+        ("BEFORE", "UPDATE items SET key = 9 WHERE key = OLD.key", 0),
+    ],
+)
+def test_unique_guard_exists_only_for_a_trigger_that_can_keep_a_deleted_row(tmp_path, timing, body, guard_count):
+    state = State(ScriptRunner(GUARDED_SCHEMA.format(timing, body)), tmp_path / "state")
+    apply_statements(state, 1, "UPDATE OR REPLACE items SET value = 'a' WHERE key = 2")
+    assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
+    query = "SELECT count(*) FROM temp.sqlite_schema WHERE name LIKE '% GUARD'"
+    assert state._database.run_statement(query).fetchall() == [(guard_count,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="legacy_alter_table disables the UNIQUE guard")
+def test_update_keeps_the_index_intact_with_legacy_alter_table(tmp_path):
+    script = "PRAGMA legacy_alter_table = ON;" + GUARDED_SCHEMA.format("BEFORE", "SELECT RAISE(IGNORE)")
+    state = State(ScriptRunner(script), tmp_path / "state")
+    apply_statements(state, 1, "UPDATE OR REPLACE items SET value = 'a' WHERE key = 2")
+    assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
 
 
 def test_partly_committed_block_is_applied_again_if_its_time_differs(tmp_path):

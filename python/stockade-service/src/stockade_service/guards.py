@@ -33,11 +33,21 @@ def format_default_guard(database: Connection, table: str) -> Iterator[str]:
     return format_guard("BEFORE", table, conditions, cause)
 
 
+def can_keep_deleted_row(statement: str) -> bool:
+    """Return whether `statement` creates a DELETE trigger that calls `RAISE(IGNORE)`."""
+    tokens = normalize_statement(statement)
+    has_ignore = ("raise", "(", "ignore") in zip(tokens, tokens[1:], tokens[2:], strict=False)
+    return has_ignore and tokens[tokens.index("on") - 1] == "delete"
+
+
 def format_unique_guard(database: Connection, table: str, key_collations: dict[str, str]) -> Iterator[str]:
     """With a composite primary key, SQLite misses a conflicting row that the DELETE trigger of a REPLACE has kept."""
     query = "SELECT sql FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE"
     triggers = database.run_statement(query, table).fetchall() if len(key_collations) > 1 else []
-    if not any("delete" in normalize_statement(statement) for (statement,) in triggers):
+    if not any(can_keep_deleted_row(statement) for (statement,) in triggers):
+        return
+    # A rename would leave the old name of `table` in the guard, and the next UPDATE would fail its block.
+    if database.read_pragma("legacy_alter_table"):
         return
     # The key is selected outside the scope of `table`, whose name can shadow NEW.
     aliases = {name: f"stockade_key_{index}" for index, name in enumerate(key_collations)}
