@@ -88,6 +88,11 @@ impl Reader {
         self.shared.blocks.get_damaged_heights()
     }
 
+    /// Returns the heights that were repaired with a record that [`FinalBlock::is_unconfirmed`]; at most 1,024.
+    pub fn get_unconfirmed_repairs(&self) -> Vec<u64> {
+        self.shared.blocks.get_unconfirmed_repairs()
+    }
+
     /// Fails if a read has failed since the last call, in which case a block that seemed damaged may be intact.
     pub fn check_reads(&self) -> Result<(), StorageError> {
         self.shared.blocks.disk.check_reads()
@@ -230,13 +235,18 @@ impl Reader {
 
     /// Searches the retained history, up to at least the final height at the time of the call.
     pub fn find_message(&self, message_id: Digest) -> IdLookup {
-        self.find_recent_message(message_id, &|_| false)
+        self.find_recent_message(message_id, &|_| false, &|_| false)
     }
 
     /// Like [`Self::find_message`], but needs no index of the blocks below a height for which `is_later` holds. It must
-    /// hold only if none of those blocks can deliver the message.
-    pub fn find_recent_message(&self, message_id: Digest, is_later: &dyn Fn(u64) -> bool) -> IdLookup {
-        self.shared.ids.find_message(message_id, is_later)
+    /// hold only if none of those blocks can deliver the message. `is_expired` does the same for the blocks above a height.
+    pub fn find_recent_message(
+        &self,
+        message_id: Digest,
+        is_later: &dyn Fn(u64) -> bool,
+        is_expired: &dyn Fn(u64) -> bool,
+    ) -> IdLookup {
+        self.shared.ids.find_message(message_id, is_later, is_expired)
     }
 }
 
