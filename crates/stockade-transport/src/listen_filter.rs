@@ -267,6 +267,18 @@ mod tests {
         }
     }
 
+    /// Three addresses per member exceed the kernel's instruction limit. One exceeds a `net.core.optmem_max` of 20480.
+    #[test]
+    #[should_panic(expected = "the kernel refuses the filter")]
+    fn attaches_the_filter_of_the_largest_group() {
+        let socket = Socket::listen("127.0.0.1:0".parse().unwrap(), 1 << 17).unwrap();
+        let addresses = vec![socket.get_local_address().unwrap(); 3];
+        let indexes = 1..stockade_types::MAX_MEMBERS;
+        let members = indexes.map(|index| create_rule(index as u8, addresses.clone(), true)).collect();
+        let rules = FilterRules { members, admits_others: false };
+        ListenFilter::default().apply_rules(&socket, Some(rules)).expect("the kernel refuses the filter");
+    }
+
     #[test]
     fn refused_program_leaves_no_earlier_one_attached() {
         let mut socket = Socket::listen("127.0.0.1:0".parse().unwrap(), 1 << 17).unwrap();
