@@ -4,8 +4,8 @@ A model tester of the core found it on real processes, also in `66b9789`. One ar
 
 **Cause.** Each replayed block restarted the timeout after which a replica downloads a snapshot.
 
-**Fix.** While `f + 1` members have pruned its next block, a replica with `retention_s` measures its replay over 5 s. Below two blocks per `block_interval_ms` it downloads a certified snapshot, if one is offered.
-Late blocks do not cancel that download. The rule uses no claimed height, and a faster replay ends within about the duration of the outage.
+**Fix.** While `f + 1` members have pruned its next block, a replica with `retention_s` measures its lag behind the height that `f + 1` peers claim. If that does not shrink in 5 s, it downloads a certified snapshot, if one is offered.
+Late blocks do not cancel that download.
 
 A download had the same flaw: after the correct members had deleted the snapshot, a hostile holder could prolong it with one chunk per 5 s. The replica now changes to the newest snapshot
 once that has `f + 1` holders and its own has fewer. This was found by reading.
@@ -13,3 +13,14 @@ once that has `f + 1` holders and its own has fewer. This was found by reading.
 **Cost.** A replica with `retention_s` that replays slowly from honest archives now replaces its log and fetches its retained blocks again. A replica without `retention_s` still depends on the rate of the archives.
 
 **Tests.** `downloads_a_snapshot_if_the_only_holder_of_pruned_blocks_is_slow` and `replaces_the_download_of_a_snapshot_that_only_f_peers_still_hold`. In the tester's script the member is ready after 7 s.
+
+## Two regressions of the first rule
+
+A model tester of the fixes found both on real processes. The first rule required two blocks per `block_interval_ms`. A replay of large blocks that gained on an idle group was abandoned for a download
+that restarted with each new snapshot. The only member with a service restored a snapshot without service state, and its service stayed `restoring`.
+
+**Fix.** The rule compares lags. A suspended replay resumes if its download is replaced or times out. It also resumes, and is not suspended again, if the manifest lacks the state of the replica's service.
+
+**Cost.** A hostile holder that serves just above the group's block rate prolongs a replay. Each failed download costs 5 s of replay before the next.
+
+**Tests.** `keeps_a_slow_replay_that_gains_on_an_idle_group`, `resumes_a_suspended_replay_if_the_holders_delete_the_snapshot` and `keeps_a_slow_replay_if_the_snapshot_lacks_the_state_of_the_service`.

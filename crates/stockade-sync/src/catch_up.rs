@@ -317,6 +317,7 @@ impl CatchUp {
                 // At a start, this input follows the stored snapshots and precedes the service's first block.
                 self.create_recovery_snapshots(context);
             }
+            ServiceInput::ServiceConfigured => self.state_sync.record_service(),
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(),
@@ -480,6 +481,7 @@ impl CatchUp {
         self.certifier.set_unconfirmed_count(first_confirmed_height - self.backfill.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
+        self.state_sync.set_group_height(self.vouched_claim);
         let output = self.state_sync.select_snapshot(context, &self.certifier, &self.backfill);
         self.group_space = self.certifier.update_group_space(newest, self.replica);
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));

@@ -4,6 +4,8 @@
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
 //! deletes the stored blocks, so a replica without retention does it only while it stores none, or
 //! if damage at the peers that it has just copied them from ends its first replay.
+//! A replay that makes progress is suspended for its rate only if its lag does not shrink. It resumes if that download
+//! fails, or lacks the state of the replica's service.
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
@@ -19,16 +21,23 @@ use crate::{
 #[derive(Debug, Default)]
 pub(crate) struct StateSync {
     has_retention: bool,
+    has_service: bool,
+    /// The greatest height that `f + 1` peers claim, or 0.
+    group_height: u64,
     /// Whether the replica started without blocks and has not caught up since. `None` until the driver reports its disk.
     is_initial_sync: Option<bool>,
     /// Verified chunks that the driver has not written yet.
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
     pruned_since: Option<(u64, Instant)>,
-    /// The final height and the time at the start of the current [`REPLAY_WINDOW`], while the next block is pruned.
+    /// The lag in blocks and the time at the start of the current [`REPLAY_WINDOW`], while the next block is pruned.
     replay_window_start: Option<(u64, Instant)>,
-    /// Whether the replay was below twice the highest block rate in the previous window.
+    /// Whether the lag did not shrink in the previous window.
     is_replay_slow: bool,
+    /// Whether only `is_replay_slow` caused the current `blocker`.
+    is_replay_suspended: bool,
+    /// Whether a snapshot has lacked the service's state since the next block was first pruned.
+    is_service_state_missing: bool,
     /// Set once nobody has supplied that block in time.
     blocker: Option<SyncBlocker>,
     /// The lowest height of a snapshot from which the service can continue, while the disk has none.
@@ -54,6 +63,14 @@ fn needs_snapshot_to_prune(
 impl StateSync {
     pub fn set_retention(&mut self, has_retention: bool) {
         self.has_retention = has_retention;
+    }
+
+    pub fn record_service(&mut self) {
+        self.has_service = true;
+    }
+
+    pub fn set_group_height(&mut self, group_height: u64) {
+        self.group_height = group_height;
     }
 
     pub fn has_retention(&self) -> bool {
@@ -111,22 +128,27 @@ impl StateSync {
         self.unwritten_count = self.unwritten_count.saturating_sub(1);
     }
 
-    /// The holders of pruned blocks may all be hostile. At twice the highest block rate, a replay takes no longer than
-    /// the outage did. Late blocks do not cancel a download that makes progress.
+    /// The holders of pruned blocks may all be hostile. Late blocks do not cancel a download that makes progress.
     fn measure_replay(&mut self, context: &SyncContext, is_pruned: bool) {
-        if !is_pruned {
+        let (now, lag_blocks) = (context.now, self.group_height.saturating_sub(context.position.height));
+        self.is_service_state_missing &= is_pruned;
+        if !is_pruned || lag_blocks == 0 || self.is_service_state_missing {
             (self.replay_window_start, self.is_replay_slow) = (None, false);
             return;
         }
-        let (now, height) = (context.now, context.position.height);
-        let (start_height, started_at) = *self.replay_window_start.get_or_insert((height, now));
+        let (start_lag_blocks, started_at) = *self.replay_window_start.get_or_insert((lag_blocks, now));
         if now - started_at >= REPLAY_WINDOW {
-            let block_interval_ms = context.position.epochs.get_newest().epoch.parameters.block_interval_ms;
-            let min_block_count = 2 * (now - started_at).as_millis() as u64 / block_interval_ms;
-            self.is_replay_slow = height < start_height + min_block_count
-                || (self.is_replay_slow && self.is_replacing_log(now));
-            self.replay_window_start = Some((height, now));
+            self.is_replay_slow =
+                lag_blocks >= start_lag_blocks || (self.is_replay_slow && self.is_replacing_log(now));
+            self.replay_window_start = Some((lag_blocks, now));
         }
+    }
+
+    /// Also restarts [`HISTORY_TIMEOUT`] and [`REPLAY_WINDOW`], since no block was requested during the download.
+    fn resume_replay(&mut self) {
+        let service_height = self.service_height;
+        self.cancel_download();
+        self.service_height = service_height;
     }
 
     /// Starts, replaces, cancels or completes the download.
@@ -155,6 +177,9 @@ impl StateSync {
         let previous_blocker = self.blocker.take();
         let lacks_space = (backfill.get_stored_history())
             .is_some_and(|stored| needs_snapshot_to_prune(stored, height, certifier, threshold));
+        if previous_blocker.is_none() {
+            self.is_replay_suspended = prefers_snapshot && !is_stalled && !lacks_space;
+        }
         let min_height = if !is_stalled && !prefers_snapshot && !lacks_space {
             self.service_height
         } else if self.has_retention
@@ -185,6 +210,14 @@ impl StateSync {
                     && (has_correct_holder(&download.id)
                         || !candidates.first().is_some_and(has_correct_holder)))
         });
+        if let Some(download) = self.download.as_ref().filter(|_| self.is_replay_suspended) {
+            self.is_service_state_missing = self.has_service
+                && download.manifest.as_ref().is_some_and(|manifest| manifest.service_bytes.is_none());
+            if self.is_service_state_missing || !is_kept || !self.is_downloading(now) {
+                self.resume_replay();
+                return None;
+            }
+        }
         if !is_kept {
             self.download = candidates.first().map(|&id| {
                 tracing::info!(height = id.height, digest = %id.digest, "downloading a certified snapshot");
@@ -325,7 +358,8 @@ mod tests {
         assert_eq!(find_blocker_of_stalled_replay(5), expected, "the restarted archive refuses the snapshot");
     }
 
-    /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s. Returns whether the log then waits for a download.
+    /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s, while the group makes 30 blocks per second.
+    /// Returns whether the log then waits for a download.
     fn is_downloading_after_replay(
         has_retention: bool,
         certifier: &Certifier,
@@ -336,6 +370,7 @@ mod tests {
         for step in 0..140 {
             height += blocks_per_s[usize::from(step >= 60)] / 10;
             let context = create_context(&group, Instant(step * 100_000), height);
+            state_sync.set_group_height(9_100 + 3 * step);
             // A download that has just started stands for one that makes progress.
             state_sync.download = state_sync.download.map(|download| Download::new(context.now, download.id));
             state_sync.select_snapshot(&context, certifier, &Backfill::default());
@@ -362,6 +397,73 @@ mod tests {
                 expected,
                 "case={case:?}"
             );
+        }
+    }
+
+    /// Runs `steps` of 100 ms. The replay gets one block in each step in which it is not paused.
+    fn run_replay(
+        state_sync: &mut StateSync,
+        certifier: &Certifier,
+        height: &mut u64,
+        steps: std::ops::Range<u64>,
+        group_blocks_per_s: u64,
+    ) {
+        let group = TestGroup::new(4);
+        for step in steps {
+            let now = Instant(step * 100_000);
+            *height += u64::from(!state_sync.is_replacing_log(now));
+            state_sync.set_group_height(9_500 + step * group_blocks_per_s / 10);
+            state_sync.select_snapshot(
+                &create_context(&group, now, *height),
+                certifier,
+                &Backfill::default(),
+            );
+        }
+    }
+
+    #[test]
+    fn keeps_a_slow_replay_that_gains_on_an_idle_group() {
+        let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
+        let (mut state_sync, mut height) = (StateSync { has_retention: true, ..StateSync::default() }, 0);
+        run_replay(&mut state_sync, &certifier, &mut height, 0..200, 1);
+        assert_eq!((height, state_sync.get_blocker()), (200, None));
+    }
+
+    #[test]
+    fn resumes_a_suspended_replay_if_the_holders_delete_the_snapshot() {
+        let (mut state_sync, mut height) = (StateSync { has_retention: true, ..StateSync::default() }, 0);
+        for (snapshot_heights, steps, expected) in
+            [([9_000, 9_100], 0..80, Some(SyncBlocker::Download(9_100))), ([9_200, 9_300], 80..100, None)]
+        {
+            let certifier = create_certifier([1, 9_000, 9_000], snapshot_heights);
+            run_replay(&mut state_sync, &certifier, &mut height, steps, 25);
+            assert_eq!(state_sync.get_blocker(), expected);
+        }
+    }
+
+    #[test]
+    fn keeps_a_slow_replay_if_the_snapshot_lacks_the_state_of_the_service() {
+        let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
+        for case @ (has_service, service_bytes, expected) in
+            [(true, None, false), (true, Some(1), true), (false, None, true)]
+        {
+            let mut state_sync = StateSync { has_retention: true, has_service, ..StateSync::default() };
+            let mut height = 0;
+            run_replay(&mut state_sync, &certifier, &mut height, 0..80, 25);
+            let manifest = crate::SnapshotManifest {
+                format_version: 1,
+                height: 9_100,
+                epoch: 0,
+                replica_bytes: 1,
+                service_bytes,
+                chunk_digests: vec![Digest::ZERO],
+            };
+            state_sync.download.as_mut().unwrap().manifest = Some(manifest.into());
+            // The download times out at step 100, since it gets no chunk.
+            for step in 80..if expected { 100 } else { 200 } {
+                run_replay(&mut state_sync, &certifier, &mut height, step..step + 1, 25);
+                assert_eq!(state_sync.get_blocker().is_some(), expected, "case={case:?}, step={step}");
+            }
         }
     }
 

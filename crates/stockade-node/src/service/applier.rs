@@ -76,6 +76,7 @@ fn read_service_block(reader: &Reader, height: u64) -> Result<(ServiceBlock, u64
 impl Applier {
     pub fn run_until_stopped(mut self) {
         self.progress.applier_thread.get_or_init(thread::current);
+        self.notifier.send_service_input(ServiceInput::ServiceConfigured);
         let mut logged: Option<(ServiceState, Instant)> = None;
         while self.progress.is_running() {
             let Err(outage) = self.attach_service().and_then(|()| self.apply_blocks()) else { return };

@@ -111,6 +111,8 @@ pub enum ServiceInput {
         interval_blocks: Option<u64>,
         has_retention: bool,
     },
+    /// The replica has a service, which may be down.
+    ServiceConfigured,
     /// Sent at start, and soon after each change other than a new block.
     StoredHistory(StoredHistory),
     /// The service cannot continue without a snapshot of at least this height, which the disk lacks. `None` retracts
