@@ -114,6 +114,16 @@ impl DedupTable {
         self.total_count
     }
 
+    /// Returns whether both tables have the same live entries, with the same indexes and counts per owner.
+    pub fn has_same_live_entries(&self, other: &Self) -> bool {
+        let [own_buckets, other_buckets] = [self, other].map(|table| {
+            (table.buckets.range(table.first_live_bucket..))
+                .filter(|(_, bucket)| bucket.counts != [0; MAX_MEMBERS])
+                .map(|(number, bucket)| (number, &bucket.counts, &bucket.indexes))
+        });
+        own_buckets.eq(other_buckets)
+    }
+
     fn get_occupancy(&self, owner: ReplicaId, shares: &TableShares) -> Occupancy {
         let get_count = |member: ReplicaId| self.counts[member.to_index()];
         let reserved_total: u64 =

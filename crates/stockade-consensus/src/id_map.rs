@@ -1,7 +1,7 @@
 //! A map from the keys of message ids to 32-bit values.
 //!
 //! Rationale: a hash table doubles, so 9/16 of its slots can be empty. Here a slot has 5 bytes instead of 21, and the
-//! entries are in a vector that grows by an eighth. The map is never iterated, so its random seed has no effect.
+//! entries are in a vector that grows by an eighth. The hash table is never iterated, so its random seed has no effect.
 //! Memory: [`DEDUPLICATION_ENTRY_BYTES`] per entry.
 
 use std::hash::BuildHasher;
@@ -20,6 +20,13 @@ pub(crate) struct IdMap {
     /// Indexes into `entries`, by the hash of the key.
     positions: HashTable<u32>,
     hasher: foldhash::fast::RandomState,
+}
+
+impl PartialEq for IdMap {
+    fn eq(&self, other: &Self) -> bool {
+        self.entries.len() == other.entries.len()
+            && self.entries.iter().all(|(key, value)| other.get_value(key) == Some(*value))
+    }
 }
 
 impl IdMap {

@@ -210,6 +210,11 @@ impl Ledger {
         self.dedup.get_live_count()
     }
 
+    /// Returns whether both deduplication tables have the same live entries.
+    pub fn has_same_live_messages(&self, other: &Self) -> bool {
+        self.dedup.has_same_live_entries(&other.dedup)
+    }
+
     /// Returns the lowest height that a replay needs to rebuild the deduplication table.
     pub fn get_replay_height(&self) -> u64 {
         self.dedup.get_first_height().unwrap_or(u64::MAX).min(self.state.head.height + 1)

@@ -50,16 +50,22 @@ impl ChainState {
             return Err("the checkpoint and the epoch proofs end in different epochs".into());
         }
         for block in blocks {
-            let head = state.ledger.get_head();
-            if block.header.height > head.height {
-                if block.summary.previous != head.summary {
-                    return Err(format!("block {} does not follow the state before it", block.header.height));
-                }
-                state.apply_governance(&block).map_err(|error| error.to_string())?;
-            }
-            state.ledger.replay_block(&block);
+            state.replay_block(&block)?;
         }
         Ok(state)
+    }
+
+    /// Replays the next final block, or adds the live messages of an earlier one.
+    pub fn replay_block(&mut self, block: &FinalBlock) -> Result<(), String> {
+        let head = self.ledger.get_head();
+        if block.header.height > head.height {
+            if block.summary.previous != head.summary {
+                return Err(format!("block {} does not follow the state before it", block.header.height));
+            }
+            self.apply_governance(block).map_err(|error| error.to_string())?;
+        }
+        self.ledger.replay_block(block);
+        Ok(())
     }
 
     /// Applies the records of the next final block, and enters the epoch that a closing block proves.

@@ -37,6 +37,12 @@ pub enum RecoveryError {
          has just restored a snapshot; use another member's backup, or create it again once that replica is ready"
     )]
     NoCertifiedBlock { directory: PathBuf, height: u64 },
+    #[error(
+        "the checkpoint of backup {directory} cannot be verified, because blocks are damaged or missing; restore another \
+         backup, or start the replica on an empty directory. If you trust the backup's member, pass \
+         --allow-unverified-state"
+    )]
+    UnverifiedState { directory: PathBuf },
     #[error("the logs in {first} and {second} have different blocks at height {height}")]
     ConflictingLogs { first: PathBuf, second: PathBuf, height: u64 },
     #[error("a recovery needs at least one backup")]

@@ -14,7 +14,16 @@ use crate::{
 };
 
 /// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
+/// Fails unless [`crate::BackupReport::is_state_verified`].
 pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
+    if !backup.verify()?.is_state_verified {
+        return Err(RecoveryError::UnverifiedState { directory: backup.directory.clone() });
+    }
+    restore_trusted_backup(backup, target)
+}
+
+/// Like [`restore_backup`], but accepts a state that cannot be verified.
+pub fn restore_trusted_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
     // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
     let recovery_vote = (LockedDisk::open(target)?.storage.recovered.signing_state)
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));

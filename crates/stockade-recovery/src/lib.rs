@@ -30,7 +30,7 @@ mod verification;
 
 pub use backup::{Backup, create_backup};
 pub use error::RecoveryError;
-pub use import::restore_backup;
+pub use import::{restore_backup, restore_trusted_backup};
 pub use member::{ApplyOutcome, LocalMember, adopt_key, apply_plan, sign_plan};
 pub use merge::merge_backups;
 pub use plan::{Plan, create_plan, select_backup};

@@ -2,34 +2,52 @@
 //! continuing from a later snapshot.
 //!
 //! Invariant: a rebuilt block or a snapshot's state is kept only if the summaries link it to a later certificate that verifies.
-//! Memory: the rebuilt blocks, whose batches the opened backup already holds.
+//! Memory: the rebuilt blocks, with their batches. The log's prefix of unconfirmed records is never among them unless it has proposals.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, RecoveredState};
+use stockade_types::{BlockHeader, BlockProof, Certificate, Digest, Epoch, EpochProof, RecoveredState};
 
 use crate::{
     Backup, RecoveryError, backup::WholeBlock, chain_state::ChainState, snapshots::verify_snapshots,
     tail::Candidates,
 };
 
-/// Executes the block with `header` on `state`, and makes it final. A closing block needs its `proof`.
+/// Executes the block with `header` on `state`, and makes it final. A closing block needs `certificate` and `next_epoch`.
 fn rebuild_block(
     state: &mut ChainState,
     candidates: &Candidates,
     header: &BlockHeader,
-    proof: Option<&EpochProof>,
+    certificate: Option<Arc<Certificate>>,
+    next_epoch: Option<Epoch>,
 ) -> Option<WholeBlock> {
     let (membership, digest) = (state.epochs.get_newest(), header.compute_digest());
     let batches =
         candidates.resolve_cut(header, &mut state.ledger.get_state().lane_tips.clone(), membership)?;
     state.ledger.execute_block(header, digest, &batches, membership);
-    let (certificate, next_epoch) =
-        proof.map(|proof| (Arc::new(proof.certificate.clone()), proof.epoch.clone())).unzip();
     Some((state.ledger.finalize_block(certificate, next_epoch)?.block, batches))
 }
 
 impl Backup {
+    /// Executes the unconfirmed block after `state`, and makes it final. Only the header and the batches of its record
+    /// determine the result. Returns `None` if a batch is missing or the summary differs.
+    pub(crate) fn execute_unconfirmed_block(
+        &self,
+        state: &mut ChainState,
+        candidates: &mut Candidates,
+    ) -> Option<WholeBlock> {
+        let (stored, batches) = self.read_intact_parts(state.ledger.get_head().height + 1).ok()?;
+        candidates.add_batches(&batches);
+        rebuild_block(
+            state,
+            candidates,
+            &stored.header,
+            stored.certificate.clone(),
+            stored.next_epoch.clone(),
+        )
+        .filter(|(block, _)| block.summary == stored.summary)
+    }
+
     /// Returns the digest of the damaged block at `height`, from the next readable block and the headers in between.
     fn find_block_digest(&self, candidates: &Candidates, height: u64) -> Option<Digest> {
         let mut later_heights = height + 1..=self.reader.get_stored_height();
@@ -80,13 +98,20 @@ impl Backup {
     ) -> Option<()> {
         let (mut candidates, mut unproven_blocks) = (Candidates::default(), BTreeMap::new());
         candidates.add_disk(&self.recovered, None);
+        let first_confirmed_height = (self.reader.get_first_height()..=self.reader.get_stored_height())
+            .find(|&height| self.reader.read_block(height).is_ok_and(|block| !block.is_unconfirmed()))?;
         for height in state.ledger.get_head().height + 1..=self.reader.get_stored_height() {
             let previous_summary = state.ledger.get_head().summary;
-            let block = if let Ok(block) = self.reader.read_block(height)
+            let stored = self.reader.read_block(height);
+            let has_record = stored.is_ok() && height >= first_confirmed_height;
+            let block = if let Ok(block) = stored
                 && !block.is_unconfirmed()
             {
                 state.ledger.replay_block(&block);
                 block
+            } else if has_record {
+                let rebuilt = self.execute_unconfirmed_block(&mut state, &mut candidates)?;
+                Arc::clone(&unproven_blocks.entry(height).or_insert(rebuilt).0)
             } else {
                 let proof =
                     stored_proofs.iter().map(Arc::as_ref).find(|proof| proof.closing_header.height == height);
@@ -94,14 +119,16 @@ impl Backup {
                     Some(proof) => &proof.closing_header,
                     None => candidates.get_header(self.find_block_digest(&candidates, height)?)?,
                 };
-                let rebuilt = rebuild_block(&mut state, &candidates, header, proof)?;
+                let (certificate, next_epoch) =
+                    proof.map(|proof| (Arc::new(proof.certificate.clone()), proof.epoch.clone())).unzip();
+                let rebuilt = rebuild_block(&mut state, &candidates, header, certificate, next_epoch)?;
                 Arc::clone(&unproven_blocks.entry(height).or_insert(rebuilt).0)
             };
             (block.summary.previous == previous_summary).then_some(())?;
             state.apply_governance(&block).ok()?;
             // The proof of the newest certified block is read from the log.
             if let Some(certificate) = block.certificate.as_deref().cloned()
-                && !unproven_blocks.contains_key(&height)
+                && has_record
             {
                 BlockProof { summaries: vec![block.summary], certificate }.verify(&state.epochs).ok()?;
                 self.rebuilt_blocks.append(&mut unproven_blocks);

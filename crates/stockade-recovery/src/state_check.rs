@@ -1,27 +1,34 @@
 //! Verifies the state that no block certificate covers: the governance state, lane tips and deduplication table.
 //!
 //! Invariant: the state that a restored replica derives from its checkpoint equals the state that the certified blocks
-//! yield from the genesis and from each usable snapshot, unless a damaged or unconfirmed block interrupts that replay.
+//! yield from the genesis and from each usable snapshot, or else it is reported as unverified.
 //! Memory: two deduplication tables.
 
 use std::sync::Arc;
 
 use stockade_types::{Checkpoint, RecoveredState};
 
-use crate::{Backup, RecoveryError, chain_state::ChainState, snapshots::IntactSnapshot};
+use crate::{Backup, RecoveryError, chain_state::ChainState, snapshots::IntactSnapshot, tail::Candidates};
 
 impl Backup {
     /// Compares `state`, which is that of the certified height, with independent replays. Returns `false` if no replay
-    /// reaches that height.
+    /// reaches that height without a record up to `damaged_height`. That is the newest damaged block, or 0. The record of
+    /// such a block can be readable, but it is unchecked.
     pub(crate) fn check_derived_state(
         &self,
         state: &ChainState,
         snapshots: &[IntactSnapshot],
+        damaged_height: u64,
     ) -> Result<bool, RecoveryError> {
-        let mut is_verified = self.recovered.checkpoint.is_none()
-            || (self.reader.get_first_height() == 1 && self.compare_replay(state, None)?);
+        let mut is_verified = (self.recovered.checkpoint.is_none()
+            || (self.reader.get_first_height() == 1 && self.compare_replay(state, None)?))
+            && damaged_height == 0;
         for snapshot in snapshots {
-            is_verified |= self.compare_replay(state, Some(snapshot.read_checkpoint()?))?;
+            // Only a verified header shows that an earlier release took a snapshot.
+            let is_usable = self.is_snapshot_usable(snapshot, damaged_height + 1);
+            is_verified |= self.compare_replay(state, Some(snapshot.read_checkpoint()?))?
+                && damaged_height <= snapshot.manifest.height
+                && is_usable;
         }
         Ok(is_verified)
     }
@@ -33,15 +40,21 @@ impl Backup {
             epoch_proofs: self.epochs.get_proofs().to_vec(),
             ..RecoveredState::default()
         };
-        let blocks = (start_height + 1..=height)
-            .map_while(|height| self.read_block(height).ok())
-            .take_while(|block| !block.is_unconfirmed());
-        let expected = ChainState::replay(self.epochs.get_genesis(), &recovered, blocks)
-            .map_err(|cause| self.report_invalid(start_height, cause))?;
+        let report_invalid = |cause| self.report_invalid(start_height, cause);
+        let mut expected = ChainState::replay(self.epochs.get_genesis(), &recovered, std::iter::empty())
+            .map_err(report_invalid)?;
+        for block in (start_height + 1..=height).map_while(|height| self.read_block(height).ok()) {
+            if block.is_unconfirmed() {
+                let executed = self.execute_unconfirmed_block(&mut expected, &mut Candidates::default());
+                let Some((block, _)) = executed else { return Ok(false) };
+                expected.apply_governance(&block).map_err(|error| report_invalid(error.to_string()))?;
+            } else {
+                expected.replay_block(&block).map_err(report_invalid)?;
+            }
+        }
         let is_equal = expected.ledger.get_state() == state.ledger.get_state()
-            && expected.ledger.get_live_message_count() == state.ledger.get_live_message_count()
+            && expected.ledger.has_same_live_messages(&state.ledger)
             && expected.governance == state.governance;
-        // The report lists the damage that ends a replay early.
         if is_equal || expected.ledger.get_head().height < height {
             return Ok(is_equal);
         }

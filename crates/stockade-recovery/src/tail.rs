@@ -53,7 +53,11 @@ impl Candidates {
         self.certificates.extend(prepared);
         self.headers
             .extend(recovered.proposals.iter().map(|proposal| (proposal.digest, proposal.header.clone())));
-        self.batches.extend(recovered.batches.iter().map(|batch| (batch.digest, batch.clone())));
+        self.add_batches(&recovered.batches);
+    }
+
+    pub fn add_batches(&mut self, batches: &[Arc<Batch>]) {
+        self.batches.extend(batches.iter().map(|batch| (batch.digest, batch.clone())));
     }
 
     pub fn get_header(&self, digest: Digest) -> Option<&BlockHeader> {

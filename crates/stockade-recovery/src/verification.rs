@@ -183,12 +183,15 @@ impl Backup {
     }
 
     /// Earlier releases stored no signatures of snapshots. The certified headers show which release wrote a height.
-    fn is_snapshot_usable(&self, snapshot: &IntactSnapshot) -> bool {
+    /// Headers below `min_height` are ignored.
+    pub(crate) fn is_snapshot_usable(&self, snapshot: &IntactSnapshot, min_height: u64) -> bool {
         let height = snapshot.manifest.height.min(self.certified_height);
         let nearest_heights =
             (self.reader.get_first_height()..=height).rev().chain(height + 1..=self.certified_height);
         // A closing header has the same version in every release.
-        let mut blocks = nearest_heights.filter_map(|height| self.read_block(height).ok());
+        let mut blocks = nearest_heights
+            .filter(|&height| height >= min_height)
+            .filter_map(|height| self.read_block(height).ok());
         blocks
             .find(|block| block.header.next_epoch.is_none())
             .is_some_and(|block| !block.header.states_current_rules())
@@ -202,10 +205,11 @@ impl Backup {
             let adjacent = damaged_heights.pop_if(|last| last.end() + 1 == *heights.start());
             damaged_heights.push(*adjacent.as_ref().unwrap_or(&heights).start()..=*heights.end());
         };
-        let mut summaries = Vec::new();
+        let (mut summaries, mut damaged_height) = (Vec::new(), 0);
         for height in first_height..=certified_height {
             let Some(block) = self.read_checked_block(height)? else {
                 add_damage(height - std::mem::take(&mut summaries).len() as u64..=height);
+                damaged_height = height;
                 continue;
             };
             summaries.push(block.summary);
@@ -215,7 +219,7 @@ impl Backup {
             }
         }
         if (certified_height + 1..=self.reader.get_stored_height())
-            .any(|height| self.read_block(height).is_err())
+            .any(|height| self.read_block(height).ok().is_none_or(|block| block.is_unconfirmed()))
         {
             add_damage(certified_height + 1..=self.reader.get_stored_height());
         }
@@ -229,7 +233,7 @@ impl Backup {
         }
         let usable_snapshots = stored_snapshots.into_iter().filter_map(|(_, snapshot)| snapshot);
         let mut snapshots: Vec<_> =
-            usable_snapshots.filter(|snapshot| self.is_snapshot_usable(snapshot)).collect();
+            usable_snapshots.filter(|snapshot| self.is_snapshot_usable(snapshot, 0)).collect();
         let usable_snapshots = snapshots
             .iter()
             .map(|snapshot| UsableSnapshot {
@@ -244,7 +248,7 @@ impl Backup {
         snapshots
             .retain(|snapshot| (first_height - 1..=certified_height).contains(&snapshot.manifest.height));
         let state = self.replay_certified_blocks()?;
-        let is_state_verified = self.check_derived_state(&state, &snapshots)?;
+        let is_state_verified = self.check_derived_state(&state, &snapshots, damaged_height)?;
         let head = state.ledger.get_head();
         Ok(BackupReport {
             first_height,

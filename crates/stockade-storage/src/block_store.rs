@@ -280,7 +280,24 @@ impl BlockStore {
         }
     }
 
-    /// Writes the index entry of each block in `segment`, unless `should_replace`, given the stored entry and the
+    /// Returns the main log's first height, and the position at which it was pruned to that height. A record below both is
+    /// older than the earlier log, and its batches may be deleted. Without an earlier log, both are 0.
+    pub fn find_pruning_boundary(&self) -> (u64, u64) {
+        if self.earlier_segments.list_segments().is_empty() {
+            return (0, 0);
+        }
+        let segments = self.segments.list_segments();
+        let read_first_height =
+            |segment: &Segment| Some(self.segments.read_manifest(*segment).ok()??.first_height);
+        let first_height = segments.iter().rev().find_map(read_first_height).unwrap_or(0);
+        // Pruning starts a new segment, whose manifest has the new first height.
+        let index = segments.partition_point(|segment| {
+            read_first_height(segment).unwrap_or(segment.previous_height.saturating_add(1)) < first_height
+        });
+        (first_height, segments.get(index).map_or(0, |segment| segment.base))
+    }
+
+    /// Writes the index entry of each unpruned block in `segment`, unless `should_replace`, given the stored entry and the
     /// new one, keeps a valid stored entry. Returns the height and the entry of the last block.
     pub fn index_segment(
         &self,
@@ -288,9 +305,11 @@ impl BlockStore {
         should_replace: impl Fn(HeightEntry, HeightEntry) -> bool,
     ) -> Result<Option<(u64, HeightEntry)>, StorageError> {
         let mut result = Ok(None);
+        let (first_height, pruning_position) = self.find_pruning_boundary();
         self.select_segments(segment.base).scan_segment(segment, |location, kind, body| {
             if kind == RecordKind::Final
                 && let Ok(StoredBlock { block, .. }) = borsh::from_slice(body)
+                && (block.header.height >= first_height || location.position >= pruning_position)
             {
                 self.summaries.restore_summary(&block.summary);
                 let (height, entry) = (block.header.height, HeightEntry::new(&block, location));

@@ -49,10 +49,12 @@ impl EarlierLog {
             let length =
                 commit.map_or(file_length.max(COMMIT_AREA_BYTES as u64), |commit| commit.synced_length);
             segments.set_end_position(newest.base + length);
-            // An entry that points into the main log belongs to a repair.
+            // An entry that points into the main log belongs to a repair, unless its record precedes the pruning.
+            let (_, pruning_position) = blocks.find_pruning_boundary();
             let is_outdated = |stored: HeightEntry, entry: HeightEntry| {
                 let position = stored.location.position;
-                stored.location != entry.location && !blocks.segments.contains_position(position)
+                stored.location != entry.location
+                    && (position < pruning_position || !blocks.segments.contains_position(position))
             };
             let lowest_block = blocks.index_segment(newest, is_outdated)?;
             blocks.disk.find_bad_sector()?;

@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_node::{NodeConfig, read_key_file};
-use stockade_recovery::{Backup, BackupReport, LocalMember, create_backup, restore_backup};
+use stockade_recovery::{
+    Backup, BackupReport, LocalMember, create_backup, restore_backup, restore_trusted_backup,
+};
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
 use crate::{files::lock_output_directory, options::GroupOption, output::OutputFormat};
@@ -62,6 +64,9 @@ enum BackupCommand {
         /// Accept a pruned backup although the replica has no snapshots.retention_s
         #[arg(long)]
         allow_pruned: bool,
+        /// Accept a checkpoint that cannot be verified; use it only for a trusted member's backup
+        #[arg(long)]
+        allow_unverified_state: bool,
         #[command(flatten)]
         format: OutputFormat,
     },
@@ -165,7 +170,7 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
     .filter(|text| !text.is_empty())
 }
 
-/// Prints the report, and fails if the backup is damaged.
+/// Prints the report, and fails if the backup is damaged or its state is unverified.
 fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) -> anyhow::Result<()> {
     let report = open_backup(directory, epochs)?.verify()?;
     let text = format!(
@@ -180,9 +185,13 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
         format_time(report.timestamp_ms),
     );
     format.print_result(&report, text)?;
-    describe_damage(&report).map_or(Ok(()), |damage| {
-        anyhow::bail!("backup {} is usable except for damage to {damage}", directory.display())
-    })
+    let damage = describe_damage(&report).map(|damage| format!("is usable except for damage to {damage}"));
+    let unverified = (!report.is_state_verified).then(|| {
+        "has a checkpoint that no replay verifies, so `restore` needs --allow-unverified-state".to_owned()
+    });
+    let failures = Vec::from_iter(damage.into_iter().chain(unverified));
+    ensure!(failures.is_empty(), "backup {} {}", directory.display(), failures.join("; it "));
+    Ok(())
 }
 
 pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
@@ -197,7 +206,7 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
         BackupCommand::Verify { group, backup, format } => {
             verify_backup(&backup, &group.read_epochs()?, format)
         }
-        BackupCommand::Restore { config, backup, allow_pruned, format } => {
+        BackupCommand::Restore { config, backup, allow_pruned, allow_unverified_state, format } => {
             let (_, member) = load_member(&config)?;
             let backup = open_backup(&backup, &member.known_epochs)?;
             let report = backup.verify()?;
@@ -210,7 +219,8 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
                  start the replica on an empty directory while a member with the complete history runs. \
                  --allow-pruned accepts the gap"
             );
-            restore_backup(&backup, &member.storage)?;
+            let import_backup = if allow_unverified_state { restore_trusted_backup } else { restore_backup };
+            import_backup(&backup, &member.storage)?;
             let directory = &member.storage.directory;
             format.print_result(
                 &json!({"data_directory": directory, "height": height}),

@@ -124,15 +124,13 @@ fn rebuilds_an_unconfirmed_record_in_the_replay_range_instead_of_replaying_it() 
         let proposed = if has_proposal { &chain[1..2] } else { &[] };
         let records = [list_records(&stored[..1], proposed), list_records(&stored[1..], &[])].concat();
         let backups = [fixture.write_disk(0, records, None)];
-        assert_eq!(backups[0].get_certified_height(), if has_proposal { 4 } else { 1 });
-        if has_proposal {
-            fixture.delete_disk(0);
-            let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
-            fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-            fixture.check_recovery(&recovery, backup, &chain);
-            let reader = stockade_storage::open(&fixture.get_member(3).storage, drop).unwrap().reader;
-            assert!(!reader.read_block(2).unwrap().is_unconfirmed());
-        }
+        assert_eq!(backups[0].get_certified_height(), 4);
+        fixture.delete_disk(0);
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        fixture.check_recovery(&recovery, backup, &chain);
+        let reader = stockade_storage::open(&fixture.get_member(3).storage, drop).unwrap().reader;
+        assert!(!reader.read_block(2).unwrap().is_unconfirmed());
     }
 }
 
@@ -214,7 +212,7 @@ fn uses_only_a_snapshot_that_a_correct_member_has_signed() {
     for (signer_count, expected) in [(1, false), (2, true)] {
         fixture.certify_snapshot(&path, signer_count);
         let (backup, storage) = (fixture.open_backup(0), fixture.get_member(signer_count).storage);
-        restore_backup(&backup, &storage).unwrap();
+        restore_trusted_backup(&backup, &storage).unwrap();
         assert_eq!(storage.directory.join("snapshots").join(path.file_name().unwrap()).exists(), expected);
         let report = backup.verify().unwrap();
         assert_eq!((report.lacks_snapshot, report.is_state_verified), (!expected, expected));
@@ -440,4 +438,80 @@ fn names_the_remedy_if_the_disk_of_a_signer_is_unreadable() {
     assert!(error.to_string().contains("`stockade backup create`"), "{error}");
     fixture.delete_disk(0);
     fixture.sign_as(&[0], &mut recovery, backup).unwrap();
+}
+
+#[test]
+fn checks_the_checkpoint_by_executing_unconfirmed_blocks() {
+    for replay_from_height in [2, 4] {
+        let fixture = Fixture::new();
+        let group_id = fixture.group.membership.group_id;
+        let expiring = BatchContent::Messages(vec![Message::new(group_id, &[], 1_500, b"a").unwrap()]);
+        let contents = [expiring, create_content(group_id, "b"), create_content(group_id, "c")];
+        let mut chain = fixture.build_chain(contents.map(|content| (0, Some(content))).into());
+        let checkpoint = Checkpoint { replay_from_height, ..fixture.create_checkpoint(&chain) };
+        chain[0].block = chain[0].block.to_unconfirmed().into();
+        let records = [list_records(&chain, &[]), vec![LogRecord::Checkpoint(checkpoint.into())]].concat();
+        let result = fixture.write_disk(0, records, None).verify();
+        if replay_from_height == 2 {
+            assert!(result.unwrap().is_state_verified);
+        } else {
+            assert!(matches!(result, Err(RecoveryError::InvalidBackup { .. })), "{result:?}");
+        }
+    }
+}
+
+#[test]
+fn does_not_restore_an_edited_state_that_damage_makes_unverifiable() {
+    for case in ["damaged record", "damaged batch", "pruned log"] {
+        let fixture = Fixture::new();
+        let mut chain = fixture.build_message_chain(&[(0, "damaged"), (0, "b"), (0, "c")]);
+        Arc::make_mut(&mut chain[0].block).messages[0].expires_at_ms = 1_000;
+        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+        if case == "pruned log" {
+            fixture.write_pruned_disk(0, &chain, 2);
+        } else {
+            fixture.write_disk(0, [list_records(&chain, &[]), vec![checkpoint]].concat(), None);
+            let pattern =
+                if case == "damaged record" { encode(&chain[0].block.summary) } else { b"damaged".to_vec() };
+            damage_pattern(&fixture.get_backup_directory(0), &pattern);
+        }
+        let (backup, storage) = (fixture.open_backup(0), fixture.get_member(1).storage);
+        let error = restore_backup(&backup, &storage).expect_err(case);
+        assert!(error.to_string().contains("--allow-unverified-state"), "{case}: {error}");
+        restore_trusted_backup(&backup, &storage).unwrap();
+        assert_eq!(stockade_storage::open(&storage, drop).unwrap().reader.get_final_height(), 3, "{case}");
+    }
+}
+
+#[test]
+fn keeps_or_reports_the_blocks_from_an_unconfirmed_repair() {
+    for case @ (height, has_batches) in [(2, true), (4, true), (2, false), (4, false)] {
+        let fixture = Fixture::new();
+        let mut chain = fixture.build_expiring_chain(4);
+        let mut block = chain[height - 1].block.to_unconfirmed();
+        block.batches.retain(|_| has_batches);
+        chain[height - 1].batches.retain(|_| has_batches);
+        chain[height - 1].block = block.into();
+        let report = fixture.write_disk(0, list_records(&chain, &[]), None).verify().unwrap();
+        let expected = if has_batches { (4, None) } else { (height as u64 - 1, Some(height as u64..=4)) };
+        assert_eq!(
+            (report.certified_height, report.damaged_heights.first().cloned()),
+            expected,
+            "case={case:?}"
+        );
+    }
+}
+
+#[test]
+fn refuses_a_checkpoint_that_replaces_a_live_message() {
+    let fixture = Fixture::new();
+    let [chain, other_chain] = ["a", "b"].map(|payload| fixture.build_message_chain(&[(0, payload)]));
+    for (index, source) in [&chain, &other_chain].into_iter().enumerate() {
+        let entries = stockade_consensus::Ledger::encode_live_entries(&source[0].block, 1_000);
+        let state = [&fixture.create_checkpoint(&chain).state[..], &entries].concat().into();
+        let checkpoint = Checkpoint { height: 1, replay_from_height: 2, state };
+        let records = [list_records(&chain, &[]), vec![LogRecord::Checkpoint(checkpoint.into())]].concat();
+        let result = fixture.write_disk(index, records, None).verify();
+        assert_eq!(result.is_ok(), index == 0, "{result:?}");
+    }
 }

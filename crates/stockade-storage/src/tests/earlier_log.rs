@@ -239,3 +239,31 @@ fn unconfirmed_repair_replaces_only_a_damaged_record_and_stays_listed_until_it_i
     wait_until("the repair is confirmed", || fixture.reader.get_unconfirmed_repairs().is_empty());
     fixture.check_all_reads(&history);
 }
+
+#[test]
+fn prefers_a_prepended_block_to_its_pruned_record_in_the_main_log() {
+    let history = History::generate(3, 120);
+    for first_height in [50, 70, 90] {
+        let directory = create_directory();
+        let [source, target] = ["source", "target"].map(|name| StorageConfig {
+            segment_bytes: 32 << 10,
+            ..create_config(&directory.path().join(name), &history)
+        });
+        let (fixture, index_path) =
+            (Fixture::create_filled(&source, &history), source.directory.join("heights"));
+        fixture.writer.prune_below(first_height);
+        fixture.sync_state(None).unwrap();
+        assert!(fixture.reader.get_first_height() > 1);
+        prepend_blocks(&fixture, &history, 1).unwrap();
+        drop(fixture);
+
+        crate::copy_log(&source.directory, &target).unwrap();
+        Fixture::open(&target).unwrap().check_all_reads(&history);
+
+        fs::remove_file(&index_path).unwrap();
+        let fixture = Fixture::open(&source).unwrap();
+        // Descending reads index the main log first.
+        (1..=120).rev().for_each(|height| drop(fixture.reader.read_block(height).unwrap()));
+        fixture.check_all_reads(&history);
+    }
+}
