@@ -20,12 +20,18 @@ use crate::{RepairedBlock, SyncContext, SyncRequest};
 
 /// A correct response has less than three chunks.
 const MAX_TRANSFER_BYTES: u64 = MAX_BUFFERED_BYTES + MAX_CHUNKS as u64 * 3 * MAX_CHUNK_BYTES;
+/// An attempt lasts at most this many [`PROGRESS_TIMEOUT`]s, plus one per [`MAX_CHUNK_BYTES`] of its verified backlog.
+const MAX_TIMEOUT_COUNT: u32 = MAX_CHUNKS as u32;
 
 /// The transfer from one holder.
 #[derive(Debug)]
 struct Attempt {
     holder: ReplicaId,
-    deadline: Instant,
+    started_at: Instant,
+    /// The duration in [`PROGRESS_TIMEOUT`]s, before the limit of [`MAX_TIMEOUT_COUNT`].
+    timeout_count: u32,
+    /// The greatest `backlog_bytes` of a verified header, which exceeds the size of its block.
+    backlog_bytes: u64,
     /// `None` after a false response.
     transfer: Option<Transfer>,
     /// The greatest height that is not verified, and the digest of its summary.
@@ -39,7 +45,7 @@ pub(super) struct SingleHolderBackfill {
     attempt: Option<Attempt>,
     /// Consecutive attempts without a block. Each such round lengthens the next, so that the largest block fits.
     failed_attempt_count: u32,
-    /// Consecutive blocks that were returned without a certificate.
+    /// Consecutive blocks that were returned without a certificate. It spans holders, since two hostile ones could alternate.
     uncertified_count: u64,
 }
 
@@ -62,6 +68,12 @@ fn has_valid_content(block: &PendingBlock) -> bool {
 }
 
 impl Attempt {
+    fn get_deadline(&self) -> Instant {
+        let chunk_count = u32::try_from(self.backlog_bytes / MAX_CHUNK_BYTES).unwrap_or(u32::MAX);
+        self.started_at
+            + PROGRESS_TIMEOUT * self.timeout_count.min(MAX_TIMEOUT_COUNT.saturating_add(chunk_count))
+    }
+
     /// Verifies the complete blocks in order. Returns `None` if one is false, or if the transfer exceeds its bound.
     fn verify_blocks(&mut self) -> Option<()> {
         let (blocks, mut max_bytes) = (&mut self.transfer.as_mut()?.blocks, MAX_TRANSFER_BYTES);
@@ -72,6 +84,7 @@ impl Attempt {
                 .then_some(())?;
             // The backlog includes the block's charges, which exceed both its batches and its record's lists.
             max_bytes = max_bytes.max(MAX_TRANSFER_BYTES + 2 * header.backlog_bytes);
+            self.backlog_bytes = self.backlog_bytes.max(header.backlog_bytes);
             if !block.is_complete() {
                 break;
             }
@@ -98,7 +111,7 @@ impl SingleHolderBackfill {
         get_holders: impl Fn(u64) -> MemberSet,
     ) -> Option<Vec<(SyncRequest, FetchSpec)>> {
         let (now, next_height) = (context.now, first_height - 1);
-        if self.attempt.as_ref().is_none_or(|attempt| now >= attempt.deadline) {
+        if self.attempt.as_ref().is_none_or(|attempt| now >= attempt.get_deadline()) {
             let holders = get_holders(next_height) & context.peers;
             let previous_holder = self.attempt.as_ref().map(|attempt| attempt.holder);
             let holder =
@@ -106,14 +119,22 @@ impl SingleHolderBackfill {
             let next_summary = parent_summary?;
             let previous = self.attempt.take().filter(|attempt| attempt.has_progressed);
             self.failed_attempt_count = if previous.is_some() { 0 } else { self.failed_attempt_count + 1 };
-            let round_count = 1 + self.failed_attempt_count.saturating_sub(1) / holders.len() as u32;
-            let deadline = now + PROGRESS_TIMEOUT * round_count;
+            let timeout_count = 1 + self.failed_attempt_count.saturating_sub(1) / holders.len() as u32;
             let attempt = previous.filter(|attempt| attempt.holder == holder && attempt.transfer.is_some());
             self.attempt = Some(match attempt {
-                Some(attempt) => Attempt { deadline, has_progressed: false, ..attempt },
+                Some(attempt) => Attempt { started_at: now, timeout_count, has_progressed: false, ..attempt },
                 None => {
                     let transfer = Some(Transfer::new(now, next_height, true));
-                    Attempt { holder, deadline, transfer, next_height, next_summary, has_progressed: false }
+                    Attempt {
+                        holder,
+                        started_at: now,
+                        timeout_count,
+                        backlog_bytes: 0,
+                        transfer,
+                        next_height,
+                        next_summary,
+                        has_progressed: false,
+                    }
                 }
             });
         }

@@ -23,6 +23,18 @@ fn save_first_message(group: &Group) -> Digest {
     serde_json::from_value(group.get(3, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"].clone()).unwrap()
 }
 
+fn post_until_pruned(group: &Group, first_archive: usize, has_pruned: impl Fn(usize) -> bool) {
+    wait_until("the members with retention have pruned", || {
+        post_large_message(group);
+        // An archive that falls behind the pruned blocks cannot catch up.
+        let height = fetch_status_number(group, 0, "height");
+        wait_until("the archives have the message", || {
+            (first_archive..4).all(|replica| fetch_status_number(group, replica, "height") >= height)
+        });
+        (0..first_archive).all(&has_pruned)
+    });
+}
+
 /// Returns a group in which only the replicas from `first_archive` on store the first message, and that message's id.
 fn start_pruned_group(first_archive: usize) -> (Group, Digest) {
     let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
@@ -33,14 +45,8 @@ fn start_pruned_group(first_archive: usize) -> (Group, Digest) {
     }
     group.start_all();
     let message_id = save_first_message(&group);
-    wait_until("the members with retention have pruned", || {
-        post_large_message(&group);
-        // An archive that falls behind the pruned blocks cannot catch up.
-        let height = fetch_status_number(&group, 0, "height");
-        wait_until("the archives have the message", || {
-            (first_archive..4).all(|replica| fetch_status_number(&group, replica, "height") >= height)
-        });
-        (0..first_archive).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
+    post_until_pruned(&group, first_archive, |replica| {
+        fetch_status_number(&group, replica, "first_index") > 0
     });
     (group, message_id)
 }
@@ -100,6 +106,47 @@ fn damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archiv
     let retained_height = fetch_status_number(&group, 0, "first_height");
     wait_until("replica 2 has fetched pruned blocks", || {
         fetch_status_number(&group, 2, "first_height") < retained_height
+    });
+}
+
+/// Returns a group whose only archive, replica 3, has a damaged batch above the first message, and that message's id.
+fn start_group_with_damaged_only_archive() -> (Group, Digest) {
+    let (mut group, message_id) = start_pruned_group(3);
+    let payload = b"the payload of a later message";
+    wait_until("the later message is saved", || post_expiring_message(&group, payload).0 == 200);
+    let height = fetch_status_number(&group, 0, "height") + 1;
+    post_until_pruned(&group, 3, |replica| fetch_status_number(&group, replica, "first_height") > height);
+    restart_with_damage(&mut group, 3, payload);
+    wait_until("the archive has found the damage", || {
+        fetch_status_number(&group, 3, "damaged_block_count") > 0
+    });
+    (group, message_id)
+}
+
+#[test]
+fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_blocks() {
+    let (mut group, message_id) = start_group_with_damaged_only_archive();
+    let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
+    let key = run_command(&path, "keygen --output-file 4.key");
+    let learner = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
+    let propose = format!("member propose --config replica-0/config.toml --remove 3 --add-learner {learner}");
+    assert_command_fails(&path, &propose, "a learner cannot fetch the blocks below a damaged one");
+    let proposal = run_json_command(&path, &format!("{propose} --force"));
+    let approve =
+        format!("member approve --config replica-1/config.toml {}", proposal["id"].as_str().unwrap());
+    assert_command_fails(&path, &approve, "a learner cannot fetch the blocks below a damaged one");
+    assert_eq!(
+        run_json_command(&path, "drain --undo --config replica-3/config.toml")["is_only_archive"],
+        true
+    );
+
+    run_command(&path, "backup create --config replica-3/config.toml --output-directory damaged");
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    fs::remove_dir_all(path.join("replica-3/data")).unwrap();
+    run_command(&path, "backup restore --config replica-3/config.toml --backup damaged");
+    group.start_replica(3);
+    wait_until("the restored archive serves the first message", || {
+        group.get(3, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"] == serde_json::json!(message_id)
     });
 }
 
