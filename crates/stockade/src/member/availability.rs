@@ -77,7 +77,13 @@ impl KeptBlocks {
 
 /// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
 /// A remaining member that is catching up or has a damaged block does not count.
-pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Change]) -> anyhow::Result<()> {
+/// With `has_learner`, an intact archive yields a warning instead: a learner can be an archive, but it starts only after the approvals.
+pub async fn check_archives(
+    client: &Client,
+    members: MemberSet,
+    changes: &[Change],
+    has_learner: bool,
+) -> anyhow::Result<Option<String>> {
     let departing: MemberSet = (changes.iter())
         .filter_map(|change| match change {
             Change::Remove { replica } | Change::Replace { replica, .. } => Some(*replica),
@@ -93,23 +99,32 @@ pub async fn check_archives(client: &Client, members: MemberSet, changes: &[Chan
         .into_iter()
         .flatten()
         .min_by_key(|kept| (kept.first_height, Reverse(kept.height), kept.replica));
-    let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else { return Ok(()) };
-    let KeptBlocks { replica: archive, first_height, .. } = departing_blocks;
+    let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else { return Ok(None) };
+    let KeptBlocks { replica: archive, first_height, is_intact, .. } = departing_blocks;
     let mut fetches: JoinSet<_> = (members - departing).iter().map(start_fetch).collect();
     let mut has_answer = false;
     while let Some(answer) = fetches.join_next().await {
         match answer? {
-            Some(kept) if kept.includes_blocks(&departing_blocks) => return Ok(()),
+            Some(kept) if kept.includes_blocks(&departing_blocks) => return Ok(None),
             answer => has_answer |= answer.is_some(),
         }
     }
+    if !has_answer {
+        return Ok(None);
+    }
     ensure!(
-        !has_answer,
+        is_intact,
+        "replica {archive} states that it is the only archive of the blocks from height {first_height} and that it has damaged \
+         blocks, and a learner cannot fetch the blocks below a damaged one. Wait until its damaged_block_count is 0, or back up \
+         replica {archive} and restore that backup on another archive"
+    );
+    let warning = format!(
         "replica {archive} states that it is the only archive of the blocks from height {first_height}, apart from any that are \
          catching up or have damaged blocks, and no member can fetch them from it after the change. Wait until another \
          archive is ready, let a replica without snapshots.retention_s sync first with --add-learner, or back up replica {archive}"
     );
-    Ok(())
+    ensure!(has_learner, warning);
+    Ok(Some(warning))
 }
 
 /// A peer must have voted for and reached `min_height`, the observer's height when the check began. `learners` count, since the

@@ -215,14 +215,9 @@ impl Signer {
         (proposal.check_time(self.client.fetch_block_time_ms().await))
             .with_context(|| format!("proposal {id} cannot be approved now; check this host's clock"))?;
         let learners: MemberSet = proposal.list_learners().map(|learner| learner.replica).collect();
-        let mut archive_check =
-            check_archives(&self.client, self.epochs.get_newest().members, &proposal.changes).await;
-        // A learner can be an archive, but it starts only after the approvals.
-        if learners != MemberSet::EMPTY
-            && let Err(error) = std::mem::replace(&mut archive_check, Ok(()))
-        {
-            preview.add_warning(format!("{error:#}"));
-        }
+        let (members, has_learner) = (self.epochs.get_newest().members, !learners.is_empty());
+        let archive_check = (check_archives(&self.client, members, &proposal.changes, has_learner).await)
+            .map(|warning| warning.into_iter().for_each(|warning| preview.add_warning(warning)));
         if let Err(error) = self.check_next_epoch(next.clone(), learners).await.and(archive_check) {
             // The other members' approvals may have completed the quorum meanwhile.
             let is_adopted =

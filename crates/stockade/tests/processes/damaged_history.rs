@@ -113,7 +113,7 @@ fn damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archiv
 fn start_group_with_damaged_only_archive() -> (Group, Digest) {
     let (mut group, message_id) = start_pruned_group(3);
     let payload = b"the payload of a later message";
-    wait_until("the later message is saved", || post_expiring_message(&group, payload).0 == 200);
+    wait_until("the later message is saved", || post_expiring_message(&group, payload));
     let height = fetch_status_number(&group, 0, "height") + 1;
     post_until_pruned(&group, 3, |replica| fetch_status_number(&group, replica, "first_height") > height);
     restart_with_damage(&mut group, 3, payload);
@@ -140,10 +140,14 @@ fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_
         true
     );
 
-    run_command(&path, "backup create --config replica-3/config.toml --output-directory damaged");
+    assert_command_fails(
+        &path,
+        "backup create --config replica-3/config.toml --output-directory copy",
+        "damaged",
+    );
     assert!(group.stop_replica(3, Signal::SIGTERM));
     fs::remove_dir_all(path.join("replica-3/data")).unwrap();
-    run_command(&path, "backup restore --config replica-3/config.toml --backup damaged");
+    run_command(&path, "backup restore --config replica-3/config.toml --backup copy");
     group.start_replica(3);
     wait_until("the restored archive serves the first message", || {
         group.get(3, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"] == serde_json::json!(message_id)

@@ -15,10 +15,11 @@ pub fn post_large_message(group: &Group) {
     post_expiring_message(group, &[0; 100_000]);
 }
 
-pub fn post_expiring_message(group: &Group, payload: &[u8]) {
+/// Returns whether the message was saved.
+pub fn post_expiring_message(group: &Group, payload: &[u8]) -> bool {
     let mut request = create_request(payload);
     request["expires_at_ms"] = (std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1_500).into();
-    group.post_message(0, &request);
+    group.post_message(0, &request).0 == 200
 }
 
 pub fn fetch_status_number(group: &Group, replica: usize, name: &str) -> u64 {

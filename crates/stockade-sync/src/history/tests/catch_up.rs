@@ -468,6 +468,75 @@ fn bounds_the_proofs_if_one_holder_omits_every_certificate() {
 }
 
 #[test]
+fn stores_no_certificate_with_false_signatures_and_bounds_the_proofs_across_holders() {
+    let mut history = History::new(7);
+    history.append_blocks(1_100, 0, 0, 50);
+    let other = history.blocks[49].0.certificate.clone().unwrap();
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1]);
+    fixture.run_steps(300, |_, request, body| {
+        edit_digests(request, body?, |response| {
+            for certificate in &mut response.certificates {
+                let (block, summary) = (certificate.block, certificate.summary);
+                *certificate = Arc::new(Certificate { block, summary, ..Certificate::clone(&other) });
+            }
+        })
+    });
+    assert_eq!(fixture.prepended.len(), 1_024);
+    assert!(fixture.prepended.iter().all(|stored| stored.block.certificate.is_none()));
+}
+
+/// Open, see `journal/bug-ready-without-retained-history.md`.
+#[test]
+#[should_panic(expected = "the correct holder supplies no block")]
+fn fetches_large_blocks_below_1024_whose_certificates_a_holder_omitted() {
+    let mut history = History::new(7);
+    history.append_blocks(1, 0, 0, 1);
+    for _ in 0..13 {
+        history.append_block(vec![history.seal_chain(history.lane_tips[0], 60, 50_000)], false, None);
+    }
+    history.append_blocks(1_024, 0, 0, 50);
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1]);
+    fixture.run_steps(200, |peer, request, body| match peer {
+        1 => edit_digests(request, body?, |response| response.certificates.clear()),
+        _ => None,
+    });
+    assert_eq!(fixture.prepended.len(), 1_024);
+    fixture.run_steps(1_200, |peer, _, body| body.filter(|_| peer == 2));
+    assert!(fixture.prepended.len() > 1_024, "the correct holder supplies no block");
+}
+
+#[test]
+fn asks_a_returning_holder_within_80_seconds_after_hours_of_failed_attempts() {
+    let mut history = History::new(7);
+    history.append_blocks(1, 0, 0, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1, 2, 2, 2, 2]);
+    fixture.run_steps(10, |_, _, _| None);
+    let asked_peer = std::cell::Cell::new(0);
+    for _ in 0..100 {
+        fixture.now = fixture.now + Duration::from_secs(300);
+        fixture.run_steps(1, |peer, _, _| {
+            asked_peer.set(peer);
+            None
+        });
+    }
+    fixture.run_steps(810, |peer, _, body| body.filter(|_| peer != asked_peer.get()));
+    assert_eq!(fixture.prepended.len(), 1);
+}
+
+/// Open, see `journal/bug-lost-record-blocks-sync.md`.
+#[test]
+#[should_panic(expected = "the replica lacks the intact block 1")]
+fn fetches_the_intact_blocks_below_a_damaged_batch_of_the_only_archive() {
+    let mut history = History::new(7);
+    history.append_blocks(3, 2, 100, 1);
+    history.blocks[1].1.truncate(2);
+    let mut fixture = Fixture::from_snapshot(history, &[4, 4, 4, 4, 4, 1]);
+    fixture.run_steps(300, |_, _, body| body);
+    assert_eq!(fixture.prepended[0].block.header.height, 3);
+    assert!(fixture.prepended.len() == 3, "the replica lacks the intact block 1");
+}
+
+#[test]
 fn serves_an_unconfirmed_record_only_if_the_request_allows_it() {
     let (mut history, holder) = (create_history_with_message(), ReplicaId::from_index(1));
     let create_requests = |allows_unconfirmed| {
