@@ -471,13 +471,15 @@ fn bounds_the_proofs_if_one_holder_omits_every_certificate() {
 fn stores_no_certificate_with_false_signatures_and_bounds_the_proofs_across_holders() {
     let mut history = History::new(7);
     history.append_blocks(1_100, 0, 0, 50);
-    let other = history.blocks[49].0.certificate.clone().unwrap();
+    let other = history
+        .group
+        .create_certificate(BlockRef { epoch: 0, view: 0, height: 1, digest: Digest::ZERO }, Digest::ZERO);
     let mut fixture = Fixture::from_snapshot(history, &[1, 1]);
     fixture.run_steps(300, |_, request, body| {
         edit_digests(request, body?, |response| {
             for certificate in &mut response.certificates {
                 let (block, summary) = (certificate.block, certificate.summary);
-                *certificate = Arc::new(Certificate { block, summary, ..Certificate::clone(&other) });
+                *certificate = Arc::new(Certificate { block, summary, ..other.clone() });
             }
         })
     });
@@ -491,8 +493,8 @@ fn stores_no_certificate_with_false_signatures_and_bounds_the_proofs_across_hold
 fn fetches_large_blocks_below_1024_whose_certificates_a_holder_omitted() {
     let mut history = History::new(7);
     history.append_blocks(1, 0, 0, 1);
-    for _ in 0..13 {
-        history.append_block(vec![history.seal_chain(history.lane_tips[0], 60, 50_000)], false, None);
+    for _ in 0..14 {
+        history.append_block(vec![history.seal_chain(history.lane_tips[0], 70, 50_000)], false, None);
     }
     history.append_blocks(1_024, 0, 0, 50);
     let mut fixture = Fixture::from_snapshot(history, &[1, 1]);
