@@ -143,7 +143,7 @@ fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_
     assert_command_fails(
         &path,
         "backup create --config replica-3/config.toml --output-directory copy",
-        "damaged",
+        "is usable except for damage",
     );
     assert!(group.stop_replica(3, Signal::SIGTERM));
     fs::remove_dir_all(path.join("replica-3/data")).unwrap();
