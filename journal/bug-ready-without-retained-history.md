@@ -37,3 +37,8 @@ During the backfill, a lookup of an absent id without an expiry can get `unavail
 
 **Tests.** `becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block`, `confirms_the_blocks_of_one_holder_once_f_plus_one_respond`, `refuses_a_false_record_of_one_holder_and_fetches_from_the_next`,
 `serves_an_unconfirmed_record_only_if_the_request_allows_it`, `keeps_records_unconfirmed_across_restarts_and_repairs_until_they_are_replaced`.
+
+**Review.** A model found that failed attempts lengthened the next ones without a limit. An attempt now lasts at most 80 s, plus 5 s per 512 KiB of a verified header's backlog, so a holder must supply
+about 100 kB/s (`asks_a_returning_holder_within_80_seconds_after_hours_of_failed_attempts`). Certificates' signatures were already verified, and the count of uncertified blocks must span holders
+(`stores_no_certificate_with_false_signatures_and_bounds_the_proofs_across_holders`). Open: once that count is 1,024, the blocks down to the next certificate must fit in the transfer's 32 MiB
+(`fetches_large_blocks_below_1024_whose_certificates_a_holder_omitted`).

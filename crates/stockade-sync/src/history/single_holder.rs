@@ -53,7 +53,9 @@ pub(super) struct SingleHolderBackfill {
 fn has_valid_content(block: &PendingBlock) -> bool {
     let batches: Option<Vec<_>> = block.batches.iter().cloned().collect();
     let (Some(record), Some(batches)) = (&block.record, batches) else { return false };
-    record.verify_content(&batches, record.header.group_id).is_ok()
+    // Without this bound, a holder could repeat all earlier batches of a lane in each block.
+    batches.iter().map(|batch| batch.charge_bytes).sum::<u64>() <= record.header.backlog_bytes
+        && record.verify_content(&batches, record.header.group_id).is_ok()
         && record.messages.iter().all(|entry| {
             let (batch_index, entry_index) = (entry.batch_index as usize, entry.entry_index as usize);
             let message = match record.get_message_lane(entry) {

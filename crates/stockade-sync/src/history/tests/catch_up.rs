@@ -411,6 +411,34 @@ fn refuses_a_false_record_of_one_holder_and_fetches_from_the_next() {
     }
 }
 
+/// The only holder repeats the batches of block 1 in block 2, whose header carries over `carried_bytes` of backlog.
+fn is_repeated_batch_stored(carried_bytes: u64) -> bool {
+    let mut history = History::new(7);
+    history.append_blocks(2, 1, 100, 1);
+    let (first_block, first_batches) = history.blocks[0].clone();
+    let (block, batches) = &mut history.blocks[1];
+    let block = Arc::make_mut(block);
+    block.header.backlog_bytes += carried_bytes;
+    block.summary.block = block.header.compute_digest();
+    block.batches.splice(..0, first_block.batches.clone());
+    batches.splice(..0, first_batches);
+    let mut fixture = Fixture::from_snapshot(history, &[1, 3, 3, 3, 3, 3]);
+    fixture.run_steps(150, |_, _, body| body);
+    fixture.prepended.iter().any(|stored| stored.batches.len() > 2)
+}
+
+#[test]
+fn refuses_repeated_batches_that_exceed_the_backlog_of_their_header() {
+    assert!(!is_repeated_batch_stored(0));
+}
+
+/// Open, see `journal/bug-holder-repeats-batches.md`.
+#[test]
+#[should_panic(expected = "the replica stores repeated batches")]
+fn refuses_repeated_batches_within_the_backlog_of_their_header() {
+    assert!(!is_repeated_batch_stored(1 << 20), "the replica stores repeated batches");
+}
+
 #[test]
 fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
     let mut false_history = create_history_with_message();
