@@ -382,7 +382,18 @@ impl Dispatcher {
     fn has_every_member_failed(&self, pending: &Pending) -> bool {
         let has_failed =
             |member: ReplicaId| self.failure_times[member.to_index()] > Some(pending.submitted_at);
-        !self.has_reached_group && self.membership.members.iter().all(has_failed)
+        (!self.has_reached_group || pending.is_unadmitted() && self.is_forbidden())
+            && self.membership.members.iter().all(has_failed)
+    }
+
+    /// Returns whether `f + 1` members last replied `forbidden`, and no other failure is a reply.
+    fn is_forbidden(&self) -> bool {
+        let is_reply = |failure: &&ReplicaFailure| {
+            failure.is_answer() && self.membership.members.contains(failure.replica)
+        };
+        let list_replies = || self.failures.iter().filter(is_reply);
+        list_replies().count() >= self.membership.thresholds.one_honest
+            && list_replies().all(|failure| failure.get_code() == ErrorCode::Forbidden)
     }
 
     fn resume_parked_messages(&mut self) {
@@ -628,7 +639,23 @@ impl Dispatcher {
     }
 
     fn find_final_error(&self, pending: &Pending) -> Option<ClientError> {
-        pending.refusals.find_final_error(&self.membership, &pending.submission.message)
+        let error = pending.refusals.find_final_error(&self.membership, &pending.submission.message)?;
+        let others = self.membership.members - pending.refusals.list_claimants(self.membership.epoch.number);
+        let may_be_retained = matches!(error, ClientError::Pruned(_))
+            && others.iter().any(|member| self.may_return_receipt(member, pending));
+        (!may_be_retained).then_some(error)
+    }
+
+    /// Returns false if `member` has failed since the submission, other than by a timeout or overload.
+    fn may_return_receipt(&self, member: ReplicaId, pending: &Pending) -> bool {
+        let is_inconclusive = |failure: &ReplicaFailure| {
+            failure.kind == FailureKind::Timeout
+                || matches!(failure.get_code(), ErrorCode::Busy | ErrorCode::OutcomeUnknown)
+                || is_about_message(failure.get_code())
+        };
+        pending.outstanding.contains(member)
+            || self.failure_times[member.to_index()] <= Some(pending.submitted_at)
+            || self.failures.get_failure(member).is_none_or(is_inconclusive)
     }
 
     fn handle_final_refusal(&mut self, pending: Pending, error: &ClientError) {

@@ -289,7 +289,11 @@ pub(crate) async fn run_query<Q: Query>(
                 let find_refusal =
                     |&code| find_established_refusal(code, &failures, negative_count, thresholds);
                 if let Some(error) = Q::REFUSAL_CODES.iter().find_map(find_refusal) {
-                    Err(error)
+                    // A member that timed out may be an archive behind a slow link.
+                    let may_be_retained = Q::HAS_PROOFS
+                        && matches!(error, ClientError::Pruned(_))
+                        && count_timeouts(&failures) > 0;
+                    Err(if may_be_retained { ClientError::Unavailable(failures) } else { error })
                 } else if is_limited && count_timeouts(&failures) >= thresholds.one_honest {
                     // Small answers distinguish a slow link from an outage.
                     group.refresh_epochs().await?;

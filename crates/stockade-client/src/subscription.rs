@@ -150,6 +150,10 @@ pub struct Subscription {
     next_index: u64,
     /// The value of `next_index` when this round began.
     round_index: u64,
+    /// The last timeout of this round.
+    round_timeout: Option<ReplicaFailure>,
+    /// The value of `next_index` for which a round was repeated with the smallest pages and the longest timeout.
+    retried_index: Option<u64>,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
     /// The recoveries up to this one are known to have kept `position`.
@@ -186,6 +190,8 @@ impl Client {
             group: self.group.clone(),
             next_index: from_index,
             round_index: from_index,
+            round_timeout: None,
+            retried_index: None,
             position: None,
             checked_recovery: membership.last_recovery,
             position_check: JoinSet::new(),
@@ -228,7 +234,8 @@ impl Subscription {
     ///
     /// # Errors
     /// If the history is pruned, replaced, or served only without sufficient proof, `f + 1` members refuse the client, or every
-    /// member has failed and the group was never reached. Otherwise the subscription waits through outages.
+    /// member has failed and the group was never reached. History that a quorum has pruned is unavailable while
+    /// another member times out. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
             self.check_position().await?;
@@ -362,6 +369,9 @@ impl Subscription {
             self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
             self.silent_members = MemberSet::EMPTY;
         }
+        if failure.kind == FailureKind::Timeout {
+            self.round_timeout = Some(failure.clone());
+        }
         self.failures.record_failure(failure);
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
         if failing_since.elapsed() >= STALL_TIMEOUT || self.has_every_member_failed() {
@@ -399,6 +409,13 @@ impl Subscription {
         let membership = self.group.get_membership();
         if !Arc::ptr_eq(&membership, &self.membership) {
             (error, self.failures) = Default::default();
+        }
+        if let (Some(ClientError::Pruned(_)), Some(timeout)) = (&error, self.round_timeout.take()) {
+            // The member that timed out may be an archive behind a slow link.
+            (self.stall_timeout, self.limit_index) = (MAX_STALL_TIMEOUT, PAGE_LIMITS.len() - 1);
+            self.failures.record_failure(timeout);
+            let was_retried = self.retried_index.replace(self.next_index) == Some(self.next_index);
+            error = was_retried.then(|| ClientError::Unavailable(self.failures.clone()));
         }
         self.untried = shuffle_members(&membership);
         self.membership = membership;

@@ -175,3 +175,64 @@ async fn subscription_continues_after_a_first_round_of_open_streams_without_a_pa
     group.lock_log().behaviors.fill(Behavior::Honest);
     assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected);
 }
+
+#[tokio::test]
+async fn subscription_retries_an_archive_that_timed_out() {
+    let (group, expected) = start_with_message(&[Behavior::Stall, PRUNED, PRUNED, PRUNED]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    while group.lock_log().subscription_limits.len() <= 4 {
+        let result = tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages()).await;
+        if let Ok(messages) = result {
+            return assert_eq!(messages.unwrap()[0].message, expected);
+        }
+        if subscription.get_outage().is_some() {
+            group.lock_log().behaviors[0] = Behavior::Honest;
+        }
+    }
+    assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected);
+}
+
+#[tokio::test]
+async fn history_is_unavailable_while_the_archive_times_out() {
+    let (group, _) = start_with_message(&[Behavior::Stall, PRUNED, PRUNED, PRUNED]);
+    group.lock_log().page_transfer_time = Duration::from_secs(3600);
+    let client = group.create_client(ClientConfig::default());
+    let mut subscription = client.subscribe(0);
+    let results = tokio::join!(client.read_messages(0, 1), subscription.receive_messages());
+    assert!(
+        matches!(results, (Err(ClientError::Unavailable(_)), Err(ClientError::Unavailable(_)))),
+        "{results:?}"
+    );
+}
+
+#[tokio::test]
+async fn resubmission_gets_the_receipt_of_the_only_archive() {
+    let group = MockGroup::start(&[PRUNED; 3]);
+    for _ in 0..REPETITION_COUNT {
+        let outcome = submit_to_first_replica(&group.create_client(ClientConfig::default())).await;
+        assert_eq!(outcome.result.unwrap().replica.to_index(), 3);
+    }
+}
+
+#[tokio::test]
+async fn client_whose_key_is_denied_after_a_receipt_gets_forbidden() {
+    let group = MockGroup::start(&[]);
+    let client = group.create_client(ClientConfig::default());
+    submit_to_first_replica(&client).await.result.unwrap();
+    group.lock_log().behaviors.fill(Behavior::Refuse(ErrorCode::Forbidden));
+    for _ in 0..2 {
+        let result = submit_to_first_replica(&client).await.result;
+        assert!(matches!(result, Err(ClientError::Forbidden(_))), "{result:?}");
+    }
+    group.lock_log().behaviors.fill(Behavior::Honest);
+    submit_to_first_replica(&client).await.result.unwrap();
+}
+
+#[tokio::test]
+async fn message_whose_receipt_was_lost_is_never_called_forbidden() {
+    let refusal = Behavior::Refuse(ErrorCode::Forbidden);
+    let group = MockGroup::start(&[Behavior::SaveAndDisconnect, refusal, refusal, refusal]);
+    let config = ClientConfig { submit_timeout: Duration::from_secs(2), ..Default::default() };
+    let result = submit_to_first_replica(&group.create_client(config)).await.result;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+}
