@@ -319,3 +319,36 @@ def test_subscription_exposes_outage(create_mocked_client):
     assert "catching up" in str(subscription.outage)
     is_down = False
     assert next(subscription).index == 0 and subscription.outage is None
+
+
+def test_resubmission_gets_the_receipt_of_the_only_archive(create_mocked_client, client):
+    expected = client.submit_message(message := client.create_message(b"archived"))
+    handlers = create_refusing_handler(pb.ERROR_CODE_PRUNED)
+    assert create_mocked_client(handlers, replicas=range(3)).submit_message(message) == expected
+    for last_code in (pb.ERROR_CODE_PRUNED, pb.ERROR_CODE_UNAVAILABLE, pb.ERROR_CODE_EXPIRED):
+        with pytest.raises(PrunedError):
+            create_mocked_client({**handlers, 3: create_refusing_handler(last_code)}, range(4)).submit_message(message)
+
+
+def withhold_response(forward, request, context):
+    while context.is_active():
+        time.sleep(0.05)
+    context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "withheld")
+
+
+def test_subscription_retries_an_archive_that_timed_out(create_mocked_client):
+    def serve_limited_pages(forward, request, context):
+        return forward(request) if request.limit else withhold_response(forward, request, context)
+
+    handlers = {"Subscribe": report_pruned, 3: {"Subscribe": serve_limited_pages}}
+    assert next(create_mocked_client(handlers, range(4)).subscribe()).index == 0
+
+
+def test_history_is_unavailable_while_the_archive_times_out(create_mocked_client):
+    handlers = dict.fromkeys(["Read", "Subscribe"], report_pruned)
+    handlers[3] = dict.fromkeys(handlers, withhold_response)
+    client = create_mocked_client(handlers, range(4), stall_timeout_s=1)
+    with pytest.raises(UnavailableError):
+        client.read_messages()
+    with pytest.raises(UnavailableError):
+        next(client.subscribe())

@@ -305,27 +305,36 @@ class Connection(sqlite3.Connection):
             raise sqlite3.OperationalError(f"SQLite has rolled the transaction back: {self.rollback_cause}")
         self._call_count += 1
         call_count, key_counts = self._call_count, self.count_attempted_keys()
+        statement = str(arguments[0]) if arguments else ""
+        # A trigger also evaluates views and constraints. They are searched first, because a script can drop them.
+        may_ignore_indirectly = "trigger" in statement.lower() and any(
+            kind != "trigger" and RAISE_IGNORE_PATTERN.search(text) for kind, text in self._read_definitions()
+        )
         try:
             method(*arguments)
         except sqlite3.Error as error:
             if not self.in_transaction:
                 self.rollback_cause = error
-            elif (self._trigger_tables or self.attempted_keys) and self._has_fail_keyword(str(arguments[0])):
+            elif (self._trigger_tables or self.attempted_keys) and self._has_fail_keyword(statement):
                 self._mark_unlogged_tables()
             elif method.__name__ == "execute" and call_count == self._call_count:
                 # Exactly one statement ran, and SQLite has rolled it back.
                 self.truncate_attempted_keys(key_counts)
             raise
         finally:
-            if self._trigger_tables and arguments and RAISE_IGNORE_PATTERN.search(str(arguments[0])):
+            if self._trigger_tables and (may_ignore_indirectly or RAISE_IGNORE_PATTERN.search(statement)):
                 self._mark_unlogged_tables()
 
     def _has_fail_keyword(self, statement: str) -> bool:
         """Search `statement` and the schema for FAIL, the only resolution that keeps a failed statement's writes."""
-        query = "SELECT sql FROM main.sqlite_schema UNION ALL SELECT sql FROM temp.sqlite_schema UNION ALL SELECT ?"
+        return any(map(FAIL_PATTERN.search, [statement, *(text for _, text in self._read_definitions())]))
+
+    def _read_definitions(self) -> list[tuple[str, str]]:
+        """Return the type and the SQL of each permanent or temporary object."""
+        query = "SELECT type, sql FROM main.sqlite_schema UNION ALL SELECT type, sql FROM temp.sqlite_schema"
         service_text_factory, self.text_factory = self.text_factory, str
         try:
-            return any(FAIL_PATTERN.search(text or "") for (text,) in self.run_statement(query, statement).fetchall())
+            return [(kind, text or "") for kind, text in self.run_statement(query).fetchall()]
         finally:
             self.text_factory = service_text_factory
 
