@@ -649,7 +649,7 @@ impl Dispatcher {
     /// Returns false if `member` has failed since the submission, other than by a timeout or overload.
     fn may_return_receipt(&self, member: ReplicaId, pending: &Pending) -> bool {
         let is_inconclusive = |failure: &ReplicaFailure| {
-            failure.kind == FailureKind::Timeout
+            failure.is_timeout()
                 || matches!(failure.get_code(), ErrorCode::Busy | ErrorCode::OutcomeUnknown)
                 || is_about_message(failure.get_code())
         };

@@ -98,6 +98,12 @@ impl ReplicaFailure {
         )
     }
 
+    /// Returns whether the call or its connection has timed out. Queued pages can delay a keep-alive reply.
+    pub(crate) fn is_timeout(&self) -> bool {
+        self.kind == FailureKind::Timeout
+            || self.kind == FailureKind::Connection && self.detail.contains("timed out")
+    }
+
     /// Returns whether the replica was reached.
     pub(crate) fn is_answer(&self) -> bool {
         !matches!(self.kind, FailureKind::Connection | FailureKind::TlsMismatch | FailureKind::Timeout)

@@ -292,7 +292,7 @@ pub(crate) async fn run_query<Q: Query>(
                     // A member that timed out may be an archive behind a slow link.
                     let may_be_retained = Q::HAS_PROOFS
                         && matches!(error, ClientError::Pruned(_))
-                        && count_timeouts(&failures) > 0;
+                        && failures.iter().any(ReplicaFailure::is_timeout);
                     Err(if may_be_retained { ClientError::Unavailable(failures) } else { error })
                 } else if is_limited && count_timeouts(&failures) >= thresholds.one_honest {
                     // Small answers distinguish a slow link from an outage.

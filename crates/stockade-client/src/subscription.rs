@@ -32,6 +32,8 @@ use crate::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The limit of the timeout on a link that is too slow for a page.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
+/// How long a member that times out is retried for history that a quorum has pruned. Cancelled pages delay a retry.
+const ARCHIVE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(2);
 /// The messages per page after each round of the longest timeouts. 0 selects full pages.
 const PAGE_LIMITS: [u32; 6] = [0, 256, 64, 16, 4, 1];
 /// A stream that delivers this many pages per timeout returns to the previous limit.
@@ -152,8 +154,8 @@ pub struct Subscription {
     round_index: u64,
     /// The last timeout of this round.
     round_timeout: Option<ReplicaFailure>,
-    /// The value of `next_index` for which a round was repeated with the smallest pages and the longest timeout.
-    retried_index: Option<u64>,
+    /// The value of `next_index` for which a possible archive is retried, and when those retries end.
+    archive_deadline: Option<(u64, Instant)>,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
     /// The recoveries up to this one are known to have kept `position`.
@@ -191,7 +193,7 @@ impl Client {
             next_index: from_index,
             round_index: from_index,
             round_timeout: None,
-            retried_index: None,
+            archive_deadline: None,
             position: None,
             checked_recovery: membership.last_recovery,
             position_check: JoinSet::new(),
@@ -369,7 +371,7 @@ impl Subscription {
             self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
             self.silent_members = MemberSet::EMPTY;
         }
-        if failure.kind == FailureKind::Timeout {
+        if failure.is_timeout() {
             self.round_timeout = Some(failure.clone());
         }
         self.failures.record_failure(failure);
@@ -414,8 +416,10 @@ impl Subscription {
             // The member that timed out may be an archive behind a slow link.
             (self.stall_timeout, self.limit_index) = (MAX_STALL_TIMEOUT, PAGE_LIMITS.len() - 1);
             self.failures.record_failure(timeout);
-            let was_retried = self.retried_index.replace(self.next_index) == Some(self.next_index);
-            error = was_retried.then(|| ClientError::Unavailable(self.failures.clone()));
+            self.archive_deadline.take_if(|(index, _)| *index != self.next_index);
+            let (_, deadline) =
+                *self.archive_deadline.get_or_insert((self.next_index, Instant::now() + ARCHIVE_TIMEOUT));
+            error = (Instant::now() >= deadline).then(|| ClientError::Unavailable(self.failures.clone()));
         }
         self.untried = shuffle_members(&membership);
         self.membership = membership;

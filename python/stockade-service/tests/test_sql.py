@@ -1363,3 +1363,25 @@ def test_update_is_refused_only_for_a_duplicate_in_the_collation_of_the_index(tm
     """)
     updates = (f"UPDATE OR REPLACE {table} SET value = '{value}' WHERE key = 2" for value in "Aa")
     assert apply_statements(State(service, tmp_path / "state"), 1, *updates).results == [b"done", b"rejected: conflict"]
+
+
+@pytest.mark.parametrize(
+    ("initial", "setup", "body"),
+    [
+        ("CREATE VIEW skip AS SELECT RAISE(IGNORE) AS key", "SELECT 1", "SELECT key FROM skip"),
+        ("", "CREATE TEMP VIEW skip AS SELECT RAISE(IGNORE) AS key", "SELECT key FROM skip"),
+        (
+            "CREATE TABLE skip (key PRIMARY KEY CHECK (RAISE(IGNORE))) WITHOUT ROWID",
+            "SELECT 1",
+            "INSERT INTO skip VALUES (1)",
+        ),
+    ],
+)
+def test_digest_covers_a_row_whose_temporary_trigger_uses_an_object_with_raise_ignore(tmp_path, initial, setup, body):
+    tables = ["items", "accounts", "cards", "orders", "users"]
+    schema = "".join(f"CREATE TABLE {table} (key PRIMARY KEY) WITHOUT ROWID;" for table in tables)
+    state, control = (State(ConflictIgnorer(schema + initial), tmp_path / name) for name in ("state", "control"))
+    for height, table in enumerate(tables * 8, 1):
+        create = f"{setup}\nCREATE TEMP TRIGGER after_{height} AFTER INSERT ON {table} BEGIN {body}; END"
+        insert = f"INSERT INTO {table} VALUES ({height})"
+        assert apply_statements(state, height, f"{create}\n{insert}") == apply_statements(control, height, insert)

@@ -206,7 +206,7 @@ class QueryRun(Generic[T, Claim]):
             if is_refusal_established(failures, code, negative_count, epoch):
                 if code == "pruned" and list_claimants(failures, "unproven"):
                     return Established(UnavailableError(self._describe_outcome("served without sufficient proof")))
-                if code == "pruned" and query.HAS_PROOFS and list_claimants(failures, "timeout"):
+                if code == "pruned" and query.HAS_PROOFS and any(error.is_timeout for error in failures.values()):
                     return Established(UnavailableError(self._describe_outcome("a possible archive timed out")))
                 return Established(error_type(self._describe_outcome(code)))
         return None

@@ -54,6 +54,8 @@ FINAL_ERRORS: dict[str, type[StockadeError]] = {
 }
 # A correct replica that gives one of these codes has not admitted the message.
 UNADMITTED_CODES = {*FINAL_ERRORS, "busy", "unavailable", "unreachable", "group_mismatch", "forbidden"}
+# A member whose last failure has one of these codes may still return the receipt of a message that it has not refused.
+INCONCLUSIVE_CODES = {*FINAL_ERRORS, "busy", "outcome_unknown"}
 
 
 class ChunkSubmission:
@@ -274,6 +276,14 @@ class ChunkSubmission:
     def _list_unadmitted_tags(self) -> set[int]:
         return self._pending.difference(self._uncertain, *self._attempts.values())
 
+    def _may_be_retained(self, tag: int) -> bool:
+        """Return whether a member that has not refused the message may be an archive that can return its receipt."""
+        claimants = {replica for code in FINAL_ERRORS for replica in self._claimants.get((tag, code), ())}
+        failed = {replica for replica, error in self._failures.items() if error.code not in INCONCLUSIVE_CODES}
+        failed -= {replica for replica, error in self._failures.items() if error.is_timeout}
+        failed -= {stream.replica for stream in self._attempts}
+        return bool({member.replica for member in self._epoch.members} - claimants - failed)
+
     def _settle_claims(self, deadline: float) -> None:
         """Fail the messages whose refusal is established. Others are retried until they are saved or have expired."""
         epoch, unadmitted = self._epoch, self._list_unadmitted_tags() if self._claimants else set()
@@ -281,6 +291,7 @@ class ChunkSubmission:
             (tag, code)
             for (tag, code), claimants in self._claimants.items()
             if len(claimants) >= (epoch.get_quorum() if code == "pruned" else epoch.get_max_faulty() + 1)
+            and not (code == "pruned" and self._may_be_retained(tag))
             # A rejection says nothing about a copy that another replica has admitted.
             and tag in (unadmitted if FINAL_ERRORS[code] is InvalidMessageError else self._pending)
         ]

@@ -37,6 +37,11 @@ class Subscription:
         self._stream_index = from_index
         # The value of `_stream_index` when this round began.
         self._round_index = from_index
+        # The timeouts of this round.
+        self._round_timeouts: Failures = {}
+        # The value of `_stream_index` for which a possible archive is retried, and when those retries end.
+        self._retried_index: int | None = None
+        self._archive_deadline = 0.0
         self._buffer: deque[LogMessage] = deque()
         self._events: Queue[tuple[Stream, Any]] = Queue()
         self._stream: Stream | None = None
@@ -158,6 +163,8 @@ class Subscription:
         connections, now = self._connections, time.monotonic()
         connections.record_failure(replica, error)
         self._failures[replica] = error
+        if error.is_timeout:
+            self._round_timeouts[replica] = error
         if error.code == "stalled" and not self._has_received_page:
             self._silent_replicas.add(replica)
             # The member may have moved or been replaced.
@@ -180,13 +187,22 @@ class Subscription:
 
     def _end_round(self) -> None:
         self._tried_replicas.clear()
+        timeouts, self._round_timeouts = self._round_timeouts, {}
         # Every member has been asked for this index. One that sends only empty pages has no failure.
         is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
         if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
             if self._checker.confirm_epoch(0) and self._connections.group.get_newest_epoch() is self._epoch:
-                # One member may serve the history without sufficient proof.
-                error_type = UnavailableError if list_claimants(self._failures, "unproven") else PrunedError
-                raise error_type(f"subscription from index {self._stream_index}: {describe_failures(self._failures)}")
+                # One member may serve the history without sufficient proof, or be an archive behind a slow link.
+                is_unproven = bool(list_claimants(self._failures, "unproven"))
+                if timeouts and self._retried_index != self._stream_index:
+                    # The pages of the cancelled stream can delay the first retry.
+                    timeout_s = 2 * MAX_STALL_TIMEOUT_FACTOR * self._connections.options.stall_timeout_s
+                    self._retried_index, self._archive_deadline = self._stream_index, time.monotonic() + timeout_s
+                if is_unproven or not timeouts or time.monotonic() >= self._archive_deadline:
+                    error_type = UnavailableError if is_unproven or timeouts else PrunedError
+                    causes = describe_failures(self._failures | timeouts)
+                    raise error_type(f"subscription from index {self._stream_index}: {causes}")
+                self._timeout_factor, self._limit_index = MAX_STALL_TIMEOUT_FACTOR, len(PAGE_LIMITS) - 1
         else:
             self._checker.refresh_epoch()
         time.sleep(RETRY_DELAY_S)
@@ -194,7 +210,7 @@ class Subscription:
     def _select_replica(self) -> int:
         while True:
             if (epoch := self._connections.group.get_newest_epoch()) is not self._epoch:
-                self._epoch, self._failures, self._tried_replicas = epoch, {}, set()
+                self._epoch, self._failures, self._round_timeouts, self._tried_replicas = epoch, {}, {}, set()
             for replica in self._connections.rank_replicas():
                 if replica not in self._tried_replicas:
                     self._tried_replicas.add(replica)
