@@ -1,10 +1,12 @@
 """Four replica processes, each with the ledger in a process of its own."""
 
+import base64
 import contextlib
 import json
 import os
 import random
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -19,11 +21,14 @@ import pytest
 from stockade_client import Client, ClientOptions, InvalidMessageError, InvalidQueryError
 
 from stockade_ledger.cli import read_key
-from stockade_ledger.ledger import SUPPLY, sign_transfer
+from stockade_ledger.ledger import SUPPLY, create_transfer, sign_transfer
 
 STOCKADE = os.environ.get("STOCKADE_BINARY", Path(__file__).parents[3] / "target/debug/stockade")
 LEDGER = [sys.executable, "-m", "stockade_ledger.cli"]
 TIMEOUT_S = 90
+RELEASED_GROUP = Path(__file__).parents[3] / "crates/stockade-key-value/tests/compatibility/66b9789-recovered.tar.gz"
+# Its epochs fix eight ports from this one. A listener on the next port reserves them.
+RELEASED_BASE_PORT = 8940
 
 
 def find_base_port():
@@ -180,3 +185,42 @@ def test_answer_above_the_decoding_limit_is_too_large(group, monkeypatch):
         group.wait_for_status(replica, is_ready=True)
     with client, pytest.raises(InvalidQueryError, match="too_large"):
         client.query_service(b"")
+
+
+@pytest.fixture
+def released_group(group):
+    reservation, deadline = None, time.monotonic() + TIMEOUT_S
+    while reservation is None:
+        assert time.monotonic() < deadline, f"the ports from {RELEASED_BASE_PORT} are reserved"
+        time.sleep(0.05)
+        with contextlib.suppress(OSError):
+            reservation = socket.create_server(("127.0.0.1", RELEASED_BASE_PORT + 8))
+    with reservation:
+        shutil.unpack_archive(RELEASED_GROUP, group.directory)
+        group.base_port = RELEASED_BASE_PORT
+        for path in group.directory.glob("replica-*/config.toml"):
+            path.write_text(path.read_text() + '\n[service]\nsocket_path = "service.sock"\n')
+        yield group
+        for role, replica in list(group.processes):
+            group.kill_process(role, replica)
+
+
+def test_reset_ledgers_of_an_upgraded_group_refuse_version_2_until_the_activation(released_group):
+    group = released_group
+    alice, bob = (group.run_ledger(f"keygen --key-file {name}.key").stdout.strip() for name in ("alice", "bob"))
+    for replica in range(4):
+        group.start_replica(replica)
+    for replica in range(3):
+        group.start_service(replica, issuer=alice)
+    for replica in range(3):
+        group.wait_for_status(replica, is_ready=True, service_state="current")
+
+    transfer = f"transfer --group group.toml --key-file alice.key --to {bob} --amount 30"
+    assert group.run_ledger(transfer).returncode == 2
+    with Client(group.directory / "group.toml", ClientOptions(timeout_s=TIMEOUT_S)) as client:
+        message = create_transfer(client, read_key(group.directory / "bob.key"), bytes(32), 1, 0)
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        group.read_api(0, "/v1/messages", json.dumps({"payload": base64.b64encode(message.payload).decode()}).encode())
+    assert b"version 2 are not active" in refusal.value.read()
+    assert group.run_ledger("activate --group group.toml --key-file alice.key").stdout == "activated\n"
+    assert group.run_ledger(transfer).stdout.endswith(": accepted\n")

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import io
 import json
 import os
 import sqlite3
@@ -198,17 +199,16 @@ def test_failed_support_query_does_not_report_a_possible_transfer(group, monkeyp
     assert "2 of 4 members answered" in error_output and "may have been made" not in error_output
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2(group, tmp_path):
     create_released_database(path := tmp_path / "released.db")
     path.unlink()
     group.state = State(ledger := Ledger(bytes(ISSUER.verify_key), path), path)
+    ledger.record_first_header_version(1)
     with pytest.raises(RejectionError):
         ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer(group, monkeypatch):
+def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer(group, monkeypatch, tmp_path):
     def ask_three_of_four_members(query):
         support, claims = SupportQuery(query), [True] * 3
         epoch = SimpleNamespace(members=range(4), get_max_faulty=lambda: 1)
@@ -217,5 +217,29 @@ def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_trans
         return result is not None and result.value
 
     monkeypatch.setattr(cli, "read_key", lambda _: ISSUER)
+    group.state = State(ledger := Ledger(bytes(ISSUER.verify_key)), tmp_path / "reset.db")
+    ledger.record_first_header_version(1)
     group.is_query_supported = ask_three_of_four_members
     assert (run_transfer(), group.log) == (2, [])
+
+
+@pytest.mark.parametrize("first_header_version", [0, 2])
+def test_new_group_needs_no_activation_before_or_after_pruning(group, tmp_path, first_header_version):
+    path = tmp_path / "new.db"
+    group.state = State(ledger := Ledger(bytes(ISSUER.verify_key), path), path)
+    ledger.record_first_header_version(first_header_version)
+    ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
+    fund_sender(group)
+    assert (run_transfer(), group.get_balance(RECIPIENT)) == (0, 500)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_reset_ledger_on_a_pruned_log_does_not_admit_version_2(group, tmp_path):
+    create_released_database(path := tmp_path / "released.db")
+    snapshot = b"".join(State(Ledger(bytes(ISSUER.verify_key)), path).stream_snapshot())
+    path = tmp_path / "reset.db"
+    group.state = State(ledger := Ledger(bytes(ISSUER.verify_key), path), path)
+    group.state.restore_snapshot(100, io.BytesIO(snapshot))
+    ledger.record_first_header_version(0)
+    with pytest.raises(RejectionError):
+        ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)

@@ -137,8 +137,13 @@ impl ServiceHost {
                 let (handle, artifact_path) =
                     (ServiceHandle::default(), config.service.artifact_socket_path.as_deref());
                 Some((
-                    Arc::new(RemoteApplication::start(path, artifact_path, &config.data_directory, &handle)?)
-                        as Arc<dyn Application>,
+                    Arc::new(RemoteApplication::start(
+                        path,
+                        artifact_path,
+                        &config.data_directory,
+                        &handle,
+                        reader.clone(),
+                    )?) as Arc<dyn Application>,
                     handle,
                 ))
             }

@@ -38,6 +38,8 @@ INACTIVE_VERSION = (
     "transfers of version 2 are not active; once every member runs the new `stockade-ledger serve`, "
     "the issuer runs `stockade-ledger activate`"
 )
+# The version of the block headers of the releases whose ledger knows only version 1.
+EARLIER_HEADER_VERSION = 1
 SIGNATURE_BYTES = 64
 SUPPLY = 1_000_000_000
 
@@ -67,7 +69,7 @@ def sign_transfer(
 
 
 def check_implicit_activation(client: stockade_client.Client, sender: bytes) -> None:
-    """The issuer's first transfer activates version 2. A reset ledger cannot tell whether its group is new."""
+    """The issuer's first transfer activates version 2. Without block 1, a reset ledger looks like a new one."""
     query = sender + VERSION_2_QUERY_SUFFIX
     is_first_transfer = json.loads(client.query_service(sender).result) == {"balance": SUPPLY, "next_sequence": 0}
     if not is_first_transfer:
@@ -120,7 +122,12 @@ class Ledger(Service):
     def __init__(self, issuer: bytes, database_path: Path | None = None) -> None:
         """Admission reads the activation from `database_path`, and without it admits version 2 at any time."""
         self._issuer, self._database_path = issuer, database_path
-        self._is_activated = False
+        self._is_activated = self._is_log_upgraded = False
+
+    def record_first_header_version(self, version: int) -> None:
+        """A reset creates the view too, so only the log shows that the group has run an earlier release."""
+        if version == EARLIER_HEADER_VERSION:
+            self._is_log_upgraded = True
 
     def initialize_state(self, database: sqlite3.Connection) -> None:
         database.execute("INSERT INTO accounts VALUES (?, ?, 0)", (self._issuer, SUPPLY))
@@ -134,7 +141,8 @@ class Ledger(Service):
         """Refuse a client's request while other members may know only version 1. Return whether it is activated."""
         if read_account(database, ACTIVATION_ACCOUNT)[1] > 0:
             return True
-        if not database.execute("SELECT 1 FROM sqlite_schema WHERE name = 'created_by_version_2'").fetchone():
+        has_view = database.execute("SELECT 1 FROM sqlite_schema WHERE name = 'created_by_version_2'").fetchone()
+        if self._is_log_upgraded or not has_view:
             raise RejectionError(INACTIVE_VERSION)
         self._check_version_2(database)
         return False

@@ -51,6 +51,7 @@ class Application:
         return proto.AppliedHeightResponse(height=height, group_id=self._group_id)
 
     def admit_messages(self, request: proto.AdmitMessagesRequest, _context: object) -> proto.AdmitMessagesResponse:
+        self._service.record_first_header_version(request.first_header_version)
         rejections = {}
         for index, message in enumerate(request.messages):
             try:
@@ -80,6 +81,7 @@ class Application:
         return proto.ApplyBlockResponse(**self._state.apply_block(block.height, messages)._asdict())
 
     def query_state(self, request: proto.QueryStateRequest, context: grpc.ServicerContext) -> proto.QueryStateResponse:
+        self._service.record_first_header_version(request.first_header_version)
         try:
             return proto.QueryStateResponse(result=self._state.answer_query(request.query, context.is_active))
         except RejectionError as error:

@@ -52,6 +52,13 @@ class Service(ABC):
         `REJECTION_PREFIX` and the text. Any other exception fails the block, which the replica then retries.
         """
 
+    def record_first_header_version(self, version: int) -> None:  # noqa: B027
+        """Receive the header version of block 1 before each admission and query.
+
+        It is 1 in a log that release 66b9789 or an earlier one began, and 0 if this replica lacks that block.
+        So `apply_message` must not depend on it.
+        """
+
     def admit_payload(self, group_id: bytes, payload: bytes) -> None:  # noqa: B027
         """Raise `RejectionError` to refuse a client's message before it is ordered. It runs beside other methods."""
 

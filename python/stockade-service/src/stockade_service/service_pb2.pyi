@@ -58,10 +58,12 @@ class ApplyBlockResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[bytes]] = ..., state_digest: _Optional[bytes] = ..., reported_replicas: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class QueryStateRequest(_message.Message):
-    __slots__ = ("query",)
+    __slots__ = ("query", "first_header_version")
     QUERY_FIELD_NUMBER: _ClassVar[int]
+    FIRST_HEADER_VERSION_FIELD_NUMBER: _ClassVar[int]
     query: bytes
-    def __init__(self, query: _Optional[bytes] = ...) -> None: ...
+    first_header_version: int
+    def __init__(self, query: _Optional[bytes] = ..., first_header_version: _Optional[int] = ...) -> None: ...
 
 class QueryStateResponse(_message.Message):
     __slots__ = ("result", "rejection")
@@ -98,10 +100,12 @@ class RestoreSnapshotResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class AdmitMessagesRequest(_message.Message):
-    __slots__ = ("messages",)
+    __slots__ = ("messages", "first_header_version")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    FIRST_HEADER_VERSION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[ServiceMessage]
-    def __init__(self, messages: _Optional[_Iterable[_Union[ServiceMessage, _Mapping]]] = ...) -> None: ...
+    first_header_version: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[ServiceMessage, _Mapping]]] = ..., first_header_version: _Optional[int] = ...) -> None: ...
 
 class AdmitMessagesResponse(_message.Message):
     __slots__ = ("rejections",)

@@ -17,7 +17,7 @@ use std::{
     os::unix::net::SocketAddr,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -25,6 +25,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use hyper_util::rt::TokioIo;
+use stockade_storage::Reader;
 use stockade_types::{MemberSet, ReplicaId};
 use tokio::{net::UnixStream, runtime::Runtime};
 use tonic::{
@@ -57,6 +58,8 @@ pub(super) struct RemoteApplication {
     /// What the service reported when the current connection was opened.
     reported_height: AtomicU64,
     call_record: CallRecord,
+    reader: Reader,
+    first_header_version: OnceLock<u32>,
 }
 
 fn to_proto_message(message: &Message) -> proto::ServiceMessage {
@@ -92,6 +95,7 @@ impl RemoteApplication {
         artifact_path: Option<&Path>,
         data_directory: &Path,
         handle: &ServiceHandle,
+        reader: Reader,
     ) -> Result<Self, ServiceSetupError> {
         let create_error =
             |name, path: &Path, cause| ServiceSetupError::Socket { name, path: path.into(), cause };
@@ -114,7 +118,19 @@ impl RemoteApplication {
             channel: Mutex::default(),
             reported_height: AtomicU64::default(),
             call_record: CallRecord::open_in(data_directory),
+            reader,
+            first_header_version: OnceLock::new(),
         })
+    }
+
+    /// Returns the header version of block 1, or 0 if that block is not yet stored, pruned or damaged.
+    fn read_first_header_version(&self) -> u32 {
+        let read_version = || self.reader.read_block(1).map_or(0, |block| block.header.format_version.into());
+        if self.reader.get_final_height() == 0 {
+            0
+        } else {
+            *self.first_header_version.get_or_init(read_version)
+        }
     }
 
     async fn connect_once(&self) -> Result<Channel, ServiceError> {
@@ -205,7 +221,10 @@ impl Application for RemoteApplication {
 
     fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {
         let mut client = self.get_client().map_err(ServiceError::from)?;
-        let request = proto::QueryStateRequest { query: Bytes::copy_from_slice(query) };
+        let request = proto::QueryStateRequest {
+            query: Bytes::copy_from_slice(query),
+            first_header_version: self.read_first_header_version(),
+        };
         let mut is_oversized = false;
         let response = self.call_optional(async {
             client
@@ -258,8 +277,10 @@ impl Application for RemoteApplication {
     }
 
     fn admit_messages(&self, messages: &[Message]) -> Result<BTreeMap<usize, String>, ServiceError> {
-        let request =
-            proto::AdmitMessagesRequest { messages: messages.iter().map(to_proto_message).collect() };
+        let request = proto::AdmitMessagesRequest {
+            messages: messages.iter().map(to_proto_message).collect(),
+            first_header_version: self.read_first_header_version(),
+        };
         let rejections =
             self.call_optional(self.get_client()?.admit_messages(request))?.unwrap_or_default().rejections;
         Ok(rejections.into_iter().map(|(index, reason)| (index as usize, reason)).collect())
