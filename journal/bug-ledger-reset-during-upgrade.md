@@ -12,16 +12,20 @@ It refuses if one rejects the query of version 2, and needs the answers of all b
 **Test.** `test_reset_ledgers_beside_an_outdated_one_refuse_the_first_transfer` and `test_query_is_supported_unless_the_slowest_member_rejects_it`. The earlier expected failure had no outdated member, so its execution was that of a new group.
 On real processes, the transfer is refused after two and three resets, and accepted after the fourth. No service diverges.
 
-**Open.** Such a ledger still admits another account's transfer of version 2. That changes no state, but the outdated ledgers report its entry replica, whose lanes can be limited for 5 minutes.
-Expected failure: `test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2`.
-That of the unreachable outdated ledger is `test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer`.
+**Remaining triggers.** Such a ledger still admitted another account's transfer of version 2. That changes no state, but the outdated ledgers report its entry replica, whose lanes can be limited for 5 minutes.
+Three reset ledgers beside an unreachable outdated one still accepted the first transfer. Both were first thought to equal executions of a new group.
+A model refuted that: the ledgers' states are equal, but the headers that 66b9789 wrote have version 1.
 
-Neither was fixed, because each execution equals one of a new group. A reset ledger equals a new one that has not yet applied the issuer's first transfer, so it would refuse the funded account's next transfer.
-Three reset ledgers beside an unreachable one equal a new group with one member down, whose first transfer must succeed.
+**Second fix.** The replica passes the header version of block 1 with each admission and query, as `first_header_version`. If it is 1, the ledger requires `activate`, as an upgraded database does.
+A field of `GetAppliedHeight` would miss a replica that connects before it has fetched block 1. The review's other design, a check in `create_transfer`, does not cover the admission.
 
-**Review.** A model refuted that equality. The ledgers' states are equal, but the logs are not: the headers that 66b9789 wrote have version 1, and a new group has none of those. The first epoch has the same format in both.
+**Cost.** A field in two requests of the service protocol, and the method `Service.record_first_header_version`. An upgraded group needs `activate` even if all its ledgers are new.
+So does a new group whose hostile first leader proposes a header of version 1.
 
-- `create_transfer` could verify the header of block 1, and require `activate` if it has version 1 or is pruned. That covers the unreachable ledger. The Python client would need a public call for that header, and a new group that prunes before its first transfer would need `activate` too.
-- The replica could pass the same fact to its service, which would then omit `created_by_version_2`. That covers the admission, and needs a new field in the service protocol.
+**Test.** `test_reset_ledgers_of_an_upgraded_group_refuse_version_2_until_the_activation` runs real processes on a log of 66b9789, and accepted the transfer without the fix.
+`test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2` and `test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer` have no replica, so they now pass the version themselves.
+`test_new_group_needs_no_activation_before_or_after_pruning` covers new groups.
 
-Neither was built. Both extend a public interface and add a refusal to new groups, for a trigger that needs a ledger without any transfer and a reset during the upgrade. The bugs are open, and not impossible to fix.
+**Open.** A replica that lacks block 1 passes 0, and both triggers remain there. Refusing at 0 would make a new group that prunes before its first transfer need `activate`.
+The earlier releases' snapshots have the same bytes, so a fix must record the origin of a new log in data that survives pruning and state sync, which was not attempted.
+Expected failure: `test_reset_ledger_on_a_pruned_log_does_not_admit_version_2`.
