@@ -411,6 +411,34 @@ fn refuses_a_false_record_of_one_holder_and_fetches_from_the_next() {
     }
 }
 
+/// The only holder repeats the batches of block 1 in block 2, whose header carries over `carried_bytes` of backlog.
+fn is_repeated_batch_stored(carried_bytes: u64) -> bool {
+    let mut history = History::new(7);
+    history.append_blocks(2, 1, 100, 1);
+    let (first_block, first_batches) = history.blocks[0].clone();
+    let (block, batches) = &mut history.blocks[1];
+    let block = Arc::make_mut(block);
+    block.header.backlog_bytes += carried_bytes;
+    block.summary.block = block.header.compute_digest();
+    block.batches.splice(..0, first_block.batches.clone());
+    batches.splice(..0, first_batches);
+    let mut fixture = Fixture::from_snapshot(history, &[1, 3, 3, 3, 3, 3]);
+    fixture.run_steps(150, |_, _, body| body);
+    fixture.prepended.iter().any(|stored| stored.batches.len() > 2)
+}
+
+#[test]
+fn refuses_repeated_batches_that_exceed_the_backlog_of_their_header() {
+    assert!(!is_repeated_batch_stored(0));
+}
+
+/// Open, see `journal/bug-holder-repeats-batches.md`.
+#[test]
+#[should_panic(expected = "the replica stores repeated batches")]
+fn refuses_repeated_batches_within_the_backlog_of_their_header() {
+    assert!(!is_repeated_batch_stored(1 << 20), "the replica stores repeated batches");
+}
+
 #[test]
 fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
     let mut false_history = create_history_with_message();
@@ -465,6 +493,77 @@ fn bounds_the_proofs_if_one_holder_omits_every_certificate() {
     assert_eq!(fixture.prepended.len(), 1_024);
     fixture.run_steps(200, |_, _, body| body);
     assert_eq!(fixture.prepended.len(), 1_100);
+}
+
+#[test]
+fn stores_no_certificate_with_false_signatures_and_bounds_the_proofs_across_holders() {
+    let mut history = History::new(7);
+    history.append_blocks(1_100, 0, 0, 50);
+    let other = history
+        .group
+        .create_certificate(BlockRef { epoch: 0, view: 0, height: 1, digest: Digest::ZERO }, Digest::ZERO);
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1]);
+    fixture.run_steps(300, |_, request, body| {
+        edit_digests(request, body?, |response| {
+            for certificate in &mut response.certificates {
+                let (block, summary) = (certificate.block, certificate.summary);
+                *certificate = Arc::new(Certificate { block, summary, ..other.clone() });
+            }
+        })
+    });
+    assert_eq!(fixture.prepended.len(), 1_024);
+    assert!(fixture.prepended.iter().all(|stored| stored.block.certificate.is_none()));
+}
+
+/// Open, see `journal/bug-ready-without-retained-history.md`.
+#[test]
+#[should_panic(expected = "the correct holder supplies no block")]
+fn fetches_large_blocks_below_1024_whose_certificates_a_holder_omitted() {
+    let mut history = History::new(7);
+    history.append_blocks(1, 0, 0, 1);
+    for _ in 0..14 {
+        history.append_block(vec![history.seal_chain(history.lane_tips[0], 70, 50_000)], false, None);
+    }
+    history.append_blocks(1_024, 0, 0, 50);
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1]);
+    fixture.run_steps(200, |peer, request, body| match peer {
+        1 => edit_digests(request, body?, |response| response.certificates.clear()),
+        _ => None,
+    });
+    assert_eq!(fixture.prepended.len(), 1_024);
+    fixture.run_steps(1_200, |peer, _, body| body.filter(|_| peer == 2));
+    assert!(fixture.prepended.len() > 1_024, "the correct holder supplies no block");
+}
+
+#[test]
+fn asks_a_returning_holder_within_80_seconds_after_hours_of_failed_attempts() {
+    let mut history = History::new(7);
+    history.append_blocks(1, 0, 0, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1, 2, 2, 2, 2]);
+    fixture.run_steps(10, |_, _, _| None);
+    let asked_peer = std::cell::Cell::new(0);
+    for _ in 0..100 {
+        fixture.now = fixture.now + Duration::from_secs(300);
+        fixture.run_steps(1, |peer, _, _| {
+            asked_peer.set(peer);
+            None
+        });
+    }
+    fixture.run_steps(810, |peer, _, body| body.filter(|_| peer != asked_peer.get()));
+    assert_eq!(fixture.prepended.len(), 1);
+}
+
+/// Open, see `journal/bug-lost-record-blocks-sync.md`.
+#[test]
+#[should_panic(expected = "the replica lacks the intact block 1")]
+fn fetches_the_intact_blocks_below_a_damaged_batch_of_the_only_archive() {
+    let mut history = History::new(7);
+    history.append_blocks(3, 2, 100, 1);
+    history.blocks[1].1.truncate(2);
+    let mut fixture = Fixture::from_snapshot(history, &[4, 4, 4, 4, 4, 1]);
+    fixture.run_steps(300, |_, _, body| body);
+    assert_eq!(fixture.prepended[0].block.header.height, 3);
+    assert!(fixture.prepended.len() == 3, "the replica lacks the intact block 1");
 }
 
 #[test]
