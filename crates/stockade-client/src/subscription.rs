@@ -32,6 +32,8 @@ use crate::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The limit of the timeout on a link that is too slow for a page.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
+/// How long a member that times out is retried for history that a quorum has pruned. Cancelled pages delay a retry.
+const ARCHIVE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(2);
 /// The messages per page after each round of the longest timeouts. 0 selects full pages.
 const PAGE_LIMITS: [u32; 6] = [0, 256, 64, 16, 4, 1];
 /// A stream that delivers this many pages per timeout returns to the previous limit.
@@ -150,6 +152,10 @@ pub struct Subscription {
     next_index: u64,
     /// The value of `next_index` when this round began.
     round_index: u64,
+    /// The last timeout of this round.
+    round_timeout: Option<ReplicaFailure>,
+    /// The value of `next_index` for which a possible archive is retried, and when those retries end.
+    archive_deadline: Option<(u64, Instant)>,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
     /// The recoveries up to this one are known to have kept `position`.
@@ -186,6 +192,8 @@ impl Client {
             group: self.group.clone(),
             next_index: from_index,
             round_index: from_index,
+            round_timeout: None,
+            archive_deadline: None,
             position: None,
             checked_recovery: membership.last_recovery,
             position_check: JoinSet::new(),
@@ -228,7 +236,8 @@ impl Subscription {
     ///
     /// # Errors
     /// If the history is pruned, replaced, or served only without sufficient proof, `f + 1` members refuse the client, or every
-    /// member has failed and the group was never reached. Otherwise the subscription waits through outages.
+    /// member has failed and the group was never reached. History that a quorum has pruned is unavailable while
+    /// another member times out. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
             self.check_position().await?;
@@ -362,6 +371,9 @@ impl Subscription {
             self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
             self.silent_members = MemberSet::EMPTY;
         }
+        if failure.is_timeout() {
+            self.round_timeout = Some(failure.clone());
+        }
         self.failures.record_failure(failure);
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
         if failing_since.elapsed() >= STALL_TIMEOUT || self.has_every_member_failed() {
@@ -399,6 +411,15 @@ impl Subscription {
         let membership = self.group.get_membership();
         if !Arc::ptr_eq(&membership, &self.membership) {
             (error, self.failures) = Default::default();
+        }
+        if let (Some(ClientError::Pruned(_)), Some(timeout)) = (&error, self.round_timeout.take()) {
+            // The member that timed out may be an archive behind a slow link.
+            (self.stall_timeout, self.limit_index) = (MAX_STALL_TIMEOUT, PAGE_LIMITS.len() - 1);
+            self.failures.record_failure(timeout);
+            self.archive_deadline.take_if(|(index, _)| *index != self.next_index);
+            let (_, deadline) =
+                *self.archive_deadline.get_or_insert((self.next_index, Instant::now() + ARCHIVE_TIMEOUT));
+            error = (Instant::now() >= deadline).then(|| ClientError::Unavailable(self.failures.clone()));
         }
         self.untried = shuffle_members(&membership);
         self.membership = membership;
