@@ -31,6 +31,9 @@ pub(super) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 /// upload holds its charge for a whole timeout without sending anything, so this makes that no cheaper.
 const TIMEOUT_EXTENSION_PER_BYTE: Duration = Duration::from_micros(10);
 
+/// The idle timeout restarts whenever the HTTP library has written a chunk, so a larger frame is split.
+const MAX_RESPONSE_CHUNK_BYTES: usize = 64 << 10;
+
 struct Unconsumed {
     /// Covers `received_bytes`, or the declared length of what is being received if that is larger.
     charge: Charge,
@@ -247,7 +250,26 @@ impl Drop for ActiveRequest {
 struct UnsentChunk {
     bytes: Bytes,
     request: Arc<ActiveRequest>,
-    _charge: Charge,
+    /// Covers the whole frame, whose chunks share one allocation.
+    charge: Arc<Charge>,
+}
+
+impl UnsentChunk {
+    fn new(bytes: Bytes, request: Arc<ActiveRequest>, charge: Arc<Charge>) -> Self {
+        request.connection.update_activity(|activity| activity.unsent_chunk_count += 1);
+        Self { bytes, request, charge }
+    }
+
+    /// Removes and returns the bytes beyond [`MAX_RESPONSE_CHUNK_BYTES`].
+    fn split_off_excess(&mut self) -> Option<Self> {
+        (self.bytes.len() > MAX_RESPONSE_CHUNK_BYTES).then(|| {
+            Self::new(
+                self.bytes.split_off(MAX_RESPONSE_CHUNK_BYTES),
+                self.request.clone(),
+                self.charge.clone(),
+            )
+        })
+    }
 }
 
 impl AsRef<[u8]> for UnsentChunk {
@@ -267,6 +289,8 @@ pub(super) struct ResponseBody {
     request: Arc<ActiveRequest>,
     /// Covers a complete body that the HTTP library has not asked for yet.
     unpolled_charge: Charge,
+    /// The rest of a frame that was split.
+    pending_chunk: Option<UnsentChunk>,
     /// Whether this is a bidirectional stream whose last chunk is waiting, so that its request is not being read.
     is_request_unread: bool,
 }
@@ -274,7 +298,22 @@ pub(super) struct ResponseBody {
 impl ResponseBody {
     pub fn new(inner: tonic::body::Body, request: Arc<ActiveRequest>) -> Self {
         let unpolled_charge = request.charge_response(inner.size_hint().lower() as usize);
-        Self { inner, request, unpolled_charge, is_request_unread: false }
+        Self { inner, request, unpolled_charge, pending_chunk: None, is_request_unread: false }
+    }
+
+    fn poll_charged_frame(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<UnsentChunk>, Status>>> {
+        let frame = Pin::new(&mut self.inner).poll_frame(context);
+        self.set_request_unread(self.request.is_bidirectional && frame.is_ready());
+        let frame = ready!(frame);
+        self.unpolled_charge.release_all();
+        let charge_chunk = |bytes: Bytes| {
+            let charge = Arc::new(self.request.charge_response(bytes.len()));
+            UnsentChunk::new(bytes, self.request.clone(), charge)
+        };
+        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(charge_chunk))))
     }
 
     fn set_request_unread(&mut self, is_unread: bool) {
@@ -302,24 +341,22 @@ impl Body for ResponseBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = self.get_mut();
-        let frame = Pin::new(&mut this.inner).poll_frame(context);
-        this.set_request_unread(this.request.is_bidirectional && frame.is_ready());
-        let frame = ready!(frame);
-        this.unpolled_charge.release_all();
-        let charge_chunk = |bytes: Bytes| {
-            let request = this.request.clone();
-            request.connection.update_activity(|activity| activity.unsent_chunk_count += 1);
-            let charge = request.charge_response(bytes.len());
-            Bytes::from_owner(UnsentChunk { bytes, request, _charge: charge })
+        let frame = match this.pending_chunk.take() {
+            Some(chunk) => Some(Ok(Frame::data(chunk))),
+            None => ready!(this.poll_charged_frame(context)),
         };
-        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(charge_chunk))))
+        let split_chunk = |mut chunk: UnsentChunk| {
+            this.pending_chunk = chunk.split_off_excess();
+            Bytes::from_owner(chunk)
+        };
+        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(split_chunk))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.inner.is_end_stream()
+        self.pending_chunk.is_none() && self.inner.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.inner.size_hint()
+        if self.pending_chunk.is_some() { SizeHint::new() } else { self.inner.size_hint() }
     }
 }

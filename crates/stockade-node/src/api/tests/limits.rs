@@ -265,3 +265,46 @@ async fn half_closed_connection_gets_its_receipt() {
     stream.shutdown().await.unwrap();
     server.verify_reply(&read_response(stream).await.2);
 }
+
+const READ_FIRST_MESSAGE: &str = "GET /v1/messages?limit=1";
+
+async fn start_server_with_largest_message(config: ApiConfig) -> TestServer {
+    let server = TestServer::start(config);
+    let body = create_body(&vec![0; MAX_PAYLOAD_BYTES], 0, LATE_EXPIRY_MS);
+    assert_eq!(server.call_json(SUBMIT, &body).await.0, 200);
+    server
+}
+
+#[tokio::test]
+async fn response_that_is_being_read_may_exceed_the_idle_timeout() {
+    let config = ApiConfig { request_timeout_ms: 3_000, idle_timeout_ms: 3_000, ..ApiConfig::default() };
+    let server = start_server_with_largest_message(config).await;
+    let mut connection = server.send_request(1, READ_FIRST_MESSAGE, "").await;
+    let mut response = Vec::new();
+    while (&mut connection).take(32 << 10).read_to_end(&mut response).await.unwrap() > 0 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let response = String::from_utf8(response).unwrap();
+    let page: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert_eq!(page["messages"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "unread pages block the read of another client")]
+async fn client_reads_a_large_message_beside_unread_pages_of_other_clients() {
+    let server = start_server_with_largest_message(ApiConfig::default()).await;
+    let mut stalled_connections = Vec::new();
+    for host in 2..10 {
+        let connection = server.send_request(host, READ_FIRST_MESSAGE, "").await;
+        connection.peek(&mut [0]).await.unwrap();
+        stalled_connections.push(connection);
+    }
+    for _ in 0..15 {
+        match server.call_json(READ_FIRST_MESSAGE, "").await.0 {
+            200 => return,
+            status => assert_eq!(status, 429),
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    panic!("unread pages block the read of another client");
+}
