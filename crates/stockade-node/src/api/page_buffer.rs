@@ -35,6 +35,32 @@ const EVICTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Pages are evicted while a limit of unsent bytes is used beyond this share.
 const EVICTION_PERCENT: usize = 50;
 
+/// When the HTTP library took chunks of any subscription of one client.
+#[derive(Default)]
+pub(super) struct ReadActivity {
+    chunk_taken_at: Option<Instant>,
+    /// The end of the last period of [`CLIENT_IDLE_TIMEOUT`] without a chunk.
+    resumed_at: Option<Instant>,
+}
+
+impl ReadActivity {
+    fn is_idle(&self) -> bool {
+        self.chunk_taken_at.is_none_or(|taken_at| taken_at.elapsed() >= CLIENT_IDLE_TIMEOUT)
+    }
+
+    fn record_chunk(&mut self, taken_at: Instant) {
+        if self.is_idle() {
+            self.resumed_at = Some(taken_at);
+        }
+        self.chunk_taken_at = Some(taken_at);
+    }
+
+    /// An idle period counts after its end too, since the library takes the first chunks of a page that nobody reads.
+    fn was_idle_after(&self, time: Instant) -> bool {
+        self.is_idle() || self.resumed_at > Some(time)
+    }
+}
+
 /// Returns a length-prefixed gRPC message.
 fn encode_page(page: &proto::Page) -> Vec<u8> {
     let length = page.encoded_len();
@@ -79,8 +105,8 @@ async fn evict_when_stalled(client: Arc<ClientQuota>, content: Arc<Mutex<Content
         let mut content = lock(&content);
         let Content::Loaded { message, used_at, .. } = &*content else { return };
         let budgets = [&client.subscription_bytes, &client.unsent_bytes];
-        let is_stalled = lock(&client.chunk_taken_at).elapsed() >= CLIENT_IDLE_TIMEOUT
-            || used_at.elapsed() >= PAGE_IDLE_TIMEOUT;
+        let is_stalled =
+            lock(&client.read_activity).was_idle_after(*used_at) || used_at.elapsed() >= PAGE_IDLE_TIMEOUT;
         if is_stalled && budgets.iter().any(|budget| budget.is_used_beyond(EVICTION_PERCENT)) {
             *content = Content::Evicted(hash_page(message));
         }
@@ -121,7 +147,7 @@ impl PageBuffer {
         let remainder = &message[message.len() - self.remaining_bytes..];
         let bytes = remainder[..remainder.len().min(CHUNK_BYTES)].to_vec();
         *used_at = Instant::now();
-        *lock(&self.client.chunk_taken_at) = *used_at;
+        lock(&self.client.read_activity).record_chunk(*used_at);
         self.remaining_bytes -= bytes.len();
         if !self.is_empty() && self.eviction_task.is_empty() {
             self.eviction_task.spawn(evict_when_stalled(self.client.clone(), self.content.clone()));
@@ -169,6 +195,21 @@ mod tests {
             sleep(Duration::from_millis(500)).await;
         }
         assert!(buffers[5].take_chunk().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn page_that_an_eviction_admits_does_not_postpone_the_next_eviction() {
+        let quotas = Quotas::new(&ApiConfig::default());
+        let mut buffers = Vec::new();
+        for index in 0..6 {
+            buffers.push(create_buffer(&quotas, 1, 1 << 20));
+            assert!(buffers[index].take_chunk().is_some());
+        }
+        sleep(2 * CLIENT_IDLE_TIMEOUT).await;
+        let mut admitted_buffer = create_buffer(&quotas, 1, 3 << 20);
+        assert!(admitted_buffer.take_chunk().is_some());
+        sleep(2 * EVICTION_CHECK_INTERVAL).await;
+        assert_eq!(buffers.iter_mut().filter_map(PageBuffer::take_chunk).count(), 0);
     }
 
     #[tokio::test(start_paused = true)]

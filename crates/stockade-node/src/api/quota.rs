@@ -15,7 +15,7 @@ use std::{
 };
 
 use stockade_types::Digest;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::sync::Semaphore;
 
 use super::{
     ApiConfig,
@@ -23,6 +23,7 @@ use super::{
     error::ApiError,
     lock,
     monitoring::RefusalCounts,
+    page_buffer::ReadActivity,
 };
 
 const RESERVE_DIVISOR: usize = 4;
@@ -186,8 +187,7 @@ pub(super) struct ClientQuota {
     pub unsent_bytes: Arc<Budget>,
     /// The part of `unsent_bytes` that subscriptions may use. A subscriber may need a response before it reads on.
     pub subscription_bytes: Arc<Budget>,
-    /// When the HTTP library last took a chunk of any subscription of the client.
-    pub chunk_taken_at: Mutex<Instant>,
+    pub read_activity: Mutex<ReadActivity>,
     pub subscriptions: Arc<Budget>,
     pub large_windows: Arc<Budget>,
     pub http2_bytes: Arc<Budget>,
@@ -269,7 +269,7 @@ impl Quotas {
                 config.client_max_unsent_bytes,
                 Some(&self.unsent_bytes),
             ),
-            chunk_taken_at: Mutex::new(Instant::now()),
+            read_activity: Mutex::default(),
             subscription_bytes: Budget::new(
                 "client_max_unsent_bytes",
                 config.client_max_unsent_bytes / 8 * 7,
