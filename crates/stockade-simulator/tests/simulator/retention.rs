@@ -214,3 +214,27 @@ fn admits_messages_while_only_one_correct_member_has_low_space() {
     let admission = offer_payload(&mut simulation, 0, 100);
     assert_eq!(admission, Admission::Admitted, "a false claim of low space stops admission");
 }
+
+/// The group makes no newer snapshot without the vote of host 3, whose next block is pruned.
+#[test]
+fn restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote() -> TestResult {
+    let mut simulation = start_pruning_group()?;
+    simulation.apply_fault(Fault::Crash(3))?;
+    let next_height = simulation.get_blocks().len() as u64 + 1;
+    let get_snapshot_height =
+        |simulation: &Simulation| simulation.list_snapshot_heights(0).into_iter().max().unwrap();
+    simulation.run_until(4 * TIMEOUT, |simulation| {
+        (0..3).all(|host| simulation.get_disk(host).get_first_height() > next_height)
+            && simulation.get_disk(0).get_height() % 8 == 2
+            && simulation.get_disk(0).get_height() == get_snapshot_height(simulation) + 2
+    })?;
+    simulation.apply_fault(Fault::Destroy(2))?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert!(simulation.get_disk(0).get_height() > get_snapshot_height(&simulation));
+    for fault in [Fault::ReportDamage(0), Fault::ReportDamage(1), Fault::Restart(3)] {
+        simulation.apply_fault(fault)?;
+    }
+    simulation.verify_recovery()?;
+    assert_eq!(simulation.get_restored_snapshot_count(), 1);
+    Ok(())
+}

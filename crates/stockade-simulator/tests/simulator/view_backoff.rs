@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use stockade_replica::wire::{Frame, Position};
-use stockade_simulator::{Fault, HostId, Simulation, Violation};
+use stockade_simulator::{Fault, FrameKind, HostId, Simulation, Violation};
 use stockade_types::{Change, ComplaintStatement, Reason, Record};
 
 use crate::script::*;
@@ -148,4 +148,44 @@ fn demoted_member_leads_when_the_other_entries_of_the_leader_order_have_crashed(
     let latency = measure_save_latency(&mut simulation, 2)?;
     assert!(latency < Duration::from_secs(5), "latency={latency:?}");
     Ok(())
+}
+
+/// Drops blocks for `failed_view_count` views, and then heals the network. The next leader and its successor send
+/// statuses but no proposals or votes.
+fn check_recovery_after_failed_views(failed_view_count: usize) -> TestResult {
+    let mut config = create_wide_area_config(7);
+    config.network.round_trip = Duration::from_millis(300)..=Duration::from_millis(300);
+    let mut simulation = start_steady_group(config)?;
+    for kind in [FrameKind::Proposal, FrameKind::Symbol, FrameKind::Response, FrameKind::ViewChange] {
+        simulation.apply_fault(Fault::DropFrames { kind, receivers: (0..7).collect() })?;
+    }
+    for _ in 0..failed_view_count {
+        let view = simulation.get_status(0).unwrap().view;
+        simulation.run_until(2 * TIMEOUT, |simulation| simulation.get_status(0).unwrap().view > view)?;
+    }
+    let leader = simulation.get_status(0).unwrap().leader.to_index();
+    let hostile_hosts = [leader, (leader + 1) % 7];
+    hostile_hosts.into_iter().for_each(|host| simulation.mark_hostile(host));
+    simulation.set_frame_filter(move |envelope| {
+        if !hostile_hosts.contains(&envelope.sender) {
+            return true;
+        }
+        let mut frame = Frame::decode(envelope.frame.clone()).unwrap();
+        get_status_mut(&mut frame).into_iter().for_each(|status| status.votes.clear());
+        envelope.frame = frame.encode();
+        is_passive_frame(&frame)
+    });
+    simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn recovers_within_30_seconds_from_f_stalling_leaders() -> TestResult {
+    check_recovery_after_failed_views(0)
+}
+
+/// Open, see `journal/bug-backoff-delays-recovery-after-heal.md`.
+#[test]
+#[should_panic(expected = "30s after the heal")]
+fn recovers_within_30_seconds_from_f_stalling_leaders_after_failed_views() {
+    check_recovery_after_failed_views(5).unwrap();
 }
