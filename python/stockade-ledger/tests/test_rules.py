@@ -208,7 +208,13 @@ def test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2(group, t
         ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
 
 
-def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer(group, monkeypatch, tmp_path):
+# A replica that has pruned or lost block 1 reports first_header_version=0.
+@pytest.mark.parametrize(
+    "first_header_version", [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer(
+    group, monkeypatch, tmp_path, first_header_version
+):
     def ask_three_of_four_members(query):
         support, claims = SupportQuery(query), [True] * 3
         epoch = SimpleNamespace(members=range(4), get_max_faulty=lambda: 1)
@@ -218,7 +224,7 @@ def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_trans
 
     monkeypatch.setattr(cli, "read_key", lambda _: ISSUER)
     group.state = State(ledger := Ledger(bytes(ISSUER.verify_key)), tmp_path / "reset.db")
-    ledger.record_first_header_version(1)
+    ledger.record_first_header_version(first_header_version)
     group.is_query_supported = ask_three_of_four_members
     assert (run_transfer(), group.log) == (2, [])
 

@@ -105,6 +105,17 @@ impl SingleHolderBackfill {
         self.attempt.iter_mut().for_each(|attempt| attempt.transfer = None);
     }
 
+    /// Returns the deadline of an attempt at one block, after adding a [`PROGRESS_TIMEOUT`] for its digest and for each
+    /// received [`MAX_CHUNK_BYTES`], up to the verified `backlog_bytes`.
+    pub fn extend_deadline(&mut self) -> Option<Instant> {
+        let attempt = self.attempt.as_mut()?;
+        let block = attempt.transfer.as_ref().and_then(|transfer| transfer.blocks.front());
+        let timeout_count =
+            block.map_or(1, |block| 2 + block.size_bytes.min(attempt.backlog_bytes) / MAX_CHUNK_BYTES);
+        attempt.timeout_count = u32::try_from(timeout_count).unwrap_or(u32::MAX);
+        Some(attempt.get_deadline())
+    }
+
     /// Fetches the blocks below `first_height`. `get_holders` returns the peers that claim a block, with a confirmed record or not.
     pub fn collect_needs(
         &mut self,

@@ -66,6 +66,9 @@ impl SingleHolderRepair {
         context: &SyncContext,
         get_holders: impl Fn(u64) -> MemberSet,
     ) -> Option<Vec<(SyncRequest, FetchSpec)>> {
+        if let Some((deadline, transfer)) = &mut self.attempt {
+            *deadline = transfer.extend_deadline().unwrap_or(*deadline);
+        }
         if self.attempt.as_ref().is_none_or(|(deadline, _)| context.now >= *deadline)
             || self.cursor.is_some_and(|(height, _)| !self.damaged_blocks.contains_key(&height))
         {
