@@ -49,3 +49,10 @@ The argument holds for a group with a service, whose state exists only as the lo
 
 For a group without a service, `backup create` could record that fact, the signers could compute and sign two snapshots from the log, and `apply` could omit the blocks below them. That was not built.
 It changes the backup and the plan, and a group that runs its service on only some members would lose that service's state, where it now only needs more space.
+
+## Open: a member with two earlier snapshots omits the recovery snapshots
+
+With free space it waits until `f + 1` members state that theirs is low, and its service can pass both heights first. If no quorum has the two snapshots, the group halts.
+Taking them unconditionally was not built, since a replica holds at most three snapshots and never deletes its two newest confirmed ones for unconfirmed ones.
+
+**Test.** `takes_the_recovery_snapshots_beside_two_earlier_ones_that_no_peer_has` is expected to fail. It shows the omitted requests, not the halt.

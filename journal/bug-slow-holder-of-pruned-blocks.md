@@ -24,3 +24,6 @@ that restarted with each new snapshot. The only member with a service restored a
 **Cost.** A hostile holder that serves just above the group's block rate prolongs a replay. Each failed download costs 5 s of replay before the next.
 
 **Tests.** `keeps_a_slow_replay_that_gains_on_an_idle_group`, `resumes_a_suspended_replay_if_the_holders_delete_the_snapshot` and `keeps_a_slow_replay_if_the_snapshot_lacks_the_state_of_the_service`.
+
+**Open.** A model that reviewed the tests noted that the first rule also covered a holder just above a low block rate.
+`downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate` keeps that case as an expected failure.
