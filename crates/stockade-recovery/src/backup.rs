@@ -215,7 +215,8 @@ impl Backup {
         rebuilt.map_or_else(|| self.reader.read_block(height), |(block, _)| Ok(block.clone()))
     }
 
-    /// Returns the block at `height` with those of its batches that are intact.
+    /// Returns the block at `height` with those of its batches that are intact. After a verification, the result of
+    /// its execution replaces an unconfirmed repair.
     pub(crate) fn read_intact_parts(&self, height: u64) -> Result<WholeBlock, ReadError> {
         if let Some(rebuilt) = self.rebuilt_blocks.get(&height) {
             return Ok(rebuilt.clone());
@@ -225,7 +226,11 @@ impl Backup {
             let encoding = self.reader.read_batches(height, index..index + 1)?.pop()?;
             Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)
         };
-        let batches = (0..block.batches.len()).filter_map(read_batch).collect();
+        let mut batches: Vec<_> = (0..block.batches.len()).filter_map(read_batch).collect();
+        if let Some(executed) = self.report.get().and_then(|report| report.executed_blocks.get(&height)) {
+            batches.retain(|batch| executed.batches.contains(&batch.to_tip()));
+            return Ok((executed.clone(), batches));
+        }
         Ok((block, batches))
     }
 

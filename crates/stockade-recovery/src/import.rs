@@ -116,7 +116,8 @@ pub(crate) fn import_backup(
         !(backup.recovered.batches.is_empty() && backup.recovered.proposals.is_empty());
     let first_summary =
         retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
-    if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2]
+    if backup.verify()?.executed_blocks.is_empty()
+        && [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2]
         && first_summary.is_none()
         && !has_unfinalized_records
         && !has_records_above(&backup.recovered, last_height)

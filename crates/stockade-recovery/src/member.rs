@@ -190,6 +190,21 @@ pub enum ApplyOutcome {
     Unchanged,
 }
 
+/// Replaces each unconfirmed repair in `storage` for which `backup` has a confirmed record. No service applies such a repair.
+fn confirm_repairs(Storage { reader, writer, .. }: &Storage, backup: &Backup) {
+    let (first_height, unconfirmed_count, _) = reader.get_log_start();
+    for height in
+        first_height + unconfirmed_count..=reader.get_final_height().min(backup.get_certified_height())
+    {
+        if reader.read_block(height).is_ok_and(|block| block.is_unconfirmed())
+            && let Ok((block, batches)) = backup.read_whole_block(height)
+            && !block.is_unconfirmed()
+        {
+            writer.repair_block(block, batches);
+        }
+    }
+}
+
 /// Brings the member's log to the closing block of a complete plan, from `backup` as far as needed.
 pub fn apply_plan(
     recovery: &Recovery,
@@ -275,6 +290,7 @@ pub fn apply_plan(
     }
     let disk = LockedDisk::open(&member.storage)?;
     let height = disk.storage.reader.get_final_height();
+    confirm_repairs(&disk.storage, backup);
     let later_blocks = recovery.get_blocks().iter().filter(|(block, _)| block.header.height > height);
     let backup_blocks = (height + 1..=base_height).map(|height| backup.read_intact_parts(height));
     for result in backup_blocks.chain(later_blocks.cloned().map(Ok)) {

@@ -50,7 +50,9 @@ pub fn merge_backups(
         }
     }
     let first_height = reports.iter().map(|report| report.first_height).fold(u64::MAX, u64::min);
-    let has_omission = reports.iter().any(|report| reports[0].count_omitted_blocks(report) > 0);
+    let has_omission = reports.iter().any(|report| {
+        reports[0].count_omitted_blocks(report) > 0 || reports[0].lacks_confirmed_record(report)
+    });
     let is_confirmed = |snapshot: &UsableSnapshot| longest.is_snapshot_confirmed(snapshot, &reports);
     let has_confirmed_state = |report: &BackupReport| {
         let heights = report.first_height - 1..=report.certified_height;
@@ -74,7 +76,10 @@ pub fn merge_backups(
     };
     // A service needs a snapshot at or above each block that the longest backup lacks.
     let service_height = reports[0].find_service_snapshot_height().unwrap_or(0);
-    let missing_height = reports[0].list_missing_heights().find(|&height| height > service_height);
+    let missing_height =
+        (reports[0].list_missing_heights().chain(reports[0].unconfirmed_heights.iter().copied()))
+            .filter(|&height| height > service_height)
+            .min();
     let is_selected = |snapshot: &UsableSnapshot| confirmed_index.is_none() || is_confirmed(snapshot);
     let service_snapshots = reports.iter().enumerate().flat_map(|(index, report)| {
         let snapshots = report

@@ -83,6 +83,7 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
                 backup.keeps_unconfirmed_snapshot(backups)?,
                 Reverse(report.find_service_snapshot_height()),
                 Reverse(report.find_prunable_height()),
+                report.unconfirmed_heights.len(),
             ),
             backup,
         ));

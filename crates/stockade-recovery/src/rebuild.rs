@@ -29,9 +29,9 @@ fn rebuild_block(
 }
 
 impl Backup {
-    /// Executes the unconfirmed block after `state`, and makes it final. Only the header and the batches of its record
+    /// Executes the stored block after `state`, and makes it final. Only the header and the batches of its record
     /// determine the result. Returns `None` if a batch is missing or the summary differs.
-    pub(crate) fn execute_unconfirmed_block(
+    pub(crate) fn execute_stored_block(
         &self,
         state: &mut ChainState,
         candidates: &mut Candidates,
@@ -110,7 +110,7 @@ impl Backup {
                 state.ledger.replay_block(&block);
                 block
             } else if has_record {
-                let rebuilt = self.execute_unconfirmed_block(&mut state, &mut candidates)?;
+                let rebuilt = self.execute_stored_block(&mut state, &mut candidates)?;
                 Arc::clone(&unproven_blocks.entry(height).or_insert(rebuilt).0)
             } else {
                 let proof =

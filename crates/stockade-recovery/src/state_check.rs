@@ -2,13 +2,19 @@
 //!
 //! Invariant: the state that a restored replica derives from its checkpoint equals the state that the certified blocks
 //! yield from the genesis and from each usable snapshot, or else it is reported as unverified.
-//! Memory: two deduplication tables.
+//! Memory: two deduplication tables and [`MAX_EXECUTED_BLOCKS`] records.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{Checkpoint, RecoveredState};
+use stockade_types::{Checkpoint, FinalBlock, RecoveredState};
 
 use crate::{Backup, RecoveryError, chain_state::ChainState, snapshots::IntactSnapshot, tail::Candidates};
+
+/// Equals the number of unconfirmed repairs that a replica lists.
+const MAX_EXECUTED_BLOCKS: usize = 1024;
+
+/// The confirmed replacements of the newest unconfirmed records, by height.
+pub(crate) type ExecutedBlocks = BTreeMap<u64, Arc<FinalBlock>>;
 
 impl Backup {
     /// Compares `state`, which is that of the certified height, with independent replays. Returns `false` if no replay
@@ -19,21 +25,31 @@ impl Backup {
         state: &ChainState,
         snapshots: &[IntactSnapshot],
         damaged_height: u64,
+        executed_blocks: &mut ExecutedBlocks,
     ) -> Result<bool, RecoveryError> {
-        let mut is_verified = (self.recovered.checkpoint.is_none()
-            || (self.reader.get_first_height() == 1 && self.compare_replay(state, None)?))
+        let mut is_verified = self.reader.get_first_height() == 1
+            && self.compare_replay(state, None, (damaged_height == 0).then_some(executed_blocks))?
             && damaged_height == 0;
         for snapshot in snapshots {
             // Only a verified header shows that an earlier release took a snapshot.
-            let is_usable = self.is_snapshot_usable(snapshot, damaged_height + 1);
-            is_verified |= self.compare_replay(state, Some(snapshot.read_checkpoint()?))?
+            let is_decisive = !is_verified
                 && damaged_height <= snapshot.manifest.height
-                && is_usable;
+                && self.is_snapshot_usable(snapshot, damaged_height + 1);
+            let start = Some(snapshot.read_checkpoint()?);
+            is_verified |=
+                self.compare_replay(state, start, is_decisive.then_some(executed_blocks))? && is_decisive;
         }
         Ok(is_verified)
     }
 
-    fn compare_replay(&self, state: &ChainState, start: Option<Checkpoint>) -> Result<bool, RecoveryError> {
+    /// With `executed_blocks`, it executes every block, because a backup's member can also have falsified a record that
+    /// it has not marked as unconfirmed.
+    fn compare_replay(
+        &self,
+        state: &ChainState,
+        start: Option<Checkpoint>,
+        mut executed_blocks: Option<&mut ExecutedBlocks>,
+    ) -> Result<bool, RecoveryError> {
         let (start_height, height) = (start.as_ref().map_or(0, |start| start.height), self.certified_height);
         let recovered = RecoveredState {
             checkpoint: start.map(Arc::new),
@@ -44,12 +60,25 @@ impl Backup {
         let mut expected = ChainState::replay(self.epochs.get_genesis(), &recovered, std::iter::empty())
             .map_err(report_invalid)?;
         for block in (start_height + 1..=height).map_while(|height| self.read_block(height).ok()) {
-            if block.is_unconfirmed() {
-                let executed = self.execute_unconfirmed_block(&mut expected, &mut Candidates::default());
-                let Some((block, _)) = executed else { return Ok(false) };
-                expected.apply_governance(&block).map_err(|error| report_invalid(error.to_string()))?;
-            } else {
+            if !block.is_unconfirmed() && executed_blocks.is_none() {
                 expected.replay_block(&block).map_err(report_invalid)?;
+                continue;
+            }
+            let executed = self.execute_stored_block(&mut expected, &mut Candidates::default());
+            let Some((executed, _)) = executed else { return Ok(false) };
+            expected.apply_governance(&executed).map_err(|error| report_invalid(error.to_string()))?;
+            if !block.is_unconfirmed() && executed != block {
+                return Err(
+                    self.report_invalid(block.header.height, "the record differs from the block's execution")
+                );
+            }
+            if block.is_unconfirmed()
+                && let Some(blocks) = &mut executed_blocks
+            {
+                blocks.insert(block.header.height, executed);
+                if blocks.len() > MAX_EXECUTED_BLOCKS {
+                    blocks.pop_first();
+                }
             }
         }
         let is_equal = expected.ledger.get_state() == state.ledger.get_state()

@@ -16,20 +16,30 @@ use crate::{
     snapshots::{read_manifests, verify_snapshots},
 };
 
+/// Returns the height of the first block that a service applies after restoring the newest usable snapshot.
+fn find_first_applied_height(report: &BackupReport) -> u64 {
+    let snapshot_heights = report.usable_snapshots.iter().map(|snapshot| snapshot.id.height);
+    let snapshot_height = (report.find_service_snapshot_height())
+        .or(snapshot_heights.filter(|&height| height <= report.certified_height).max());
+    snapshot_height.unwrap_or(0) + 1
+}
+
 impl Backup {
-    /// Returns the lowest height above the newest usable snapshot whose messages are unreadable.
+    /// Returns the lowest height above the newest usable snapshot whose messages are unreadable, or else the lowest
+    /// whose record is unconfirmed.
     pub fn find_unappliable_height(&self) -> Result<Option<u64>, RecoveryError> {
-        self.find_unappliable_height_up_to(self.certified_height)
+        let report = self.verify()?;
+        let unconfirmed_height =
+            report.unconfirmed_heights.range(find_first_applied_height(&report)..).next();
+        Ok(self.find_unappliable_height_up_to(self.certified_height)?.or(unconfirmed_height.copied()))
     }
 
-    /// Like [`Self::find_unappliable_height`], for the log and the snapshots up to `certified_height`.
+    /// Like [`Self::find_unappliable_height`], for the damaged blocks and the snapshots up to `certified_height`.
     fn find_unappliable_height_up_to(&self, certified_height: u64) -> Result<Option<u64>, RecoveryError> {
         let report = BackupReport { certified_height, ..self.verify()? };
-        let snapshot_heights = report.usable_snapshots.iter().map(|snapshot| snapshot.id.height);
-        let snapshot_height = (report.find_service_snapshot_height())
-            .or(snapshot_heights.filter(|&height| height <= certified_height).max());
+        let first_height = find_first_applied_height(&report);
         Ok(report.damaged_heights.into_iter().flatten().find(|&height| {
-            (snapshot_height.unwrap_or(0) + 1..=certified_height).contains(&height)
+            (first_height..=certified_height).contains(&height)
                 && !self.rebuilt_blocks.contains_key(&height)
                 && self.reader.read_messages(height, 0..usize::MAX, usize::MAX).is_err()
         }))

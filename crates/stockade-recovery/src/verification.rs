@@ -2,9 +2,10 @@
 //!
 //! Invariant: a block counts as verified only if a certificate covers its summary, the summary covers its header and
 //! message ids, and the header covers its batches. Unreadable data is reported as damage; false data is an error.
-//! Memory: one block with its batches.
+//! Memory: one block with its batches, and the height of each unconfirmed record.
 
 use std::{
+    collections::BTreeSet,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -17,6 +18,7 @@ use stockade_types::{BlockProof, FinalBlock};
 use crate::{
     Backup, RecoveryError,
     snapshots::{IntactSnapshot, copy_snapshots, verify_snapshots},
+    state_check::ExecutedBlocks,
 };
 
 /// An intact snapshot that is certified, or that an earlier release took. Those stored no signatures.
@@ -63,12 +65,22 @@ pub struct BackupReport {
     pub is_state_verified: bool,
     #[serde(skip)]
     pub(crate) usable_snapshots: Vec<UsableSnapshot>,
+    #[serde(skip)]
+    pub(crate) executed_blocks: ExecutedBlocks,
+    /// The intact blocks whose records are unconfirmed, and have no replacement in `executed_blocks`.
+    #[serde(skip)]
+    pub(crate) unconfirmed_heights: Arc<BTreeSet<u64>>,
 }
 
 impl BackupReport {
     fn has_block(&self, height: u64) -> bool {
         (self.first_height..=self.certified_height).contains(&height)
             && !self.damaged_heights.iter().any(|heights| heights.contains(&height))
+    }
+
+    /// Returns whether `other` has a confirmed record of a block that is unconfirmed in this backup.
+    pub(crate) fn lacks_confirmed_record(&self, other: &Self) -> bool {
+        self.unconfirmed_heights.difference(&other.unconfirmed_heights).any(|&height| other.has_block(height))
     }
 
     /// Returns the heights up to the certified one whose blocks are pruned or damaged.
@@ -98,7 +110,9 @@ impl BackupReport {
             .filter(|other| other.is_certified && other.id.height <= self.certified_height)
             .map(|other| other.id.height);
         let heights = certified_heights.max().unwrap_or(0) + 1..=snapshot.id.height;
-        snapshot.is_certified || self.list_missing_heights().any(|height| heights.contains(&height))
+        snapshot.is_certified
+            || (self.list_missing_heights().chain(self.unconfirmed_heights.iter().copied()))
+                .any(|height| heights.contains(&height))
     }
 
     /// Returns the number of blocks that are pruned or damaged in this backup, and intact in `other`.
@@ -206,12 +220,18 @@ impl Backup {
             damaged_heights.push(*adjacent.as_ref().unwrap_or(&heights).start()..=*heights.end());
         };
         let (mut summaries, mut damaged_height) = (Vec::new(), 0);
+        let (mut unconfirmed_heights, mut first_confirmed_height) = (BTreeSet::new(), u64::MAX);
         for height in first_height..=certified_height {
             let Some(block) = self.read_checked_block(height)? else {
                 add_damage(height - std::mem::take(&mut summaries).len() as u64..=height);
                 damaged_height = height;
                 continue;
             };
+            if block.is_unconfirmed() {
+                unconfirmed_heights.insert(height);
+            } else {
+                first_confirmed_height = first_confirmed_height.min(height);
+            }
             summaries.push(block.summary);
             if let Some(certificate) = block.certificate.as_deref().cloned() {
                 let proof = BlockProof { summaries: std::mem::take(&mut summaries), certificate };
@@ -248,7 +268,12 @@ impl Backup {
         snapshots
             .retain(|snapshot| (first_height - 1..=certified_height).contains(&snapshot.manifest.height));
         let state = self.replay_certified_blocks()?;
-        let is_state_verified = self.check_derived_state(&state, &snapshots, damaged_height)?;
+        let mut executed_blocks = ExecutedBlocks::new();
+        let is_state_verified =
+            self.check_derived_state(&state, &snapshots, damaged_height, &mut executed_blocks)?;
+        // The log's prefix of unconfirmed records must have no gap.
+        executed_blocks.retain(|&height, _| height > first_confirmed_height);
+        unconfirmed_heights.retain(|height| !executed_blocks.contains_key(height));
         let head = state.ledger.get_head();
         Ok(BackupReport {
             first_height,
@@ -265,6 +290,8 @@ impl Backup {
             lacks_snapshot: first_height > 1 && snapshots.is_empty(),
             is_state_verified,
             usable_snapshots,
+            executed_blocks,
+            unconfirmed_heights: unconfirmed_heights.into(),
             damaged_snapshot_heights,
         })
     }

@@ -515,3 +515,13 @@ fn refuses_a_checkpoint_that_replaces_a_live_message() {
         assert_eq!(result.is_ok(), index == 0, "{result:?}");
     }
 }
+
+#[test]
+fn refuses_a_confirmed_record_that_locates_a_message_at_its_duplicate() {
+    let fixture = Fixture::new();
+    let message = Message::new(fixture.group.membership.group_id, &[], 100_000, b"a").unwrap();
+    let mut chain = fixture.build_chain(vec![(0, Some(BatchContent::Messages(vec![message; 2])))]);
+    Arc::make_mut(&mut chain[0].block).messages[0].entry_index = 1;
+    let result = fixture.write_disk(0, list_records(&chain, &[]), None).verify();
+    assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 1, .. })), "{result:?}");
+}

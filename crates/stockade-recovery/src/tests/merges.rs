@@ -493,3 +493,33 @@ fn takes_the_intact_summary_copy_of_a_block_that_every_backup_has_lost() {
         assert_eq!(merged.unwrap().unwrap().reader.read_parent_summary(&chain[3].block.summary), Ok(summary));
     }
 }
+
+#[test]
+fn recovers_a_confirmed_record_from_an_execution_or_another_backup() {
+    // Block 1 is the log's unconfirmed prefix, which only another backup replaces.
+    for unconfirmed_heights in [&[3][..], &[3, 5], &[1, 5]] {
+        let fixture = Fixture::new();
+        let write_disk = |(index, &height): (usize, &usize)| {
+            let mut chain = fixture.build_expiring_chain(9);
+            let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+            chain[height - 1].block = chain[height - 1].block.to_unconfirmed().into();
+            fixture.write_disk(index, [list_records(&chain, &[]), vec![checkpoint]].concat(), None)
+        };
+        let mut backups = Vec::from_iter(unconfirmed_heights.iter().enumerate().map(write_disk));
+        assert_eq!(backups[0].find_unappliable_height().unwrap(), (unconfirmed_heights[0] == 1).then_some(1));
+        backups.extend(
+            merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap(),
+        );
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        let chain = fixture.build_expiring_chain(9);
+        fixture.check_recovery(&recovery, backup, &chain);
+        for index in usize::from(unconfirmed_heights[0] == 1)..4 {
+            let reader = stockade_storage::open(&fixture.get_member(index).storage, drop).unwrap().reader;
+            for TestBlock { block, .. } in &chain {
+                let height = block.header.height;
+                assert!(reader.read_block(height).unwrap() == *block, "index={index}, height={height}");
+            }
+        }
+    }
+}

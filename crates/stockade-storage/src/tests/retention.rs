@@ -187,6 +187,23 @@ fn start_without_a_checkpoint(config: &StorageConfig, history: &History) -> Fixt
     fixture
 }
 
+/// Open, see `journal/bug-restarted-replay-reports-pruned-blocks-as-damaged.md`.
+#[test]
+#[should_panic(expected = "a pruned block reads as damaged")]
+fn reports_no_pruned_block_as_damaged_after_a_restart_during_a_replay_from_height_zero() {
+    let (history, directory) = (History::generate(2, 123), create_directory());
+    let config = create_config(directory.path(), &history);
+    let fixture = start_without_a_checkpoint(&config, &history);
+    let [first, repaired] = [1, 118].map(|height| history.get_block(height));
+    fixture.writer.repair_block(repaired.block.clone(), repaired.batches.clone());
+    first.batches.iter().for_each(|batch| fixture.writer.append(LogRecord::Batch(batch.clone())));
+    fixture.writer.append(LogRecord::Final(first.block.clone()));
+    fixture.sync_state(None).unwrap();
+    drop(fixture);
+    let result = crate::open(&config, drop).unwrap().reader.read_block(2);
+    assert!(!matches!(result, Err(ReadError::Damaged { .. })), "a pruned block reads as damaged");
+}
+
 #[test]
 fn copy_of_a_log_that_started_from_height_zero_keeps_the_first_height() {
     let (history, directory) = (History::generate(2, 123), create_directory());
