@@ -525,3 +525,15 @@ fn refuses_a_confirmed_record_that_locates_a_message_at_its_duplicate() {
     let result = fixture.write_disk(0, list_records(&chain, &[]), None).verify();
     assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 1, .. })), "{result:?}");
 }
+
+/// Open, see `journal/bug-unverified-checkpoint-restored.md`.
+#[test]
+#[should_panic(expected = "the edited checkpoint is restored")]
+fn refuses_a_checkpoint_that_was_edited_together_with_an_unsigned_snapshot() {
+    let fixture = Fixture::new();
+    let mut chain = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c")]);
+    Arc::make_mut(&mut chain[0].block).messages[0].expires_at_ms = 1_000;
+    fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 2).get_directory(), &chain[..2]);
+    let result = restore_backup(&fixture.open_backup(0), &fixture.get_member(1).storage);
+    assert!(result.is_err(), "the edited checkpoint is restored");
+}
