@@ -212,7 +212,13 @@ fn uses_only_a_snapshot_that_a_correct_member_has_signed() {
     for (signer_count, expected) in [(1, false), (2, true)] {
         fixture.certify_snapshot(&path, signer_count);
         let (backup, storage) = (fixture.open_backup(0), fixture.get_member(signer_count).storage);
-        restore_trusted_backup(&backup, &storage).unwrap();
+        let result = restore_backup(&backup, &storage);
+        if expected {
+            result.unwrap();
+        } else {
+            assert!(matches!(result, Err(RecoveryError::UnverifiedState { .. })), "{result:?}");
+            restore_trusted_backup(&backup, &storage).unwrap();
+        }
         assert_eq!(storage.directory.join("snapshots").join(path.file_name().unwrap()).exists(), expected);
         let report = backup.verify().unwrap();
         assert_eq!((report.lacks_snapshot, report.is_state_verified), (!expected, expected));
