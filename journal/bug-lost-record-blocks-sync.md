@@ -13,7 +13,12 @@ An empty archive also stopped below a damaged block of the only other archive.
 
 **Cost.** The new member does not get the blocks below the lost one; `backup restore` copies them, and `drain` warns at their last holder. Up to three snapshots stay on the disks of a group without
 `snapshots.interval_blocks`, and a hostile member of such a group can keep them being taken. An archive that restarts during its first replay still needs its data directory moved away.
-A learner that replaces a damaged only archive is ready before it has that archive's old blocks, which then stay only on the removed disk; `drain` warns there.
+
+**Learners.** A model tester of this fix found that a learner caused no snapshots, since only members' heights counted. Now they do (`takes_snapshots_while_a_learner_is_below_a_lost_record`).
+
+**Open.** Neither was attempted.
+- `fetches_the_intact_blocks_below_a_damaged_batch_of_the_only_archive`: the log has no gaps, and one holder's record cannot be verified without all its batches.
+- `archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot`: no stored mark distinguishes a first replay from an archive's own history.
 
 **Tests.** `empty_member_joins_a_group_without_snapshots_that_has_lost_an_old_record`, `damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archive`,
 `calls_a_recent_message_absent_although_an_earlier_block_is_not_indexed`.

@@ -464,7 +464,10 @@ impl CatchUp {
         }
         let lost_height = (self.certifier.find_lost_record_height(newest.thresholds.quorum))
             .min(self.certifier.get_last_damaged_record_height());
-        self.is_snapshot_demanded = heights.last().is_some_and(|&height| height < lost_height);
+        // Unlike `context.peers`, this includes the learners.
+        let linked = self.linked - context.former_members;
+        self.is_snapshot_demanded =
+            linked.iter().any(|peer| self.peers[peer.to_index()].height < lost_height);
 
         let is_log_contradicted = self.history.as_ref().is_some_and(HistorySync::is_log_contradicted);
         if self.recoveries.is_history_abandoned(context, is_log_contradicted)

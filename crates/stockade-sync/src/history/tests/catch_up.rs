@@ -307,6 +307,26 @@ fn is_the_only_archive_until_the_other_one_has_fetched_the_pruned_blocks() {
 }
 
 #[test]
+fn takes_snapshots_while_a_learner_is_below_a_lost_record() {
+    let mut history = History::new(7);
+    history.append_blocks(256, 0, 0, 50);
+    let (block, mut fixture) = (history.blocks[255].0.clone(), Fixture::from_snapshot(history, &[1; 6]));
+    for peer in (1..7).map(ReplicaId::from_index) {
+        let inventory = Inventory { first_height: 1, last_damaged_record_height: 5, ..Inventory::default() };
+        fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
+        fixture.catch_up.record_claim(peer, 256, 0);
+    }
+    let damaged =
+        DamagedBlock { height: 5, summary_digest: None, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    for is_learner_linked in [false, true, false] {
+        fixture.catch_up.reset_link(fixture.now, ReplicaId::from_index(7), is_learner_linked);
+        fixture.run_steps(1, |_, _, _| None);
+        assert_eq!(fixture.catch_up.is_snapshot_due(&block, 255), is_learner_linked);
+    }
+}
+
+#[test]
 fn group_space_is_low_only_while_f_plus_one_peers_state_it() {
     let mut fixture = Fixture::new(History::new(7));
     for (peer, is_space_low, expected) in
