@@ -229,6 +229,16 @@ impl Governance {
         self.find_learner_proposal().into_iter().flat_map(|open| open.proposal.list_learners()).collect()
     }
 
+    /// Returns the members that the promotion of the learners removes.
+    pub fn get_departing_members(&self) -> MemberSet {
+        (self.find_learner_proposal().into_iter().flat_map(|open| &open.proposal.changes))
+            .filter_map(|change| match *change {
+                stockade_types::Change::Remove { replica } => Some(replica),
+                _ => None,
+            })
+            .collect()
+    }
+
     /// Returns the key of `replica` as a member, or else as a learner.
     pub(crate) fn find_joining_key(&self, epochs: &EpochChain, replica: ReplicaId) -> Option<PublicKey> {
         let member = epochs.get_membership(self.epoch)?.epoch.get_member(replica).cloned();

@@ -83,6 +83,8 @@ pub struct CatchUp {
     snapshot_interval_blocks: Option<u64>,
     /// Whether a linked peer claims a height below a record that this replica and `q - 1` peers have lost.
     is_snapshot_demanded: bool,
+    /// See [`Self::set_departing_members`].
+    departing_members: MemberSet,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
     certifier: Certifier,
@@ -117,6 +119,7 @@ impl CatchUp {
             backfill: Backfill::default(),
             snapshot_interval_blocks: None,
             is_snapshot_demanded: false,
+            departing_members: MemberSet::EMPTY,
             recovery_snapshots: Vec::new(),
             certifier: Certifier::default(),
             group_space: GroupSpace::Sufficient,
@@ -210,7 +213,26 @@ impl CatchUp {
 
     /// Returns `false` while the replica lacks blocks that the group retains. It may vote, but must not be ready.
     pub fn has_retained_history(&self) -> bool {
-        self.state_sync.get_blocker().is_none() && self.backfill.is_complete()
+        self.state_sync.get_blocker().is_none() && self.is_backfill_complete()
+    }
+
+    /// Sets the members that this replica's promotion removes; none unless it is a learner.
+    pub fn set_departing_members(&mut self, members: MemberSet) {
+        self.departing_members = members;
+    }
+
+    /// A learner without retention also needs each block that a departing member claims, since that copy may be the only
+    /// one. It does not wait for a record that is also damaged at a remaining member, which keeps the blocks below it.
+    fn is_backfill_complete(&self) -> bool {
+        let height = self.backfill.get_first_height().saturating_sub(1);
+        if self.departing_members.is_empty() || height == 0 || self.state_sync.has_retention() {
+            return self.backfill.is_complete();
+        }
+        let holders = self.certifier.get_availability(height).get_all_holders();
+        let intact_holders = self.certifier.get_record_availability(height).get_all_holders();
+        let has_damaged_remaining_holder = !(holders - intact_holders - self.departing_members).is_empty();
+        let awaited_holders = if has_damaged_remaining_holder { intact_holders } else { holders };
+        self.backfill.is_complete() && (awaited_holders & self.departing_members).is_empty()
     }
 
     /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.
@@ -516,7 +538,7 @@ impl CatchUp {
     }
 
     fn build_status(&self, context: &SyncContext, threshold: usize) -> SyncStatus {
-        let first_height = (!self.backfill.is_complete()).then(|| self.backfill.get_first_height());
+        let first_height = (!self.is_backfill_complete()).then(|| self.backfill.get_first_height());
         let count_missing_blocks = |first_height: u64| {
             first_height.saturating_sub(self.certifier.find_group_first_height(threshold).unwrap_or(1))
         };

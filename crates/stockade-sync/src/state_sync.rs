@@ -60,16 +60,6 @@ fn needs_snapshot_to_prune(
         && certifier.get_availability(stored.expired_height + 1).holders.len() >= threshold
 }
 
-/// Returns whether the replica is a learner, and the peers that claim block 1 are all damaged and at most `f`. After a
-/// restore, its promotion could remove the only copy of their blocks.
-fn can_promotion_lose_history(context: &SyncContext, certifier: &Certifier) -> bool {
-    let (newest, public_key) = (context.position.epochs.get_newest(), context.key.get_public_key());
-    let archives = certifier.get_availability(1).get_all_holders();
-    newest.epoch.members.iter().all(|member| member.public_key != public_key)
-        && (1..newest.thresholds.one_honest).contains(&archives.len())
-        && (archives - certifier.get_damaged_peers(1)).is_empty()
-}
-
 impl StateSync {
     pub fn set_retention(&mut self, has_retention: bool) {
         self.has_retention = has_retention;
@@ -193,8 +183,8 @@ impl StateSync {
         let min_height = if !is_stalled && !prefers_snapshot && !lacks_space {
             self.service_height
         } else if self.has_retention
-            || ((!backfill.has_stored_blocks(height) || self.can_discard_replay(height, certifier))
-                && !can_promotion_lose_history(context, certifier))
+            || !backfill.has_stored_blocks(height)
+            || self.can_discard_replay(height, certifier)
         {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
             Some(lost_height.max(height + 1))
@@ -337,14 +327,13 @@ mod tests {
         }
     }
 
-    /// The replay of an archive reaches `heights`, and stalls below a damaged batch of the only other archive.
-    fn find_blocker_of_stalled_replay(heights: [u64; 3], is_learner: bool) -> Option<SyncBlocker> {
+    /// The replay of an archive stalls at height 5, below a damaged batch of the only other archive.
+    fn find_blocker_of_stalled_replay(stored_height_at_start: u64) -> Option<SyncBlocker> {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
         let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
         certifier.handle_inventory(ReplicaId::from_index(1), inventory);
         let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
-        let learner_key = &TestGroup::new(5).keys[4];
-        for (step, height) in (0..).zip(heights) {
+        for (step, height) in (0..).zip([stored_height_at_start, 5, 5]) {
             backfill.set_stored_history(StoredHistory {
                 first_height: 1,
                 unconfirmed_count: 0,
@@ -355,22 +344,9 @@ mod tests {
                 is_space_low: false,
             });
             let context = create_context(&group, Instant(0) + HISTORY_TIMEOUT * step, height);
-            let context = if is_learner { SyncContext { key: learner_key, ..context } } else { context };
             state_sync.select_snapshot(&context, &certifier, &backfill);
         }
         state_sync.get_blocker()
-    }
-
-    #[test]
-    fn archive_learner_restores_no_snapshot_above_the_blocks_of_a_damaged_only_archive() {
-        for height in [0, 5] {
-            let blockers = [false, true]
-                .map(|is_learner| find_blocker_of_stalled_replay([0, height, height], is_learner));
-            assert_eq!(
-                blockers,
-                [SyncBlocker::Download(200), SyncBlocker::CompleteHistory(height)].map(Some)
-            );
-        }
     }
 
     /// Open, see `journal/bug-lost-record-blocks-sync.md`.
@@ -378,12 +354,8 @@ mod tests {
     #[should_panic(expected = "the restarted archive refuses the snapshot")]
     fn archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot() {
         let expected = Some(SyncBlocker::Download(200));
-        assert_eq!(find_blocker_of_stalled_replay([0, 5, 5], false), expected);
-        assert_eq!(
-            find_blocker_of_stalled_replay([5; 3], false),
-            expected,
-            "the restarted archive refuses the snapshot"
-        );
+        assert_eq!(find_blocker_of_stalled_replay(0), expected);
+        assert_eq!(find_blocker_of_stalled_replay(5), expected, "the restarted archive refuses the snapshot");
     }
 
     /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s, while the group makes 30 blocks per second.

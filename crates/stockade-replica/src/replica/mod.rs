@@ -218,6 +218,8 @@ impl Replica {
     }
 
     fn update_role(&mut self) {
+        let departing = self.group.is_own_learner().then(|| self.group.governance.get_departing_members());
+        self.catch_up.set_departing_members(departing.unwrap_or_default());
         if self.group.is_in_newest_epoch(&self.orderer) {
             let has_lane_gap = self.readiness.get_barrier_sequence().is_some()
                 && self.own_lanes.has_gap(&self.group.to_context(), &self.orderer);

@@ -307,6 +307,27 @@ fn is_the_only_archive_until_the_other_one_has_fetched_the_pruned_blocks() {
 }
 
 #[test]
+fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_departing_member() {
+    for case @ (departing, is_damaged, expected) in
+        [(6, false, [false, true]), (6, true, [false, false]), (5, true, [true, true])]
+    {
+        let mut history = History::new(7);
+        history.append_blocks(3, 2, 100, 1);
+        if is_damaged {
+            history.blocks[1].1.truncate(2);
+        }
+        let mut fixture = Fixture::from_snapshot(history, &[4, 4, 4, 4, 4, 1]);
+        fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(departing)));
+        let actual = [10, 200].map(|step_count| {
+            fixture.run_steps(step_count, |_, _, body| body);
+            fixture.catch_up.has_retained_history()
+        });
+        assert_eq!(actual, expected, "{case:?}");
+        assert_eq!(fixture.blocker, (!expected[1]).then_some(SyncBlocker::Backfill(3)));
+    }
+}
+
+#[test]
 fn takes_snapshots_while_a_learner_is_below_a_lost_record() {
     let mut history = History::new(7);
     history.append_blocks(256, 0, 0, 50);
