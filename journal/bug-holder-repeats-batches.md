@@ -7,5 +7,6 @@ Found by a model tester of the transfer from one holder, on real processes. Each
 **Fix.** The charges of a block's batches must not exceed its header's `backlog_bytes`, which equals them unless earlier blocks left a backlog. It has no cost.
 
 **Open.** A holder can still pad a block up to the backlog that earlier blocks left. The exact sum needs the header of the preceding block, which a holder lacks for its first block, and can claim to lack for each.
+A replay cannot use such a record, so a new archive stalls at it (`archive_restores_a_snapshot_if_its_first_replay_stalls_at_an_unconfirmed_record`).
 
 **Tests.** `refuses_repeated_batches_that_exceed_the_backlog_of_their_header`; expected failure: `refuses_repeated_batches_within_the_backlog_of_their_header`.

@@ -327,10 +327,12 @@ mod tests {
         }
     }
 
-    /// The replay of an archive stalls at height 5, below a damaged batch of the only other archive.
-    fn find_blocker_of_stalled_replay(stored_height_at_start: u64) -> Option<SyncBlocker> {
+    /// The replay of an archive stalls at height 5, and the only other archive states `inventory`.
+    fn find_blocker_of_stalled_replay(
+        stored_height_at_start: u64,
+        inventory: Inventory,
+    ) -> Option<SyncBlocker> {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
-        let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
         certifier.handle_inventory(ReplicaId::from_index(1), inventory);
         let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
         for (step, height) in (0..).zip([stored_height_at_start, 5, 5]) {
@@ -353,9 +355,23 @@ mod tests {
     #[test]
     #[should_panic(expected = "the restarted archive refuses the snapshot")]
     fn archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot() {
+        let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
         let expected = Some(SyncBlocker::Download(200));
-        assert_eq!(find_blocker_of_stalled_replay(0), expected);
-        assert_eq!(find_blocker_of_stalled_replay(5), expected, "the restarted archive refuses the snapshot");
+        assert_eq!(find_blocker_of_stalled_replay(0, inventory.clone()), expected);
+        assert_eq!(
+            find_blocker_of_stalled_replay(5, inventory),
+            expected,
+            "the restarted archive refuses the snapshot"
+        );
+    }
+
+    /// Open, see `journal/bug-holder-repeats-batches.md`.
+    #[test]
+    #[should_panic(expected = "the new archive refuses the snapshot")]
+    fn archive_restores_a_snapshot_if_its_first_replay_stalls_at_an_unconfirmed_record() {
+        let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
+        let blocker = find_blocker_of_stalled_replay(0, inventory);
+        assert_eq!(blocker, Some(SyncBlocker::Download(200)), "the new archive refuses the snapshot");
     }
 
     /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s, while the group makes 30 blocks per second.

@@ -500,6 +500,26 @@ fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
     assert!(fixture.blamed.is_empty());
 }
 
+/// Open, see `journal/bug-damaged-archive-counts-as-intact.md`.
+#[test]
+#[should_panic(expected = "no repair with one response per 60 steps")]
+fn repairs_from_a_single_holder_that_needs_more_than_5_seconds() {
+    for step_count in [20, 60] {
+        let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 2, 2, 2, 2, 2]);
+        let block = fixture.history.blocks[0].0.clone();
+        let summary_digest = Some(block.summary.compute_digest());
+        fixture.prepended.push(RepairedBlock { block, batches: Vec::new() });
+        let damaged =
+            DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+        fixture.catch_up.set_damaged_blocks(&[damaged]);
+        for _ in 0..50 {
+            fixture.run_steps(step_count - 1, |_, _, _| None);
+            fixture.run_steps(1, |peer, _, body| body.filter(|_| peer == 1));
+        }
+        assert!(!fixture.repaired.is_empty(), "no repair with one response per {step_count} steps");
+    }
+}
+
 #[test]
 fn stops_fetching_a_record_that_exceeds_the_backlog_of_its_header() {
     let mut block = FinalBlock::clone(&create_history_with_message().blocks[0].0);
