@@ -327,6 +327,16 @@ fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_depar
     }
 }
 
+/// Open, see `journal/bug-learner-replaces-only-archive.md`.
+#[test]
+#[should_panic(expected = "the learner may join without block 1")]
+fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[2; 5]);
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(6)));
+    fixture.run_steps(20, |_, _, body| body);
+    assert!(!fixture.catch_up.has_retained_history(), "the learner may join without block 1");
+}
+
 #[test]
 fn takes_snapshots_while_a_learner_is_below_a_lost_record() {
     let mut history = History::new(7);
