@@ -307,6 +307,57 @@ fn is_the_only_archive_until_the_other_one_has_fetched_the_pruned_blocks() {
 }
 
 #[test]
+fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_departing_member() {
+    for case @ (departing, is_damaged, expected) in
+        [(6, false, [false, true]), (6, true, [false, false]), (5, true, [true, true])]
+    {
+        let mut history = History::new(7);
+        history.append_blocks(3, 2, 100, 1);
+        if is_damaged {
+            history.blocks[1].1.truncate(2);
+        }
+        let mut fixture = Fixture::from_snapshot(history, &[4, 4, 4, 4, 4, 1]);
+        fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(departing)));
+        let actual = [10, 200].map(|step_count| {
+            fixture.run_steps(step_count, |_, _, body| body);
+            fixture.catch_up.has_retained_history()
+        });
+        assert_eq!(actual, expected, "{case:?}");
+        assert_eq!(fixture.blocker, (!expected[1]).then_some(SyncBlocker::Backfill(3)));
+    }
+}
+
+/// Open, see `journal/bug-learner-replaces-only-archive.md`.
+#[test]
+#[should_panic(expected = "the learner may join without block 1")]
+fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[2; 5]);
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(6)));
+    fixture.run_steps(20, |_, _, body| body);
+    assert!(!fixture.catch_up.has_retained_history(), "the learner may join without block 1");
+}
+
+#[test]
+fn takes_snapshots_while_a_learner_is_below_a_lost_record() {
+    let mut history = History::new(7);
+    history.append_blocks(256, 0, 0, 50);
+    let (block, mut fixture) = (history.blocks[255].0.clone(), Fixture::from_snapshot(history, &[1; 6]));
+    for peer in (1..7).map(ReplicaId::from_index) {
+        let inventory = Inventory { first_height: 1, last_damaged_record_height: 5, ..Inventory::default() };
+        fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
+        fixture.catch_up.record_claim(peer, 256, 0);
+    }
+    let damaged =
+        DamagedBlock { height: 5, summary_digest: None, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    for is_learner_linked in [false, true, false] {
+        fixture.catch_up.reset_link(fixture.now, ReplicaId::from_index(7), is_learner_linked);
+        fixture.run_steps(1, |_, _, _| None);
+        assert_eq!(fixture.catch_up.is_snapshot_due(&block, 255), is_learner_linked);
+    }
+}
+
+#[test]
 fn group_space_is_low_only_while_f_plus_one_peers_state_it() {
     let mut fixture = Fixture::new(History::new(7));
     for (peer, is_space_low, expected) in
@@ -457,6 +508,26 @@ fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
     });
     assert_eq!(fixture.repaired.iter().map(|repaired| &*repaired.block).collect::<Vec<_>>(), [&expected]);
     assert!(fixture.blamed.is_empty());
+}
+
+/// Open, see `journal/bug-damaged-archive-counts-as-intact.md`.
+#[test]
+#[should_panic(expected = "no repair with one response per 60 steps")]
+fn repairs_from_a_single_holder_that_needs_more_than_5_seconds() {
+    for step_count in [20, 60] {
+        let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 2, 2, 2, 2, 2]);
+        let block = fixture.history.blocks[0].0.clone();
+        let summary_digest = Some(block.summary.compute_digest());
+        fixture.prepended.push(RepairedBlock { block, batches: Vec::new() });
+        let damaged =
+            DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+        fixture.catch_up.set_damaged_blocks(&[damaged]);
+        for _ in 0..50 {
+            fixture.run_steps(step_count - 1, |_, _, _| None);
+            fixture.run_steps(1, |peer, _, body| body.filter(|_| peer == 1));
+        }
+        assert!(!fixture.repaired.is_empty(), "no repair with one response per {step_count} steps");
+    }
 }
 
 #[test]
