@@ -445,6 +445,17 @@ mod tests {
         assert_eq!((height, state_sync.get_blocker()), (200, None));
     }
 
+    /// Open, see `journal/bug-slow-holder-of-pruned-blocks.md`. The lag of 9,500 blocks shrinks by one per second.
+    #[test]
+    #[should_panic(expected = "the replica keeps a replay that needs hours")]
+    fn downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate() {
+        let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
+        let mut state_sync = StateSync { has_retention: true, ..StateSync::default() };
+        run_replay(&mut state_sync, &certifier, &mut 0, 0..80, 9);
+        let expected = Some(SyncBlocker::Download(9_100));
+        assert_eq!(state_sync.get_blocker(), expected, "the replica keeps a replay that needs hours");
+    }
+
     #[test]
     fn resumes_a_suspended_replay_if_the_holders_delete_the_snapshot() {
         let (mut state_sync, mut height) = (StateSync { has_retention: true, ..StateSync::default() }, 0);

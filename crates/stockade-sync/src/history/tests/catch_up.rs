@@ -530,6 +530,78 @@ fn repairs_from_a_single_holder_that_needs_more_than_5_seconds() {
     }
 }
 
+/// Peer 1 stops after two responses. Peer 2 sends one response per 1.7 s.
+#[test]
+fn repairs_a_large_block_from_one_slow_holder_after_another_stalls() {
+    let mut history = History::new(7);
+    history.append_block(vec![history.seal_chain(history.lane_tips[0], 70, 50_000)], true, None);
+    let summary_digest = Some(history.blocks[0].0.summary.compute_digest());
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1, 2, 2, 2, 2]);
+    fixture.run_steps(100, |_, _, body| body);
+    assert_eq!(fixture.prepended.len(), 1);
+    let damaged = DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    let response_count = std::cell::Cell::new(0);
+    for step in 0..600 {
+        fixture.run_steps(1, |peer, request, body| match peer {
+            1 if request.allows_unconfirmed() && response_count.replace(response_count.get() + 1) < 2 => body,
+            2 if step % 17 == 0 => body,
+            _ => None,
+        });
+    }
+    assert!(response_count.get() > 2);
+    assert_eq!(Vec::from_iter(fixture.repaired.iter().map(|repaired| repaired.batches.len())), [70]);
+}
+
+/// Returns the heights of the snapshots that a member with free space requests at its start after a recovery at height 10.
+fn list_recovery_snapshots(stored_snapshot_heights: &[u64]) -> Vec<u64> {
+    let group = History::new(7).group;
+    let context = &SyncContext {
+        now: Instant(0),
+        key: &group.keys[0],
+        position: HistoryPosition { height: 10, digest: Digest::ZERO, lane_tips: &[], epochs: &group.epochs },
+        delivered_epochs: &group.epochs,
+        former_members: MemberSet::EMPTY,
+        signing_epoch: 0,
+        peers: (1..7).map(ReplicaId::from_index).collect(),
+        round_trip: STEP_DURATION,
+    };
+    let sources = [9, 10].map(|height| SnapshotSource {
+        height,
+        state: Bytes::new(),
+        replay_from_height: None,
+        is_required: true,
+    });
+    let mut catch_up = CatchUp::new(ReplicaId::from_index(0)).with_recovery_snapshots(sources.into());
+    catch_up.handle_input(
+        context,
+        ServiceInput::ConfigureSnapshots { interval_blocks: Some(4), has_retention: true },
+    );
+    for &height in stored_snapshot_heights {
+        catch_up
+            .handle_input(context, ServiceInput::SnapshotStored(SnapshotId { height, digest: Digest::ZERO }));
+    }
+    catch_up.run_tick(context);
+    std::iter::from_fn(|| catch_up.poll_event())
+        .filter_map(|event| match event {
+            SyncEvent::Service(ServiceOutput::CreateSnapshot(source)) => Some(source.height),
+            _ => None,
+        })
+        .collect()
+}
+
+/// Open, see `journal/bug-recovered-archive-fills-members.md`.
+#[test]
+#[should_panic(expected = "the service can pass both recovery heights without a snapshot")]
+fn takes_the_recovery_snapshots_beside_two_earlier_ones_that_no_peer_has() {
+    assert_eq!(list_recovery_snapshots(&[4]), [9, 10]);
+    assert_eq!(
+        list_recovery_snapshots(&[4, 8]),
+        [9, 10],
+        "the service can pass both recovery heights without a snapshot"
+    );
+}
+
 #[test]
 fn stops_fetching_a_record_that_exceeds_the_backlog_of_its_header() {
     let mut block = FinalBlock::clone(&create_history_with_message().blocks[0].0);
