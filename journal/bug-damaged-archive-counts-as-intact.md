@@ -17,6 +17,3 @@ always warns, and removing a running archive without a learner needs `--force`. 
 
 **Tests.** `archive_repairs_a_batch_and_a_record_from_the_only_other_archive_and_passes_them_on`, `damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archive`,
 `repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one`, `unconfirmed_repair_replaces_only_a_damaged_record_and_stays_listed_until_it_is_confirmed`.
-
-**Open.** A model tester showed that the limit of 5 s prevents the repair of a 2 MB message at a round trip of 1.7 s, since each attempt discards its partial block. No fix was attempted.
-Expected failure: `repairs_from_a_single_holder_that_needs_more_than_5_seconds`.

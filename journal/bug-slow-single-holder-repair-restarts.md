@@ -8,6 +8,6 @@ A model tester of the fixes found it on real processes: a damaged block of 2 MB 
 
 **Cost.** A holder that stops within a block delays the next attempt by 5 s, plus 5 s per 512 KiB that it sent. A path below about 100 kB/s can still be too slow for a large block.
 
-**Test.** `repairs_a_large_block_from_one_slow_holder_after_another_stalls`.
+**Tests.** `repairs_from_a_single_holder_that_needs_more_than_5_seconds` and `repairs_a_large_block_from_one_slow_holder_after_another_stalls`.
 
 **Not examined.** The tester also saw no repair from two holders with `transport.sync_bytes_per_s` = 300000.

@@ -510,9 +510,7 @@ fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
     assert!(fixture.blamed.is_empty());
 }
 
-/// Open, see `journal/bug-damaged-archive-counts-as-intact.md`.
 #[test]
-#[should_panic(expected = "no repair with one response per 60 steps")]
 fn repairs_from_a_single_holder_that_needs_more_than_5_seconds() {
     for step_count in [20, 60] {
         let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 2, 2, 2, 2, 2]);
