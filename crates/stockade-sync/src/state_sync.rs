@@ -164,9 +164,10 @@ impl StateSync {
         let stored = backfill.get_stored_history();
         self.is_initial_sync = self.is_initial_sync.or(stored.map(|stored| stored.stored_height == 0));
         let lost_height = certifier.find_lost_record_height(newest.thresholds.quorum);
+        let is_next_block_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold;
         // No replay passes a lost record, and the headers of a closed epoch below it cannot be verified.
-        let is_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold
-            || lost_height > height.max(stored.map_or(0, |stored| stored.stored_height));
+        let is_pruned =
+            is_next_block_pruned || lost_height > height.max(stored.map_or(0, |stored| stored.stored_height));
         let since = self.pruned_since.filter(|since| since.0 == height).unwrap_or((height, now));
         self.pruned_since = is_pruned.then_some(since);
         let is_stalled = is_pruned && now - since.1 >= HISTORY_TIMEOUT;
@@ -187,7 +188,12 @@ impl StateSync {
             || self.can_discard_replay(height, certifier)
         {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
-            Some(lost_height.max(height + 1))
+            // The group may need this replica's vote to reach a snapshot at `lost_height`. With retention, the
+            // replica can restore that one later, if no peer supplies the record.
+            let accepts_earlier_snapshot = self.has_retention
+                && (is_next_block_pruned || lacks_space)
+                && certifier.list_certified_offers(threshold).all(|id| id.height < lost_height);
+            Some(if accepts_earlier_snapshot { height + 1 } else { lost_height.max(height + 1) })
         } else {
             let blocker = *self.blocker.insert(SyncBlocker::CompleteHistory(height));
             if previous_blocker != self.blocker {
