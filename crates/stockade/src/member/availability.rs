@@ -77,7 +77,7 @@ impl KeptBlocks {
 
 /// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
 /// A remaining member that is catching up or has a damaged block does not count.
-/// With `has_learner`, an intact archive yields a warning instead: a learner can be an archive, but it starts only after the approvals.
+/// With `has_learner`, it returns a warning instead, unless the only copy is damaged: a learner can be an archive, but it starts only after the approvals.
 pub async fn check_archives(
     client: &Client,
     members: MemberSet,
@@ -102,18 +102,22 @@ pub async fn check_archives(
     let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else { return Ok(None) };
     let KeptBlocks { replica: archive, first_height, is_intact, .. } = departing_blocks;
     let mut fetches: JoinSet<_> = (members - departing).iter().map(start_fetch).collect();
-    let mut has_answer = false;
+    let (mut has_answer, mut has_damaged_copy) = (false, false);
     while let Some(answer) = fetches.join_next().await {
         match answer? {
             Some(kept) if kept.includes_blocks(&departing_blocks) => return Ok(None),
-            answer => has_answer |= answer.is_some(),
+            Some(kept) => {
+                has_answer = true;
+                has_damaged_copy |= KeptBlocks { is_intact: true, ..kept }.includes_blocks(&departing_blocks);
+            }
+            None => {}
         }
     }
     if !has_answer {
         return Ok(None);
     }
     ensure!(
-        is_intact,
+        is_intact || has_damaged_copy,
         "replica {archive} states that it is the only archive of the blocks from height {first_height} and that it has damaged \
          blocks, and a learner cannot fetch the blocks below a damaged one. Wait until its damaged_block_count is 0, or back up \
          replica {archive} and restore that backup on another archive"

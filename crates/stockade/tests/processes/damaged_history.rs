@@ -101,6 +101,7 @@ fn damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archiv
     let member = format!("2,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
     let propose = format!("member propose --config replica-0/config.toml --replace {member}");
     assert_command_fails(&path, &propose, "it is the only archive");
+    run_command(&path, &propose.replace("--replace 2", "--dry-run --remove 3 --add-learner 4"));
 
     replace_disk(&mut group, 2);
     let retained_height = fetch_status_number(&group, 0, "first_height");
