@@ -164,9 +164,10 @@ impl StateSync {
         let stored = backfill.get_stored_history();
         self.is_initial_sync = self.is_initial_sync.or(stored.map(|stored| stored.stored_height == 0));
         let lost_height = certifier.find_lost_record_height(newest.thresholds.quorum);
+        let is_next_block_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold;
         // No replay passes a lost record, and the headers of a closed epoch below it cannot be verified.
-        let is_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold
-            || lost_height > height.max(stored.map_or(0, |stored| stored.stored_height));
+        let is_pruned =
+            is_next_block_pruned || lost_height > height.max(stored.map_or(0, |stored| stored.stored_height));
         let since = self.pruned_since.filter(|since| since.0 == height).unwrap_or((height, now));
         self.pruned_since = is_pruned.then_some(since);
         let is_stalled = is_pruned && now - since.1 >= HISTORY_TIMEOUT;
@@ -187,7 +188,12 @@ impl StateSync {
             || self.can_discard_replay(height, certifier)
         {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
-            Some(lost_height.max(height + 1))
+            // The group may need this replica's vote to reach a snapshot at `lost_height`. With retention, the
+            // replica can restore that one later, if no peer supplies the record.
+            let accepts_earlier_snapshot = self.has_retention
+                && (is_next_block_pruned || lacks_space)
+                && certifier.list_certified_offers(threshold).all(|id| id.height < lost_height);
+            Some(if accepts_earlier_snapshot { height + 1 } else { lost_height.max(height + 1) })
         } else {
             let blocker = *self.blocker.insert(SyncBlocker::CompleteHistory(height));
             if previous_blocker != self.blocker {
@@ -327,10 +333,12 @@ mod tests {
         }
     }
 
-    /// The replay of an archive stalls at height 5, below a damaged batch of the only other archive.
-    fn find_blocker_of_stalled_replay(stored_height_at_start: u64) -> Option<SyncBlocker> {
+    /// The replay of an archive stalls at height 5, and the only other archive states `inventory`.
+    fn find_blocker_of_stalled_replay(
+        stored_height_at_start: u64,
+        inventory: Inventory,
+    ) -> Option<SyncBlocker> {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
-        let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
         certifier.handle_inventory(ReplicaId::from_index(1), inventory);
         let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
         for (step, height) in (0..).zip([stored_height_at_start, 5, 5]) {
@@ -353,9 +361,23 @@ mod tests {
     #[test]
     #[should_panic(expected = "the restarted archive refuses the snapshot")]
     fn archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot() {
+        let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
         let expected = Some(SyncBlocker::Download(200));
-        assert_eq!(find_blocker_of_stalled_replay(0), expected);
-        assert_eq!(find_blocker_of_stalled_replay(5), expected, "the restarted archive refuses the snapshot");
+        assert_eq!(find_blocker_of_stalled_replay(0, inventory.clone()), expected);
+        assert_eq!(
+            find_blocker_of_stalled_replay(5, inventory),
+            expected,
+            "the restarted archive refuses the snapshot"
+        );
+    }
+
+    /// Open, see `journal/bug-holder-repeats-batches.md`.
+    #[test]
+    #[should_panic(expected = "the new archive refuses the snapshot")]
+    fn archive_restores_a_snapshot_if_its_first_replay_stalls_at_an_unconfirmed_record() {
+        let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
+        let blocker = find_blocker_of_stalled_replay(0, inventory);
+        assert_eq!(blocker, Some(SyncBlocker::Download(200)), "the new archive refuses the snapshot");
     }
 
     /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s, while the group makes 30 blocks per second.
@@ -427,6 +449,17 @@ mod tests {
         let (mut state_sync, mut height) = (StateSync { has_retention: true, ..StateSync::default() }, 0);
         run_replay(&mut state_sync, &certifier, &mut height, 0..200, 1);
         assert_eq!((height, state_sync.get_blocker()), (200, None));
+    }
+
+    /// Open, see `journal/bug-slow-holder-of-pruned-blocks.md`. The lag of 9,500 blocks shrinks by one per second.
+    #[test]
+    #[should_panic(expected = "the replica keeps a replay that needs hours")]
+    fn downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate() {
+        let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
+        let mut state_sync = StateSync { has_retention: true, ..StateSync::default() };
+        run_replay(&mut state_sync, &certifier, &mut 0, 0..80, 9);
+        let expected = Some(SyncBlocker::Download(9_100));
+        assert_eq!(state_sync.get_blocker(), expected, "the replica keeps a replay that needs hours");
     }
 
     #[test]

@@ -307,6 +307,57 @@ fn is_the_only_archive_until_the_other_one_has_fetched_the_pruned_blocks() {
 }
 
 #[test]
+fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_departing_member() {
+    for case @ (departing, is_damaged, expected) in
+        [(6, false, [false, true]), (6, true, [false, false]), (5, true, [true, true])]
+    {
+        let mut history = History::new(7);
+        history.append_blocks(3, 2, 100, 1);
+        if is_damaged {
+            history.blocks[1].1.truncate(2);
+        }
+        let mut fixture = Fixture::from_snapshot(history, &[4, 4, 4, 4, 4, 1]);
+        fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(departing)));
+        let actual = [10, 200].map(|step_count| {
+            fixture.run_steps(step_count, |_, _, body| body);
+            fixture.catch_up.has_retained_history()
+        });
+        assert_eq!(actual, expected, "{case:?}");
+        assert_eq!(fixture.blocker, (!expected[1]).then_some(SyncBlocker::Backfill(3)));
+    }
+}
+
+/// Open, see `journal/bug-learner-replaces-only-archive.md`.
+#[test]
+#[should_panic(expected = "the learner may join without block 1")]
+fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[2; 5]);
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(6)));
+    fixture.run_steps(20, |_, _, body| body);
+    assert!(!fixture.catch_up.has_retained_history(), "the learner may join without block 1");
+}
+
+#[test]
+fn takes_snapshots_while_a_learner_is_below_a_lost_record() {
+    let mut history = History::new(7);
+    history.append_blocks(256, 0, 0, 50);
+    let (block, mut fixture) = (history.blocks[255].0.clone(), Fixture::from_snapshot(history, &[1; 6]));
+    for peer in (1..7).map(ReplicaId::from_index) {
+        let inventory = Inventory { first_height: 1, last_damaged_record_height: 5, ..Inventory::default() };
+        fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
+        fixture.catch_up.record_claim(peer, 256, 0);
+    }
+    let damaged =
+        DamagedBlock { height: 5, summary_digest: None, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    for is_learner_linked in [false, true, false] {
+        fixture.catch_up.reset_link(fixture.now, ReplicaId::from_index(7), is_learner_linked);
+        fixture.run_steps(1, |_, _, _| None);
+        assert_eq!(fixture.catch_up.is_snapshot_due(&block, 255), is_learner_linked);
+    }
+}
+
+#[test]
 fn group_space_is_low_only_while_f_plus_one_peers_state_it() {
     let mut fixture = Fixture::new(History::new(7));
     for (peer, is_space_low, expected) in
@@ -457,6 +508,96 @@ fn repairs_from_the_only_correct_holder_after_a_false_and_a_silent_one() {
     });
     assert_eq!(fixture.repaired.iter().map(|repaired| &*repaired.block).collect::<Vec<_>>(), [&expected]);
     assert!(fixture.blamed.is_empty());
+}
+
+#[test]
+fn repairs_from_a_single_holder_that_needs_more_than_5_seconds() {
+    for step_count in [20, 60] {
+        let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 2, 2, 2, 2, 2]);
+        let block = fixture.history.blocks[0].0.clone();
+        let summary_digest = Some(block.summary.compute_digest());
+        fixture.prepended.push(RepairedBlock { block, batches: Vec::new() });
+        let damaged =
+            DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+        fixture.catch_up.set_damaged_blocks(&[damaged]);
+        for _ in 0..50 {
+            fixture.run_steps(step_count - 1, |_, _, _| None);
+            fixture.run_steps(1, |peer, _, body| body.filter(|_| peer == 1));
+        }
+        assert!(!fixture.repaired.is_empty(), "no repair with one response per {step_count} steps");
+    }
+}
+
+/// Peer 1 stops after two responses. Peer 2 sends one response per 1.7 s.
+#[test]
+fn repairs_a_large_block_from_one_slow_holder_after_another_stalls() {
+    let mut history = History::new(7);
+    history.append_block(vec![history.seal_chain(history.lane_tips[0], 70, 50_000)], true, None);
+    let summary_digest = Some(history.blocks[0].0.summary.compute_digest());
+    let mut fixture = Fixture::from_snapshot(history, &[1, 1, 2, 2, 2, 2]);
+    fixture.run_steps(100, |_, _, body| body);
+    assert_eq!(fixture.prepended.len(), 1);
+    let damaged = DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    let response_count = std::cell::Cell::new(0);
+    for step in 0..600 {
+        fixture.run_steps(1, |peer, request, body| match peer {
+            1 if request.allows_unconfirmed() && response_count.replace(response_count.get() + 1) < 2 => body,
+            2 if step % 17 == 0 => body,
+            _ => None,
+        });
+    }
+    assert!(response_count.get() > 2);
+    assert_eq!(Vec::from_iter(fixture.repaired.iter().map(|repaired| repaired.batches.len())), [70]);
+}
+
+/// Returns the heights of the snapshots that a member with free space requests at its start after a recovery at height 10.
+fn list_recovery_snapshots(stored_snapshot_heights: &[u64]) -> Vec<u64> {
+    let group = History::new(7).group;
+    let context = &SyncContext {
+        now: Instant(0),
+        key: &group.keys[0],
+        position: HistoryPosition { height: 10, digest: Digest::ZERO, lane_tips: &[], epochs: &group.epochs },
+        delivered_epochs: &group.epochs,
+        former_members: MemberSet::EMPTY,
+        signing_epoch: 0,
+        peers: (1..7).map(ReplicaId::from_index).collect(),
+        round_trip: STEP_DURATION,
+    };
+    let sources = [9, 10].map(|height| SnapshotSource {
+        height,
+        state: Bytes::new(),
+        replay_from_height: None,
+        is_required: true,
+    });
+    let mut catch_up = CatchUp::new(ReplicaId::from_index(0)).with_recovery_snapshots(sources.into());
+    catch_up.handle_input(
+        context,
+        ServiceInput::ConfigureSnapshots { interval_blocks: Some(4), has_retention: true },
+    );
+    for &height in stored_snapshot_heights {
+        catch_up
+            .handle_input(context, ServiceInput::SnapshotStored(SnapshotId { height, digest: Digest::ZERO }));
+    }
+    catch_up.run_tick(context);
+    std::iter::from_fn(|| catch_up.poll_event())
+        .filter_map(|event| match event {
+            SyncEvent::Service(ServiceOutput::CreateSnapshot(source)) => Some(source.height),
+            _ => None,
+        })
+        .collect()
+}
+
+/// Open, see `journal/bug-recovered-archive-fills-members.md`.
+#[test]
+#[should_panic(expected = "the service can pass both recovery heights without a snapshot")]
+fn takes_the_recovery_snapshots_beside_two_earlier_ones_that_no_peer_has() {
+    assert_eq!(list_recovery_snapshots(&[4]), [9, 10]);
+    assert_eq!(
+        list_recovery_snapshots(&[4, 8]),
+        [9, 10],
+        "the service can pass both recovery heights without a snapshot"
+    );
 }
 
 #[test]
