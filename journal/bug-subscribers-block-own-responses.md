@@ -29,3 +29,7 @@ A page is now evicted once its client has taken no chunk of any page for 1 s, or
 The cost is that stalled pages hold their room for 1 to 10 s, and that a response to a slow reader stays charged for longer.
 Pages within a client's share of the reserve were never evicted, so 100 stalled addresses blocked all reads. The eviction now tests the replica's use itself.
 Tests: `pages_that_share_a_slow_link_are_kept_unless_they_are_not_read` and `stalled_pages_within_the_basic_share_are_evicted`. Only the tester's script covers the socket option.
+
+**Fourth find.** `subscriber_receives_pages_beside_stalled_ones_of_its_address` then failed in 4 of 24 runs. The first eviction admitted a page whose first chunks counted as reading, which postponed the other evictions by 1 s each time.
+A page that was unread throughout an idle period now stays evictable until it is read. The test passed 40 of 40 runs, and the first and last cases of the table deliver 112 and 100 MB.
+Test: `page_that_an_eviction_admits_does_not_postpone_the_next_eviction`.
