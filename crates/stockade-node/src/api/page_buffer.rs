@@ -147,7 +147,10 @@ impl PageBuffer {
         let remainder = &message[message.len() - self.remaining_bytes..];
         let bytes = remainder[..remainder.len().min(CHUNK_BYTES)].to_vec();
         *used_at = Instant::now();
-        lock(&self.client.read_activity).record_chunk(*used_at);
+        // A page of one chunk is no evidence of a busy link.
+        if message.len() > CHUNK_BYTES {
+            lock(&self.client.read_activity).record_chunk(*used_at);
+        }
         self.remaining_bytes -= bytes.len();
         if !self.is_empty() && self.eviction_task.is_empty() {
             self.eviction_task.spawn(evict_when_stalled(self.client.clone(), self.content.clone()));
@@ -210,6 +213,31 @@ mod tests {
         assert!(admitted_buffer.take_chunk().is_some());
         sleep(2 * EVICTION_CHECK_INTERVAL).await;
         assert_eq!(buffers.iter_mut().filter_map(PageBuffer::take_chunk).count(), 0);
+    }
+
+    async fn check_eviction_beside_live_pages(live_page_bytes: usize) {
+        let quotas = Quotas::new(&ApiConfig::default());
+        let mut paused_buffer = create_buffer(&quotas, 1, 6 << 20);
+        assert!(paused_buffer.take_chunk().is_some());
+        for _ in 0..10 {
+            let mut live_buffer = create_buffer(&quotas, 1, live_page_bytes);
+            while !live_buffer.is_empty() {
+                assert!(live_buffer.take_chunk().is_some());
+            }
+            sleep(CLIENT_IDLE_TIMEOUT / 2).await;
+        }
+        assert!(paused_buffer.take_chunk().is_none(), "live pages prevent the eviction");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn paused_page_is_evicted_beside_small_live_pages() {
+        check_eviction_beside_live_pages(1_000).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "live pages prevent the eviction")]
+    async fn paused_page_is_evicted_beside_large_live_pages() {
+        check_eviction_beside_live_pages(100_000).await;
     }
 
     #[tokio::test(start_paused = true)]
