@@ -237,3 +237,33 @@ async fn subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(
         drop(poll.await);
     }
 }
+
+/// Each connection receives 40 kB/s, as on a shared downlink, so the page takes 30 s.
+#[tokio::test]
+#[should_panic(expected = "every attempt discards the partial page")]
+async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
+    let mut group = MockGroup::start(&[]);
+    for address in group.api_addresses.values_mut() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            loop {
+                let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
+                let (mut replica_reader, mut replica_writer) =
+                    TcpStream::connect(&target).await.unwrap().into_split();
+                tokio::spawn(async move { copy(&mut client_reader, &mut replica_writer).await });
+                tokio::spawn(async move {
+                    while copy(&mut (&mut replica_reader).take(4_000), &mut client_writer).await? > 0 {
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                    std::io::Result::Ok(())
+                });
+            }
+        });
+    }
+    let client = group.create_client(ClientConfig::default());
+    let expected = client.create_message(&vec![0; 1_200_000]).unwrap();
+    group.lock_log().append_block(0, std::slice::from_ref(&expected));
+    let result = timeout(Duration::from_secs(90), client.subscribe(0).receive_messages()).await;
+    assert_eq!(result.expect("every attempt discards the partial page").unwrap()[0].message, expected);
+}
