@@ -1205,6 +1205,28 @@ def test_undone_block_keeps_an_index_that_a_message_created_in_a_released_databa
     assert state.answer_query(query) == b"[('released',)]"
 
 
+LOSES_RELEASED_INDEX = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the undo log lacks the statement of an unrecorded index"
+)
+
+
+@pytest.mark.parametrize(
+    "lost_statement",
+    [
+        "ALTER TABLE items ADD COLUMN other",
+        pytest.param("ALTER TABLE items RENAME value TO other", marks=LOSES_RELEASED_INDEX),
+        pytest.param("DROP INDEX released", marks=LOSES_RELEASED_INDEX),
+    ],
+)
+def test_undone_block_restores_a_released_index_that_it_changed(tmp_path, lost_statement):
+    state = State(ScriptRunner(), create_released_database(tmp_path, "CREATE INDEX released ON items (value)"))
+    lost_part = ["CREATE TABLE lost (key PRIMARY KEY) WITHOUT ROWID", "INSERT OR ROLLBACK INTO lost VALUES (NULL)"]
+    with pytest.raises(OSError):
+        apply_statements(state, 2, lost_statement, *lost_part, "SELECT 'fail'")
+    apply_statements(state, 2, "SELECT 1")
+    assert state.answer_query(b"SELECT name FROM sqlite_schema WHERE name = 'released'") == b"[('released',)]"
+
+
 @pytest.mark.parametrize(
     "index", ["(email) WHERE status = 'active'", "(email) WHERE tenant = 1", "(lower(email), tenant)"]
 )
@@ -1254,6 +1276,34 @@ def test_unique_guard_exists_only_for_a_trigger_that_can_keep_a_deleted_row(tmp_
     assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
     query = "SELECT count(*) FROM temp.sqlite_schema WHERE name LIKE '% GUARD'"
     assert state._database.run_statement(query).fetchall() == [(guard_count,)]
+
+
+@pytest.mark.parametrize(
+    ("definition", "body"),
+    [
+        ("VIEW skip AS SELECT RAISE(IGNORE) AS key", "SELECT key FROM skip"),
+        ("TABLE skip (key PRIMARY KEY CHECK (RAISE(IGNORE))) WITHOUT ROWID", "INSERT INTO skip VALUES (1)"),
+    ],
+)
+def test_unique_guard_covers_a_trigger_that_uses_an_object_with_raise_ignore(tmp_path, definition, body):
+    service = ScriptRunner(f"CREATE {definition};" + GUARDED_SCHEMA.format("BEFORE", body))
+    check_unique_guard(State(service, tmp_path / "state"))
+
+
+@pytest.mark.parametrize(
+    "terms", ["value, value DESC", "value, owner, value", "owner, value, owner", "lower(value), (LOWER(value))"]
+)
+def test_unique_guard_covers_an_index_that_repeats_a_term(tmp_path, terms):
+    script = GUARDED_SCHEMA.replace(" UNIQUE", "").format("BEFORE", "SELECT RAISE(IGNORE)")
+    service = ScriptRunner(f"{script}; CREATE UNIQUE INDEX by_value ON items ({terms})")
+    check_unique_guard(State(service, tmp_path / "state"))
+
+
+def check_unique_guard(state):
+    """Check that only an UPDATE that duplicates a value of `GUARDED_SCHEMA` is rejected."""
+    updates = (f"UPDATE OR REPLACE items SET value = '{value}' WHERE key = 2" for value in "ca")
+    assert apply_statements(state, 1, *updates).results == [b"done", b"rejected: conflict"]
+    assert state.answer_query(b"PRAGMA integrity_check(items)") == b"[('ok',)]"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="legacy_alter_table disables the UNIQUE guard")

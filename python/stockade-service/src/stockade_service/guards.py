@@ -33,18 +33,29 @@ def format_default_guard(database: Connection, table: str) -> Iterator[str]:
     return format_guard("BEFORE", table, conditions, cause)
 
 
-def can_keep_deleted_row(statement: str) -> bool:
-    """Return whether `statement` creates a DELETE trigger that calls `RAISE(IGNORE)`."""
+def has_raise_ignore(statement: str) -> bool:
+    tokens = normalize_statement(statement) if "raise" in statement.lower() else []
+    return ("raise", "(", "ignore") in zip(tokens, tokens[1:], tokens[2:], strict=False)
+
+
+def is_delete_trigger(statement: str) -> bool:
     tokens = normalize_statement(statement)
-    has_ignore = ("raise", "(", "ignore") in zip(tokens, tokens[1:], tokens[2:], strict=False)
-    return has_ignore and tokens[tokens.index("on") - 1] == "delete"
+    return "on" in tokens and tokens[tokens.index("on") - 1] == "delete"
+
+
+def can_keep_deleted_row(database: Connection, table: str) -> bool:
+    """Return whether a DELETE trigger of `table` may call `RAISE(IGNORE)`, also through a view or a constraint."""
+    query = "SELECT sql FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE"
+    statements = [statement for (statement,) in database.run_statement(query, table) if is_delete_trigger(statement)]
+    if statements:
+        query = "SELECT sql FROM main.sqlite_schema WHERE type != 'trigger' AND sql IS NOT NULL"
+        statements += [statement for (statement,) in database.run_statement(query)]
+    return any(map(has_raise_ignore, statements))
 
 
 def format_unique_guard(database: Connection, table: str, key_collations: dict[str, str]) -> Iterator[str]:
     """With a composite primary key, SQLite misses a conflicting row that the DELETE trigger of a REPLACE has kept."""
-    query = "SELECT sql FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE"
-    triggers = database.run_statement(query, table).fetchall() if len(key_collations) > 1 else []
-    if not any(can_keep_deleted_row(statement) for (statement,) in triggers):
+    if len(key_collations) < 2 or not can_keep_deleted_row(database, table):
         return
     # A rename would leave the old name of `table` in the guard, and the next UPDATE would fail its block.
     if database.read_pragma("legacy_alter_table"):
@@ -64,12 +75,12 @@ def format_unique_guard(database: Connection, table: str, key_collations: dict[s
         columns = database.run_statement("SELECT seqno, name, coll FROM pragma_index_xinfo(?, 'main') WHERE key", index)
         terms = [(quote_name(name) if name is not None else expressions[rank], rule) for rank, name, rule in columns]
         comparisons = []
-        for rank, (term, rule) in enumerate(terms, 1):
+        for term, rule in terms:
             value = f"(SELECT {term} {rows} AND {key_condition})"
             # With only equalities, SQLite would stop at the first row of a UNIQUE index. The planner estimates one row
             # for this IN too, whereas it would prefer any index on a column of `predicate` to a range.
-            comparison = f"= {value}" if rank < len(terms) else f"IN (+{value})"
-            comparisons.append(f"({term}) COLLATE {quote_name(rule)} {comparison}")
+            # Every term needs the IN, because one equality constrains all index columns that repeat its term.
+            comparisons.append(f"({term}) COLLATE {quote_name(rule)} IN (+{value})")
         condition = f"(SELECT (SELECT count(*) > 1 {rows} AND {' AND '.join(comparisons)}) FROM ({key_query}))"
         if statement:
             # An earlier message of the block may have dropped the index.
