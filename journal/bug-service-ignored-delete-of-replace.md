@@ -23,3 +23,8 @@ A `likelihood` on the range was not kept, since three other schemas scanned with
 **Third find.** With `PRAGMA legacy_alter_table`, a rename left the old table name in the check, and the next UPDATE stopped all services. The check now exists only for a DELETE trigger with `RAISE(IGNORE)`; SQLite itself refuses a row that a trigger inserts again or moves.
 With that pragma there is no check, so the first bug remains there, as in 66b9789. The tester's case passes on real processes.
 Tests: `test_table_with_a_delete_trigger_can_be_updated_after_a_legacy_rename` and `test_unique_guard_exists_only_for_a_trigger_that_can_keep_a_deleted_row`.
+
+**Fourth find.** A model tester's fuzzer corrupted the index in two more ways, in process only. The check was not created if the `RAISE(IGNORE)` was in a view; it now is, also for a constraint.
+It also missed a duplicate if the index repeats its last term, because the equality on the first occurrence constrained both index columns. Every term now uses the `IN`.
+Cost: if a view or constraint has `RAISE(IGNORE)`, any DELETE trigger enables the check, whether or not it uses that object.
+Tests: `test_unique_guard_covers_a_trigger_that_uses_an_object_with_raise_ignore` and `test_unique_guard_covers_an_index_that_repeats_a_term`.

@@ -118,3 +118,44 @@ def test_block_with_over_16_mib_of_results_keeps_the_newest(group):  # noqa: F81
         assert client.wait_for_result(max(indexes)) == bytes(64 << 10)
         with pytest.raises(PrunedError):
             client.wait_for_result(min(indexes))
+
+
+class ReplayTimeoutError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ReplayTimeoutError, reason="records from a single holder stay unconfirmed")
+def test_added_service_replays_the_log_that_its_replica_fetched_from_the_only_archive(group):  # noqa: F811
+    config_texts = [group.get_path(replica, "config.toml").read_text() for replica in range(4)]
+    service_key, retention_key, first_archive = "socket_path", "retention_s", 3
+
+    def restart_replica(replica, omitted_keys):
+        if process := group.processes.get(("replica", replica)):
+            process.terminate()
+            process.wait(TIMEOUT_S)
+        lines = [line for line in config_texts[replica].splitlines() if not any(key in line for key in omitted_keys)]
+        group.get_path(replica, "config.toml").write_text("\n".join(lines))
+        group.start_process("replica", replica)
+
+    def fetch_status_field(replica, name):
+        return group.send_request(replica, "/v1/status").get(name, 0)
+
+    def has_pruned():
+        height = group.submit_text(0, "filler" * 2000)["height"]
+        # An archive that falls behind the pruned blocks cannot catch up.
+        wait_until(
+            "each replica has the block",
+            lambda: min(fetch_status_field(replica, "height") for replica in range(4)) >= height,
+        )
+        return all(fetch_status_field(replica, "first_index") > 0 for replica in range(first_archive))
+
+    for replica in range(4):
+        restart_replica(replica, [service_key] if replica < first_archive else [service_key, retention_key])
+    wait_until("the members with retention have pruned", has_pruned)
+    restart_replica(0, [service_key, retention_key])
+    wait_until("replica 0 has fetched the log", lambda: fetch_status_field(0, "first_height") == 1)
+    _server = start_server(counter := Counter(), group.get_path(0, "service.sock"))
+    restart_replica(0, [retention_key])
+    wait_until("replica 0 attaches the service", lambda: counter.height_request_count > 0)
+    if not counter.has_started.wait(15):
+        raise ReplayTimeoutError(f"the service is at height {counter.height} after 15 s")
