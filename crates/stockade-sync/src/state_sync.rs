@@ -380,6 +380,28 @@ mod tests {
         assert_eq!(blocker, Some(SyncBlocker::Download(200)), "the new archive refuses the snapshot");
     }
 
+    /// Open, see `journal/bug-reported-damage-blocks-snapshot.md`. Two peers state a damaged record at height 202.
+    #[test]
+    #[should_panic(expected = "the empty archive refuses the snapshot")]
+    fn empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists() {
+        let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [100, 200]));
+        for peer in [1, 2].map(ReplicaId::from_index) {
+            let inventory =
+                Inventory { first_height: 90, last_damaged_record_height: 202, ..Inventory::default() };
+            certifier.handle_inventory(peer, inventory);
+        }
+        let find_blocker = |has_retention| {
+            let mut state_sync = StateSync { has_retention, ..StateSync::default() };
+            for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
+                state_sync.select_snapshot(&create_context(&group, now, 0), &certifier, &Backfill::default());
+            }
+            state_sync.get_blocker()
+        };
+        let expected = Some(SyncBlocker::Download(200));
+        assert_eq!(find_blocker(true), expected);
+        assert_eq!(find_blocker(false), expected, "the empty archive refuses the snapshot");
+    }
+
     /// Replays for 14 s, at `blocks_per_s[0]` for the first 6 s, while the group makes 30 blocks per second.
     /// Returns whether the log then waits for a download.
     fn is_downloading_after_replay(

@@ -155,6 +155,51 @@ fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_
     });
 }
 
+/// The damage keeps the learner from fetching the archive's first blocks.
+#[test]
+fn archive_learner_that_lacks_blocks_is_promoted_only_once_the_departing_archive_is_stopped() {
+    let ((mut group, _), mut learner) = (start_group_with_damaged_only_archive(), Group::new());
+    let (path, learner_path) = (group.get_path().to_owned(), learner.get_path().to_owned());
+    let key = run_command(&learner_path, "keygen --output-file 4.key");
+    let member = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim(), port = learner.base_port);
+    let proposal = run_json_command(
+        &path,
+        &format!("member propose --config replica-0/config.toml --remove 3 --add-learner {member} --force"),
+    );
+    for approver in [1, 2] {
+        let id = proposal["id"].as_str().unwrap();
+        run_command(&path, &format!("member approve --config replica-{approver}/config.toml {id} --force"));
+    }
+    fs::copy(path.join("group.toml"), learner_path.join("group.toml")).unwrap();
+    fs::copy(path.join("replica-3/config.toml"), learner_path.join("archive.toml")).unwrap();
+    run_command(
+        &learner_path,
+        "replica init --group group.toml --key-file 4.key --output-directory replica-0 \
+         --settings-from archive.toml --learner",
+    );
+
+    // Without a quorum, the promotion cannot precede the link to the archive.
+    (1..3).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
+    learner.start_replica(0);
+    wait_until("the learner has a link to the archive", || {
+        let status = learner.get(0, "/v1/status").1;
+        let mut peers = status["peers"].as_array().into_iter().flatten();
+        peers.any(|peer| peer["replica"] == 3 && peer["is_connected"] == true)
+    });
+    (1..3).for_each(|replica| group.start_replica(replica));
+    for block_count in [1, 200] {
+        let height = fetch_status_number(&group, 0, "height") + block_count;
+        wait_until("the learner follows the log", || {
+            post_expiring_message(&group, b"later");
+            assert_eq!(fetch_status_number(&group, 0, "epoch"), 0, "the promotion removed the archive");
+            fetch_status_number(&learner, 0, "height") >= height
+        });
+    }
+
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
+}
+
 #[test]
 fn empty_member_joins_a_group_without_snapshots_that_has_lost_an_old_record() {
     let mut group = Group::start(&format!("--parameter max_lifetime_ms=10000 {SNAPSHOT_OPTIONS}"));
