@@ -10,4 +10,7 @@ The simulator does not retract a report of damage after the repair. The server d
 
 **Cost.** A second download if no peer supplies the record. A replica without retention still waits for the repair or for a later snapshot, since it could not replace its blocks again.
 
+**Open.** That wait halts a group that needs the vote of an empty archive (`empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists`). The fix was not extended to it:
+if no peer supplied the record, it would store blocks below that record, and could refuse the later snapshot even in a group with a quorum, where it joins today.
+
 **Test.** `restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote`.
