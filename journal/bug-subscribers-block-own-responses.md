@@ -33,3 +33,7 @@ Tests: `pages_that_share_a_slow_link_are_kept_unless_they_are_not_read` and `sta
 **Fourth find.** `subscriber_receives_pages_beside_stalled_ones_of_its_address` then failed in 4 of 24 runs. The first eviction admitted a page whose first chunks counted as reading, which postponed the other evictions by 1 s each time.
 A page that was unread throughout an idle period now stays evictable until it is read. The test passed 40 of 40 runs, and the first and last cases of the table deliver 112 and 100 MB.
 Test: `page_that_an_eviction_admits_does_not_postpone_the_next_eviction`.
+
+**Fifth find.** A model tester of the API added one live subscription. Its small pages counted as a busy link, so pages that paused for under 10 s were never evicted, and a replay took over 60 s.
+Pages of one chunk no longer count, and the replay takes 0.3 s. Test: `paused_page_is_evicted_beside_small_live_pages`.
+Larger live pages still have that effect: `paused_page_is_evicted_beside_large_live_pages` is an expected failure.
