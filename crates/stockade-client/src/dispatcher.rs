@@ -77,6 +77,8 @@ pub(crate) struct Dispatcher {
     failures: Failures,
     /// The time of each entry of `failures`; indexed by replica id.
     failure_times: Vec<Option<Instant>>,
+    /// The members whose newest failure is the loss of an open stream, which a keep-alive timeout also causes.
+    disconnected_members: MemberSet,
     /// The busy replies since members became congested.
     busy_failures: Failures,
     has_reached_group: bool,
@@ -161,6 +163,7 @@ impl Dispatcher {
             congested: MemberSet::EMPTY,
             failures: Failures::default(),
             failure_times: vec![None; MAX_MEMBERS],
+            disconnected_members: MemberSet::EMPTY,
             busy_failures: Failures::default(),
             has_reached_group: false,
             newest_saved_sent_at: now,
@@ -530,13 +533,16 @@ impl Dispatcher {
                 self.record_failure(&failure, tags.len(), retry_after);
                 self.handle_refusals(&tags, &failure, !is_unadmitted(failure.get_code()));
             }
-            LinkEvent::Failed { sent_tags, unsent_tags, mut failure } => {
+            LinkEvent::Failed { sent_tags, unsent_tags, mut failure, was_open } => {
                 tracing::debug!(%failure, "submission stream ended");
                 // The status of a whole stream is no claim about any one message.
                 if is_about_message(failure.get_code()) {
                     failure.kind = FailureKind::InvalidAnswer;
                 }
                 self.record_failure(&failure, sent_tags.len() + unsent_tags.len(), RETRY_INTERVAL);
+                if was_open && failure.kind == FailureKind::Connection {
+                    self.disconnected_members.insert(failure.replica);
+                }
                 self.handle_refusals(&sent_tags, &failure, !is_unadmitted(failure.get_code()));
                 self.handle_refusals(&unsent_tags, &failure, false);
             }
@@ -584,6 +590,7 @@ impl Dispatcher {
         }
         self.failures.record_failure(failure.clone());
         self.failure_times[failure.replica.to_index()] = Some(self.now);
+        self.disconnected_members.remove(failure.replica);
         self.update_candidates();
     }
 
@@ -646,7 +653,7 @@ impl Dispatcher {
         (!may_be_retained).then_some(error)
     }
 
-    /// Returns false if `member` has failed since the submission, other than by a timeout or overload.
+    /// Returns false if `member` has failed since the submission, other than by a timeout, a lost stream or overload.
     fn may_return_receipt(&self, member: ReplicaId, pending: &Pending) -> bool {
         let is_inconclusive = |failure: &ReplicaFailure| {
             failure.is_timeout()
@@ -654,6 +661,7 @@ impl Dispatcher {
                 || is_about_message(failure.get_code())
         };
         pending.outstanding.contains(member)
+            || self.disconnected_members.contains(member)
             || self.failure_times[member.to_index()] <= Some(pending.submitted_at)
             || self.failures.get_failure(member).is_none_or(is_inconclusive)
     }

@@ -336,6 +336,26 @@ def withhold_response(forward, request, context):
     context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "withheld")
 
 
+def abort_without_error_code(forward, request, context):
+    context.abort(grpc.StatusCode.UNAVAILABLE, "Socket closed")
+
+
+@pytest.mark.parametrize("handle_archive_call", [withhold_response, abort_without_error_code])
+def test_resubmission_waits_for_the_archive_without_repeating_refused_uploads(
+    create_mocked_client, handle_archive_call
+):
+    handlers, uploads = create_refusing_handler(pb.ERROR_CODE_PRUNED), []
+
+    def record_upload(forward, requests, context):
+        uploads.append(requests)
+        return handlers["SubmitStream"](forward, requests, context)
+
+    overrides = {"SubmitStream": record_upload, 3: dict.fromkeys(handlers, handle_archive_call)}
+    with pytest.raises(OutcomeUnknownError):
+        create_mocked_client(handlers | overrides, range(4), timeout_s=5).submit_message(b"pruned")
+    assert len(uploads) <= 3
+
+
 def test_subscription_retries_an_archive_that_timed_out(create_mocked_client):
     def serve_limited_pages(forward, request, context):
         return forward(request) if request.limit else withhold_response(forward, request, context)

@@ -215,6 +215,24 @@ async fn resubmission_gets_the_receipt_of_the_only_archive() {
 }
 
 #[tokio::test]
+async fn resubmission_is_not_pruned_when_the_stream_to_the_archive_is_lost() {
+    let group = MockGroup::start(&[PRUNED, PRUNED, PRUNED, Behavior::SaveAndDisconnect]);
+    let config = ClientConfig { submit_timeout: Duration::from_secs(3), ..Default::default() };
+    let result = submit_to_first_replica(&group.create_client(config)).await.result;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn resubmission_is_pruned_when_the_last_member_refuses_connections() {
+    let mut group = MockGroup::start(&[Behavior::Honest, PRUNED, PRUNED, PRUNED]);
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    group.api_addresses.first_entry().unwrap().insert(socket.local_addr().unwrap().to_string());
+    let result = submit_to_first_replica(&group.create_client(ClientConfig::default())).await.result;
+    assert!(matches!(result, Err(ClientError::Pruned(_))), "{result:?}");
+}
+
+#[tokio::test]
 async fn client_whose_key_is_denied_after_a_receipt_gets_forbidden() {
     let group = MockGroup::start(&[]);
     let client = group.create_client(ClientConfig::default());

@@ -55,7 +55,7 @@ FINAL_ERRORS: dict[str, type[StockadeError]] = {
 # A correct replica that gives one of these codes has not admitted the message.
 UNADMITTED_CODES = {*FINAL_ERRORS, "busy", "unavailable", "unreachable", "group_mismatch", "forbidden"}
 # A member whose last failure has one of these codes may still return the receipt of a message that it has not refused.
-INCONCLUSIVE_CODES = {*FINAL_ERRORS, "busy", "outcome_unknown"}
+INCONCLUSIVE_CODES = {*FINAL_ERRORS, "busy", "outcome_unknown", "connection_lost"}
 
 
 class ChunkSubmission:
@@ -158,21 +158,26 @@ class ChunkSubmission:
             self._checker.refresh_epoch()
         if self._connections.includes_honest_member(active):
             return now + RETRY_DELAY_S
-        replicas = [replica for replica in self._connections.rank_replicas(self._rotation) if replica not in active]
+        excluded = {tag: self._list_excluded_replicas(tag) for tag in self._pending} if self._claimants else {}
+        skipped = active | set.intersection(*excluded.values()) if excluded else active
+        replicas = [replica for replica in self._connections.rank_replicas(self._rotation) if replica not in skipped]
+        if not replicas:
+            return now + RETRY_DELAY_S
         # Untried replicas come first, so f replicas that refuse quickly cannot take every attempt.
         replica = min(replicas, key=lambda item: (self._retry_times.get(item, 0.0), item != self._entry))
         if self._retry_times.get(replica, 0.0) > now:
             return self._retry_times[replica]
         self._retry_times[replica] = now + RETRY_DELAY_S
-        byte_count = sum(len(self._messages[tag].payload) for tag in self._pending)
+        tags = self._pending - {tag for tag, claimants in excluded.items() if replica in claimants}
+        byte_count = sum(len(self._messages[tag].payload) for tag in tags)
         timeout_s = ATTEMPT_TIMEOUT_S + byte_count * ATTEMPT_TIMEOUT_S_PER_BYTE
         try:
-            call = self._connections.start_submission(replica, self._encode_batches(), timeout_s)
+            call = self._connections.start_submission(replica, self._encode_batches(tags), timeout_s)
         except ReplicaError as error:
             self._record_failure(replica, error)
             return now
         stream = Stream(replica, call, self._events)
-        self._attempts[stream], self._attempt_epochs[stream] = set(self._pending), self._epoch
+        self._attempts[stream], self._attempt_epochs[stream] = tags, self._epoch
         # Concurrent attempts share the uplink, so a hedge gets twice the time of a transfer.
         transfer_s = byte_count * (2 * TRANSFER_S_PER_BYTE if active else FIRST_TRANSFER_S_PER_BYTE)
         self._hedge_time = now + self._options.hedge_delay_s + transfer_s
@@ -189,11 +194,11 @@ class ChunkSubmission:
         is_small = len(self._messages) == 1 and len(self._messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES
         return is_small and len(active) < self._busy_reply_count and bool(self._list_untried_replicas() - active)
 
-    def _encode_batches(self) -> list[bytes]:
-        """Encode the pending messages. Only a chunk's last message can be large, and then needs its own batch."""
+    def _encode_batches(self, tags: set[int]) -> list[bytes]:
+        """Encode the messages of `tags`. Only a chunk's last message can be large, and then needs its own batch."""
         batches = [pb.SubmissionBatch()]
         add_submission = batches[0].submissions.add
-        for tag in sorted(self._pending):
+        for tag in sorted(tags):
             message = self._messages[tag]
             if len(message.payload) > MAX_SHARED_BATCH_PAYLOAD_BYTES:
                 batches.append(pb.SubmissionBatch())
@@ -276,13 +281,20 @@ class ChunkSubmission:
     def _list_unadmitted_tags(self) -> set[int]:
         return self._pending.difference(self._uncertain, *self._attempts.values())
 
+    def _list_claimants(self, tag: int) -> set[int]:
+        return {replica for code in FINAL_ERRORS for replica in self._claimants.get((tag, code), ())}
+
+    def _list_excluded_replicas(self, tag: int) -> set[int]:
+        """Return the members that get no retry of `tag`: its claimants, once a quorum has replied `pruned`."""
+        is_pruned = len(self._claimants.get((tag, "pruned"), ())) >= self._epoch.get_quorum()
+        return self._list_claimants(tag) if is_pruned else set()
+
     def _may_be_retained(self, tag: int) -> bool:
         """Return whether a member that has not refused the message may be an archive that can return its receipt."""
-        claimants = {replica for code in FINAL_ERRORS for replica in self._claimants.get((tag, code), ())}
         failed = {replica for replica, error in self._failures.items() if error.code not in INCONCLUSIVE_CODES}
         failed -= {replica for replica, error in self._failures.items() if error.is_timeout}
         failed -= {stream.replica for stream in self._attempts}
-        return bool({member.replica for member in self._epoch.members} - claimants - failed)
+        return bool({member.replica for member in self._epoch.members} - self._list_claimants(tag) - failed)
 
     def _settle_claims(self, deadline: float) -> None:
         """Fail the messages whose refusal is established. Others are retried until they are saved or have expired."""
