@@ -195,6 +195,24 @@ fn diverged_service_stops_answering_until_it_is_reset() {
 }
 
 #[test]
+fn reset_service_answers_although_its_earlier_snapshot_stays_disputed() {
+    let group = Group::create(4, |config| config.snapshots.interval_blocks = Some(256));
+    let fixture = Fixture::start(group, |replica, state| state.salt = u8::from(replica == 3));
+    fixture
+        .write_until("the snapshot is disputed", 3, |status| !status["disputed_snapshot_height"].is_null());
+    assert_eq!(fixture.group.post_query(3, "", 0).0, 503);
+    // No later snapshot can be confirmed.
+    fixture.services[1..3].iter().for_each(|service| service.edit_state(|state| state.is_down = true));
+    fixture.services[3].reset_state();
+    wait_until("the reset service answers like a correct one", || {
+        let [(status, reply), (_, expected)] = [3, 0].map(|replica| fixture.group.post_query(replica, "", 0));
+        status == 200 && reply["result"] == expected["result"]
+    });
+    let status = fixture.group.get_status(3);
+    assert!(!status["disputed_snapshot_height"].is_null(), "it answered only once the snapshot was deleted");
+}
+
+#[test]
 fn restarted_replica_remembers_that_its_service_has_diverged() {
     let mut fixture = Fixture::start(Group::create(4, |_| {}), |replica, state| {
         (state.reports_digests, state.salt) = (true, u8::from(replica == 3));

@@ -42,7 +42,11 @@ impl ServiceGateway {
             return Err(ServiceCallError::Unavailable(outage.message));
         }
         let health = lock(&self.0.health);
-        health.sync.diverged_height.or(health.sync.disputed_snapshot_height).map_or(Ok(()), |height| {
+        let disputed_height = health
+            .sync
+            .disputed_snapshot_height
+            .filter(|&height| Some(height) != health.obsolete_snapshot_height);
+        health.sync.diverged_height.or(disputed_height).map_or(Ok(()), |height| {
             let message = format!("f + 1 members dispute the service's state at height {height}");
             Err(ServiceCallError::Unavailable(message))
         })

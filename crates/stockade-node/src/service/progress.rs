@@ -38,6 +38,8 @@ pub(super) struct Health {
     /// An applied height that the group had not reached when the service reported it.
     pub foreign_height: Option<u64>,
     pub sync: SyncStatus,
+    /// A disputed snapshot of a state that the service has since discarded.
+    pub obsolete_snapshot_height: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -129,7 +131,12 @@ impl Progress {
     }
 
     pub fn set_applied_height(&self, height: u64) {
-        self.applied_height.store(height, Ordering::Relaxed);
+        if self.applied_height.swap(height, Ordering::Relaxed) > height {
+            let mut health = lock(&self.health);
+            if health.sync.disputed_snapshot_height > Some(height) {
+                health.obsolete_snapshot_height = health.sync.disputed_snapshot_height;
+            }
+        }
     }
 
     pub fn add_checkpoint(&self, checkpoint: Arc<SnapshotSource>) {
