@@ -368,8 +368,14 @@ impl Dispatcher {
         if self.membership.members - pending.outstanding
             == pending.refusals.list_claimants(self.membership.epoch.number)
         {
-            // The members disagree, so all are asked again.
-            pending.refusals.discard_claims();
+            let error = pending.refusals.find_final_error(&self.membership, &pending.submission.message);
+            if matches!(error, Some(ClientError::Pruned(_))) {
+                // Only an outstanding attempt or a new epoch can yield a receipt.
+                self.epoch_checks.request_refresh();
+            } else {
+                // The members disagree, so all are asked again.
+                pending.refusals.discard_claims();
+            }
             return self.wait_for_timer(pending, RECHECK_DELAY);
         }
         // The jitter spreads waiting messages, so that they do not all return at once.

@@ -223,6 +223,15 @@ async fn resubmission_is_not_pruned_when_the_stream_to_the_archive_is_lost() {
 }
 
 #[tokio::test]
+async fn resubmission_waits_for_the_archive_without_repeating_refused_uploads() {
+    let group = MockGroup::start(&[PRUNED, PRUNED, PRUNED, Behavior::Stall]);
+    let config = ClientConfig { submit_timeout: Duration::from_secs(4), ..Default::default() };
+    let outcome = submit_to_first_replica(&group.create_client(config)).await;
+    assert!(matches!(outcome.result, Err(ClientError::OutcomeUnknown { .. })), "{outcome:?}");
+    assert!(outcome.attempt_count <= 4, "attempt_count is {} for 4 members", outcome.attempt_count);
+}
+
+#[tokio::test]
 async fn resubmission_is_pruned_when_the_last_member_refuses_connections() {
     let mut group = MockGroup::start(&[Behavior::Honest, PRUNED, PRUNED, PRUNED]);
     let socket = tokio::net::TcpSocket::new_v4().unwrap();

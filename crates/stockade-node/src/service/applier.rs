@@ -297,15 +297,22 @@ impl Applier {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
+    use std::{
+        io::Read,
+        sync::{Mutex, mpsc},
+    };
+
+    use stockade_replica::SnapshotSource;
     use stockade_storage::StorageConfig;
     use stockade_types::{
         BlockHeader, DeliverySummary, FORMAT_VERSION, FinalBlock, LogRecord, MerkleTree, PublicKey,
     };
 
     use super::*;
+    use crate::service::ServiceError;
 
-    fn create_first_block() -> FinalBlock {
+    pub fn create_first_block() -> FinalBlock {
         let header = BlockHeader {
             format_version: FORMAT_VERSION,
             group_id: Digest::ZERO,
@@ -331,6 +338,14 @@ mod tests {
         FinalBlock { header, summary, certificate, batches, messages, records, next_epoch }
     }
 
+    pub fn create_second_block() -> FinalBlock {
+        let mut block = create_first_block();
+        (block.header.height, block.header.parent) = (2, block.summary.block);
+        block.summary.previous = block.summary.compute_digest();
+        (block.summary.height, block.summary.block) = (2, block.header.compute_digest());
+        block
+    }
+
     #[test]
     fn refuses_an_unconfirmed_record_at_the_start_of_the_log() {
         let block = create_first_block();
@@ -344,5 +359,80 @@ mod tests {
             assert!(storage.reader.wait_for_height(1, Duration::from_secs(60)));
             assert_eq!(read_service_block(&storage.reader, 1).map(|(block, _)| block.height), expected);
         }
+    }
+
+    /// Records the heights of its snapshots, and stops the applier at block 2.
+    struct DurableService {
+        applied_height: u64,
+        progress: Arc<Progress>,
+        snapshot_heights: Mutex<Vec<u64>>,
+    }
+
+    impl Application for DurableService {
+        fn get_applied_height(&self) -> Result<u64, ServiceError> {
+            Ok(self.applied_height)
+        }
+
+        fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+            if block.height == 2 {
+                self.progress.stop_applier();
+            }
+            Ok(())
+        }
+
+        fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
+            lock(&self.snapshot_heights).push(height);
+            Ok(Box::new(std::io::empty()))
+        }
+
+        fn restore_snapshot(&self, height: u64, _: u64, _: &mut dyn Read) -> Result<(), ServiceError> {
+            Err(format!("unexpected restore at height {height}").into())
+        }
+    }
+
+    /// Starts an applier without stored snapshots, and with a required snapshot at height 1.
+    fn list_snapshot_heights(applied_height: u64) -> Vec<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
+        let storage = stockade_storage::open(&config, drop).unwrap();
+        for block in [create_first_block(), create_second_block()] {
+            storage.writer.append(LogRecord::Final(block.into()));
+        }
+        let progress = Arc::new(Progress::new(100, 2, Default::default()));
+        let source = SnapshotSource {
+            height: 1,
+            state: Default::default(),
+            replay_from_height: None,
+            is_required: true,
+        };
+        progress.add_checkpoint(source.into());
+        let service = Arc::new(DurableService {
+            applied_height,
+            progress: progress.clone(),
+            snapshot_heights: Mutex::default(),
+        });
+        let store = Arc::new(SnapshotStore::open(directory.path().join("snapshots")).unwrap());
+        let notifier =
+            Notifier { sender: mpsc::channel().0, waker: Arc::default(), latencies: Default::default() };
+        let mut applier = Applier {
+            application: service.clone(),
+            group_id: Digest::ZERO,
+            reader: storage.reader.clone(),
+            jobs: SnapshotJobs::start(store.clone(), storage.reader.clone(), notifier.clone()).unwrap(),
+            store,
+            progress,
+            notifier,
+            unreadable_since: None,
+        };
+        applier.attach_service().and_then(|()| applier.apply_blocks()).unwrap();
+        lock(&service.snapshot_heights).clone()
+    }
+
+    /// Open, see `journal/bug-restart-loses-recovery-snapshots.md`.
+    #[test]
+    #[should_panic(expected = "no snapshot if applied_height is 1")]
+    fn takes_a_required_snapshot_that_a_restart_interrupted() {
+        assert_eq!(list_snapshot_heights(0), [1]);
+        assert_eq!(list_snapshot_heights(1), [1], "no snapshot if applied_height is 1");
     }
 }

@@ -125,12 +125,10 @@ impl RemoteApplication {
 
     /// Returns the header version of block 1, or 0 if that block is not yet stored, pruned or damaged.
     fn read_first_header_version(&self) -> u32 {
-        let read_version = || self.reader.read_block(1).map_or(0, |block| block.header.format_version.into());
-        if self.reader.get_final_height() == 0 {
-            0
-        } else {
-            *self.first_header_version.get_or_init(read_version)
-        }
+        self.first_header_version.get().copied().unwrap_or_else(|| {
+            let Ok(block) = self.reader.read_block(1) else { return 0 };
+            *self.first_header_version.get_or_init(|| block.header.format_version.into())
+        })
     }
 
     async fn connect_once(&self) -> Result<Channel, ServiceError> {
@@ -316,5 +314,39 @@ impl Read for SnapshotReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.unread.is_empty() && self.receive_chunk().map_err(io::Error::other)? {}
         (&mut self.unread).reader().read(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use stockade_storage::StorageConfig;
+    use stockade_types::{Checkpoint, FORMAT_VERSION, LogRecord, PublicKey};
+
+    use super::*;
+    use crate::service::applier::tests::{create_first_block, create_second_block};
+
+    #[test]
+    fn reads_the_first_header_version_after_block_1_is_backfilled() {
+        const TIMEOUT: Duration = Duration::from_secs(60);
+        let directory = tempfile::tempdir().unwrap();
+        let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
+        let storage = stockade_storage::open(&config, drop).unwrap();
+        let checkpoint = Checkpoint { height: 1, replay_from_height: 2, state: Bytes::new() };
+        storage.writer.install_checkpoint(checkpoint.into(), Vec::new(), 0);
+        storage.writer.append(LogRecord::Final(create_second_block().into()));
+        assert!(storage.reader.wait_for_height(2, TIMEOUT));
+        let (handle, reader) = (ServiceHandle::default(), storage.reader.clone());
+        let application =
+            RemoteApplication::start(Path::new("unused"), None, directory.path(), &handle, reader).unwrap();
+        assert_eq!(application.read_first_header_version(), 0);
+        storage.writer.prepend_block(create_first_block().into(), Vec::new());
+        let started_at = Instant::now();
+        while storage.reader.read_block(1).is_err() {
+            assert!(started_at.elapsed() < TIMEOUT, "block 1 is unreadable after {TIMEOUT:?}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert_eq!(application.read_first_header_version(), u32::from(FORMAT_VERSION));
     }
 }

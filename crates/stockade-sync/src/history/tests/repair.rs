@@ -91,6 +91,28 @@ fn hostile_holder_cannot_change_any_part_of_a_repaired_block() {
 }
 
 #[test]
+#[should_panic(expected = "the block is not repaired at bytes_per_s=300000")]
+fn repairs_a_block_whose_batches_take_more_than_5_seconds_to_transfer() {
+    for bytes_per_s in [1_000_000, 300_000] {
+        let mut fixture = Fixture { history: History::new(4), ..Fixture::new(1) };
+        let chain = fixture.history.seal_chain(fixture.history.lane_tips[0], 40, 50_000);
+        fixture.history.append_block(vec![chain], true, None);
+        assert_eq!([2, 3].map(|peer| fixture.send_record(peer, |_| {})), [Outcome::Delivered; 2]);
+        let Fixture { history, mut repair, .. } = fixture;
+        let mut now = Instant(0);
+        for (request, _) in repair.get_needs(now, MemberSet::EMPTY) {
+            let body = history.serve_request(request, usize::MAX).unwrap();
+            now.0 += body.len() as u64 * 1_000_000 / bytes_per_s;
+            repair.get_needs(now, MemberSet::EMPTY);
+            let outcome =
+                repair.handle_response(now, &history.group.epochs, ReplicaId::from_index(2), request, &body);
+            assert_ne!(outcome, Some(Outcome::Invalid));
+        }
+        assert!(repair.poll_block().is_some(), "the block is not repaired at bytes_per_s={bytes_per_s}");
+    }
+}
+
+#[test]
 fn block_without_a_certificate_waits_for_its_successor() {
     let mut fixture = Fixture::new(1);
     for peer in [2, 3] {
