@@ -6,6 +6,8 @@ A model tester of the fixes paused one of four pruning members, and resubmitted 
 
 **Fix.** Once a quorum has replied `pruned` to a message, it is sent only to members that have not refused it. A new epoch discards the refusals.
 
-**Cost.** None is known. The Rust client still asks every member again, at most once per second.
+**Cost.** None is known.
 
 **Test.** `test_resubmission_waits_for_the_archive_without_repeating_refused_uploads`. On real processes the traffic is 19 MB, including the group's own.
+
+**Rust.** That client discarded the refusals once per second and asked every member again: 36 MB in the same case. It now keeps a quorum's `pruned` refusals, and only refreshes the epoch. Its test has the same name, and fails without the fix. The Rust fix was not run on real processes.

@@ -10,4 +10,4 @@ A model tester of the fixes found it on real processes: a damaged block of 2 MB 
 
 **Tests.** `repairs_from_a_single_holder_that_needs_more_than_5_seconds` and `repairs_a_large_block_from_one_slow_holder_after_another_stalls`.
 
-**Not examined.** The tester also saw no repair from two holders with `transport.sync_bytes_per_s` = 300000.
+**Related.** bug-slow-repair-response-is-discarded.md is open.
