@@ -10,5 +10,6 @@ Found by a model tester of the operator's tools, on real processes. The plan sel
 
 **Test.** `counts_the_intact_blocks_that_follow_damage`.
 
-**Attempt.** A merged backup that keeps the blocks after the gap would let that disk sign, but it ties with the short backup, which `select_backup` then prefers. Ranking by those
-unverified blocks would let a hostile backup win every tie. Expected failure: `lets_a_disk_with_blocks_above_a_gap_sign_the_plan_of_a_backup_that_ends_in_the_gap`.
+**Second fix.** `plan` writes a merged backup that also has the blocks after the gap, so that disk signs, and `apply` moves its log to `replaced-log-1/`. The merged backup ties with the short one.
+Ranking by the unverified blocks would let a hostile backup win every tie, so only the planner's own merge gets that preference. It costs a merged copy.
+Test: `lets_a_disk_with_blocks_above_a_gap_sign_the_plan_of_a_backup_that_ends_in_the_gap`.

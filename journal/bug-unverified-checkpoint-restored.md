@@ -10,4 +10,12 @@ Found by a model tester of this round's fixes. A hostile member marked block 1 a
 
 **Test.** `refuses_a_confirmed_record_that_locates_a_message_at_its_duplicate`, `checks_the_checkpoint_by_executing_unconfirmed_blocks`, `does_not_restore_an_edited_state_that_damage_makes_unverifiable` and `refuses_a_checkpoint_that_replaces_a_live_message`.
 
-**Still open.** A replay from an earlier release's unsigned snapshot counts as a verification, so a pruned backup passes if its checkpoint and that snapshot were edited together. Nothing signed distinguishes it from an intact one, and a refusal would apply to every pruned backup of those releases. `refuses_a_checkpoint_that_was_edited_together_with_an_unsigned_snapshot` is expected to fail.
+## A checkpoint that was edited together with an unsigned snapshot
+
+A replay from an earlier release's snapshot counted as a verification, although nothing signed covers that snapshot.
+
+**Fix.** `is_state_verified` needs a replay from the genesis or a certified snapshot, so `restore` refuses such a backup. `create` and `verify` print `Unverified`, and succeed as in those releases.
+
+**Cost.** An intact one is indistinguishable, so restoring any pruned backup of an earlier release needs `--allow-unverified-state`.
+
+**Test.** `refuses_a_checkpoint_that_was_edited_together_with_an_unsigned_snapshot`. Three tests that restore such a backup now call `restore_trusted_backup`.

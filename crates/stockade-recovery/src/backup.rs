@@ -57,6 +57,8 @@ pub struct Backup {
     pub(crate) certified_height: u64,
     /// The replacements of damaged blocks, by height.
     pub(crate) rebuilt_blocks: BTreeMap<u64, WholeBlock>,
+    /// Whether this is a result of [`crate::merge_backups`] with blocks above a gap that the longest source lacks.
+    pub(crate) adds_unusable_blocks: bool,
     /// The result of a successful verification.
     pub(crate) report: OnceLock<BackupReport>,
 }
@@ -130,6 +132,7 @@ impl Backup {
             directory: directory.to_owned(),
             certified_height: reader.get_certified_height(),
             rebuilt_blocks: BTreeMap::new(),
+            adds_unusable_blocks: false,
             report: OnceLock::new(),
             known_epochs: known_epochs.clone(),
             recovered,
@@ -210,7 +213,11 @@ impl Backup {
         self.certified_height
     }
 
+    /// After a verification, a record that no certificate covers counts as damaged.
     pub(crate) fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
+        if self.report.get().is_some_and(|report| report.unproven_heights.contains(&height)) {
+            return Err(ReadError::Damaged { height });
+        }
         let rebuilt = self.rebuilt_blocks.get(&height);
         rebuilt.map_or_else(|| self.reader.read_block(height), |(block, _)| Ok(block.clone()))
     }
@@ -221,7 +228,7 @@ impl Backup {
         if let Some(rebuilt) = self.rebuilt_blocks.get(&height) {
             return Ok(rebuilt.clone());
         }
-        let block = self.reader.read_block(height)?;
+        let block = self.read_block(height)?;
         let read_batch = |index| {
             let encoding = self.reader.read_batches(height, index..index + 1)?.pop()?;
             Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)

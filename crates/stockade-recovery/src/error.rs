@@ -38,9 +38,9 @@ pub enum RecoveryError {
     )]
     NoCertifiedBlock { directory: PathBuf, height: u64 },
     #[error(
-        "the checkpoint of backup {directory} cannot be verified, because blocks are damaged or missing; restore another \
-         backup, or start the replica on an empty directory. If you trust the backup's member, pass \
-         --allow-unverified-state"
+        "the checkpoint of backup {directory} cannot be verified, because no signed snapshot follows its damaged or \
+         pruned blocks; restore another backup, or start the replica on an empty directory. If you trust the backup's \
+         member, pass --allow-unverified-state"
     )]
     UnverifiedState { directory: PathBuf },
     #[error("the logs in {first} and {second} have different blocks at height {height}")]

@@ -1,10 +1,12 @@
 //! Makes a backup's certified log the log of a data directory.
 //!
 //! Invariant: the directory gets every intact block and selected snapshot up to the certified height, and nothing above it.
+//! The log is written from the records that verification has read. A copy of the segments would also have unverified ones,
+//! such as older checkpoints, which a start uses after damage.
 
 use std::sync::Arc;
 
-use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
+use stockade_storage::{LogImport, StorageConfig, StorageError};
 use stockade_types::{Checkpoint, DeliverySummary, LogRecord, RECOVERY_VIEW, RecoveredState, SigningState};
 
 use crate::{
@@ -109,23 +111,10 @@ pub(crate) fn import_backup(
         let (directory, stored_height) = (target.directory.clone(), import.stored_height);
         return Err(StorageError::NotEmpty { directory, stored_height }.into());
     }
-    let (reader, first_height) = (&backup.reader, backup.reader.get_first_height());
-    let last_height = backup.get_certified_height().max(first_height - 1);
-    // The source's signing state may not cover these. It would discard that state if a peer showed it their signatures.
-    let has_unfinalized_records =
-        !(backup.recovered.batches.is_empty() && backup.recovered.proposals.is_empty());
+    let last_height = backup.get_certified_height().max(backup.reader.get_first_height() - 1);
     let first_summary =
         retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
-    if backup.verify()?.executed_blocks.is_empty()
-        && [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2]
-        && first_summary.is_none()
-        && !has_unfinalized_records
-        && !has_records_above(&backup.recovered, last_height)
-    {
-        copy_log(&backup.directory, &import.staging)?;
-    } else {
-        stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), first_summary, last_height)?;
-    }
+    stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), first_summary, last_height)?;
     backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;

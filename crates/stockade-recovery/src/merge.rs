@@ -57,7 +57,7 @@ pub fn merge_backups(
     let has_confirmed_state = |report: &BackupReport| {
         let heights = report.first_height - 1..=report.certified_height;
         let mut snapshots = report.usable_snapshots.iter();
-        report.is_state_verified
+        report.is_state_replayed
             && snapshots.any(|snapshot| heights.contains(&snapshot.id.height) && is_confirmed(snapshot))
     };
     // An edited checkpoint agrees with a snapshot that was edited to match, so both come from one backup.
@@ -65,7 +65,7 @@ pub fn merge_backups(
     let confirmed_index = reports.iter().position(has_confirmed_state).filter(|_| needs_snapshot);
     // The first source supplies the checkpoint.
     let state_index =
-        confirmed_index.or_else(|| reports.iter().position(|report| report.is_state_verified)).unwrap_or(0);
+        confirmed_index.or_else(|| reports.iter().position(|report| report.is_state_replayed)).unwrap_or(0);
     sources.swap(0, state_index);
     let last_height = find_last_height(&sources);
     let has_covering_snapshot = |report: &BackupReport| {
@@ -104,14 +104,21 @@ pub fn merge_backups(
         .max_by_key(|&index| reports[index].find_prunable_height());
     let gains_snapshot = preferred_index.or(pruning_index).is_some()
         || (reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot));
-    if !has_omission && !gains_snapshot && state_index == 0 && last_height == longest.get_certified_height() {
+    let unusable_height = find_unusable_height(&sources, last_height);
+    let adds_unusable_blocks = unusable_height > Some(longest.reader.get_stored_height());
+    if !has_omission
+        && !gains_snapshot
+        && !adds_unusable_blocks
+        && state_index == 0
+        && last_height == longest.get_certified_height()
+    {
         return Ok(None);
     }
 
     check_output_directory(output_directory)?;
     let target = StorageConfig::new(output_directory, known_epochs.get_group_id(), PublicKey([0; 32]));
     let import = LogImport::start(&target)?;
-    let stored_height = find_unusable_height(&sources, last_height).unwrap_or(last_height);
+    let stored_height = unusable_height.unwrap_or(last_height);
     stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), None, stored_height)?;
     sources.swap(0, state_index);
     let snapshot_index =
@@ -128,5 +135,5 @@ pub fn merge_backups(
         is_end_unread: sources.iter().any(|source| source.unread_ends.is_end_unread),
     };
     write_description(output_directory, (first_height, stored_height), None, unread_ends)?;
-    Backup::open(output_directory, known_epochs).map(Some)
+    Ok(Some(Backup { adds_unusable_blocks, ..Backup::open(output_directory, known_epochs)? }))
 }

@@ -76,7 +76,7 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
         ranked_backups.push((
             (
                 Reverse(report.certified_height),
-                !report.is_state_verified,
+                !report.is_state_replayed,
                 report.lacks_snapshot,
                 missing_count,
                 backup.find_unappliable_height()?.is_some(),
@@ -84,6 +84,8 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
                 Reverse(report.find_service_snapshot_height()),
                 Reverse(report.find_prunable_height()),
                 report.unconfirmed_heights.len(),
+                // A signer's disk is compared with those blocks. They are unverified, so they rank no member's backup.
+                !backup.adds_unusable_blocks,
             ),
             backup,
         ));

@@ -16,30 +16,45 @@ const MAX_EXECUTED_BLOCKS: usize = 1024;
 /// The confirmed replacements of the newest unconfirmed records, by height.
 pub(crate) type ExecutedBlocks = BTreeMap<u64, Arc<FinalBlock>>;
 
+/// In ascending order of strength.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum StateCheck {
+    Unverified,
+    /// The backup's member could have edited that snapshot together with the checkpoint.
+    MatchesUnsignedSnapshot,
+    Verified,
+}
+
 impl Backup {
-    /// Compares `state`, which is that of the certified height, with independent replays. Returns `false` if no replay
+    /// Compares `state`, which is that of the certified height, with independent replays. It is unverified if no replay
     /// reaches that height without a record up to `damaged_height`. That is the newest damaged block, or 0. The record of
-    /// such a block can be readable, but it is unchecked.
+    /// such a block can be readable, but its expiries and governance records are unchecked.
     pub(crate) fn check_derived_state(
         &self,
         state: &ChainState,
         snapshots: &[IntactSnapshot],
         damaged_height: u64,
         executed_blocks: &mut ExecutedBlocks,
-    ) -> Result<bool, RecoveryError> {
-        let mut is_verified = self.reader.get_first_height() == 1
+    ) -> Result<StateCheck, RecoveryError> {
+        let is_verified = self.reader.get_first_height() == 1
             && self.compare_replay(state, None, (damaged_height == 0).then_some(executed_blocks))?
             && damaged_height == 0;
+        let mut result = if is_verified { StateCheck::Verified } else { StateCheck::Unverified };
         for snapshot in snapshots {
+            let check = match self.is_snapshot_certified(snapshot) {
+                true => StateCheck::Verified,
+                false => StateCheck::MatchesUnsignedSnapshot,
+            };
             // Only a verified header shows that an earlier release took a snapshot.
-            let is_decisive = !is_verified
+            let is_decisive = check > result
                 && damaged_height <= snapshot.manifest.height
                 && self.is_snapshot_usable(snapshot, damaged_height + 1);
             let start = Some(snapshot.read_checkpoint()?);
-            is_verified |=
-                self.compare_replay(state, start, is_decisive.then_some(executed_blocks))? && is_decisive;
+            if self.compare_replay(state, start, is_decisive.then_some(executed_blocks))? && is_decisive {
+                result = check;
+            }
         }
-        Ok(is_verified)
+        Ok(result)
     }
 
     /// With `executed_blocks`, it executes every block, because a backup's member can also have falsified a record that

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a block counts as verified only if a certificate covers its summary, the summary covers its header and
 //! message ids, and the header covers its batches. Unreadable data is reported as damage; false data is an error.
-//! Memory: one block with its batches, and the height of each unconfirmed record.
+//! Memory: one block with its batches, and the height of each unconfirmed or unproven record.
 
 use std::{
     collections::BTreeSet,
@@ -13,12 +13,12 @@ use std::{
 
 use serde::Serialize;
 use stockade_sync::SnapshotId;
-use stockade_types::{BlockProof, FinalBlock};
+use stockade_types::{BlockProof, DeliverySummary, FinalBlock};
 
 use crate::{
     Backup, RecoveryError,
     snapshots::{IntactSnapshot, copy_snapshots, verify_snapshots},
-    state_check::ExecutedBlocks,
+    state_check::{ExecutedBlocks, StateCheck},
 };
 
 /// An intact snapshot that is certified, or that an earlier release took. Those stored no signatures.
@@ -61,8 +61,14 @@ pub struct BackupReport {
     pub rebuilt_heights: Vec<u64>,
     /// Whether blocks are pruned that no usable snapshot covers, so that no service can restore its state.
     pub lacks_snapshot: bool,
-    /// Whether a replay from the genesis or a usable snapshot yields the checkpoint's sanctions, proposals and live messages.
+    /// Whether a replay from the genesis or a certified snapshot yields the checkpoint's sanctions, proposals and live messages.
     pub is_state_verified: bool,
+    /// Like `is_state_verified`, but also for a snapshot without signatures, which the backup's member could have edited.
+    #[serde(skip)]
+    pub is_state_replayed: bool,
+    /// Those of `damaged_heights` whose records are readable, but are separated from the next certificate by damage.
+    #[serde(skip)]
+    pub(crate) unproven_heights: Arc<BTreeSet<u64>>,
     #[serde(skip)]
     pub(crate) usable_snapshots: Vec<UsableSnapshot>,
     #[serde(skip)]
@@ -144,6 +150,56 @@ impl Backup {
         Ok(Some(block))
     }
 
+    /// Verifies the readable records among `damaged_heights`, and returns the heights of those that no certificate covers.
+    /// The certified block after each range must be verified.
+    fn verify_damaged_blocks(
+        &self,
+        damaged_heights: &[RangeInclusive<u64>],
+    ) -> Result<BTreeSet<u64>, RecoveryError> {
+        let mut unproven_heights = BTreeSet::new();
+        for heights in damaged_heights {
+            let heights = *heights.start()..=self.certified_height.min(*heights.end());
+            let next_block =
+                self.read_block(heights.end() + 1).ok().filter(|_| *heights.end() < self.certified_height);
+            let mut proven_child = next_block.map(|block| block.summary);
+            for height in heights.rev() {
+                let Ok(block) = self.read_block(height) else {
+                    proven_child =
+                        proven_child.and_then(|child| self.reader.read_parent_summary(&child).ok());
+                    continue;
+                };
+                if proven_child.is_none() && block.certificate.is_none() {
+                    unproven_heights.insert(height);
+                    continue;
+                }
+                self.verify_record(height, &block, proven_child)
+                    .map_err(|cause| self.report_invalid(height, cause))?;
+                proven_child = Some(block.summary);
+            }
+        }
+        Ok(unproven_heights)
+    }
+
+    /// Checks `block` without its batches, against its own certificate and the summary of its `child`.
+    fn verify_record(
+        &self,
+        height: u64,
+        block: &FinalBlock,
+        child: Option<DeliverySummary>,
+    ) -> Result<(), String> {
+        block.verify_summary(self.epochs.get_group_id())?;
+        if let Some(certificate) = block.certificate.as_deref().cloned() {
+            let proof = BlockProof { summaries: vec![block.summary], certificate };
+            proof.verify(&self.epochs).map_err(|error| error.to_string())?;
+        }
+        if block.summary.height != height
+            || child.is_some_and(|child| child.previous != block.summary.compute_digest())
+        {
+            return Err("the summary differs from its height or from the next block's summary".into());
+        }
+        Ok(())
+    }
+
     /// Reads the whole backup, and verifies each block, certificate, epoch and snapshot.
     pub fn verify(&self) -> Result<BackupReport, RecoveryError> {
         let report = self.report.get().cloned().map_or_else(|| self.build_report(), Ok)?;
@@ -192,7 +248,7 @@ impl Backup {
         }))
     }
 
-    fn is_snapshot_certified(&self, snapshot: &IntactSnapshot) -> bool {
+    pub(crate) fn is_snapshot_certified(&self, snapshot: &IntactSnapshot) -> bool {
         [&self.epochs, &self.known_epochs].into_iter().any(|epochs| snapshot.is_certified(epochs))
     }
 
@@ -238,11 +294,20 @@ impl Backup {
                 proof.verify(&self.epochs).map_err(|error| self.report_invalid(height, error))?;
             }
         }
+        let first_index = self.reader.get_first_index();
+        let first_block = self.read_block(first_height).ok();
+        let expected_index =
+            (first_height == 1).then_some(0).or(first_block.map(|block| block.summary.first_index));
+        if let Some(expected) = expected_index.filter(|&expected| expected != first_index) {
+            let cause = format!("the log has first_index {first_index}, but its first block has {expected}");
+            return Err(self.report_invalid(first_height, cause));
+        }
         if (certified_height + 1..=self.reader.get_stored_height())
             .any(|height| self.read_block(height).ok().is_none_or(|block| block.is_unconfirmed()))
         {
             add_damage(certified_height + 1..=self.reader.get_stored_height());
         }
+        let unproven_heights = self.verify_damaged_blocks(&damaged_heights)?;
         let stored_snapshots = verify_snapshots(&self.directory)?;
         let (mut snapshot_heights, mut damaged_snapshot_heights) = (Vec::new(), Vec::new());
         for (height, snapshot) in &stored_snapshots {
@@ -269,7 +334,7 @@ impl Backup {
             .retain(|snapshot| (first_height - 1..=certified_height).contains(&snapshot.manifest.height));
         let state = self.replay_certified_blocks()?;
         let mut executed_blocks = ExecutedBlocks::new();
-        let is_state_verified =
+        let state_check =
             self.check_derived_state(&state, &snapshots, damaged_height, &mut executed_blocks)?;
         // The log's prefix of unconfirmed records must have no gap.
         executed_blocks.retain(|&height, _| height > first_confirmed_height);
@@ -278,7 +343,7 @@ impl Backup {
         Ok(BackupReport {
             first_height,
             certified_height,
-            first_index: self.reader.get_first_index(),
+            first_index,
             end_index: head.message_count,
             timestamp_ms: head.timestamp_ms,
             epoch: self.epochs.get_newest().epoch.number,
@@ -288,7 +353,9 @@ impl Backup {
             snapshot_heights,
             rebuilt_heights: self.rebuilt_blocks.keys().copied().collect(),
             lacks_snapshot: first_height > 1 && snapshots.is_empty(),
-            is_state_verified,
+            is_state_verified: state_check == StateCheck::Verified,
+            is_state_replayed: state_check != StateCheck::Unverified,
+            unproven_heights: unproven_heights.into(),
             usable_snapshots,
             executed_blocks,
             unconfirmed_heights: unconfirmed_heights.into(),

@@ -79,8 +79,8 @@ impl FinalBlock {
         &self.records[..self.records.len() - usize::from(self.is_unconfirmed())]
     }
 
-    /// Checks everything that the block's summary implies.
-    pub fn verify_content(&self, batches: &[Arc<Batch>], group_id: Digest) -> Result<(), &'static str> {
+    /// Checks the header and the message ids against the block's summary.
+    pub fn verify_summary(&self, group_id: Digest) -> Result<(), &'static str> {
         let FinalBlock { header, summary, messages, .. } = self;
         let root = MerkleTree::from_leaves(messages.iter().map(|message| message.id).collect()).get_root();
         if (header.group_id, header.compute_digest(), messages.len(), root)
@@ -89,6 +89,13 @@ impl FinalBlock {
         {
             return Err("the header or the message ids differ from the summary");
         }
+        Ok(())
+    }
+
+    /// Checks everything that the block's summary implies.
+    pub fn verify_content(&self, batches: &[Arc<Batch>], group_id: Digest) -> Result<(), &'static str> {
+        self.verify_summary(group_id)?;
+        let FinalBlock { header, summary, .. } = self;
         let mut expected_digests: BTreeMap<_, _> =
             header.cut.iter().map(|tip| (tip.lane, tip.digest)).collect();
         let is_linked = |batch: &Arc<Batch>| {

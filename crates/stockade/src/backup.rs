@@ -170,10 +170,10 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
     .filter(|text| !text.is_empty())
 }
 
-/// Prints the report, and fails if the backup is damaged or its state is unverified.
+/// Prints the report, and fails if the backup is damaged or no replay yields its state.
 fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) -> anyhow::Result<()> {
     let report = open_backup(directory, epochs)?.verify()?;
-    let text = format!(
+    let mut text = format!(
         "Backup {} holds {} messages from index {}, in blocks {} to {}, and {} snapshots. It ends in epoch {} at {}",
         directory.display(),
         report.end_index - report.first_index,
@@ -184,9 +184,13 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
         report.epoch,
         format_time(report.timestamp_ms),
     );
+    if report.is_state_replayed && !report.is_state_verified {
+        text += "\nUnverified: its checkpoint, because an earlier release took its snapshots without signatures; \
+                 `restore` needs --allow-unverified-state";
+    }
     format.print_result(&report, text)?;
     let damage = describe_damage(&report).map(|damage| format!("is usable except for damage to {damage}"));
-    let unverified = (!report.is_state_verified).then(|| {
+    let unverified = (!report.is_state_replayed).then(|| {
         "has a checkpoint that no replay verifies, so `restore` needs --allow-unverified-state".to_owned()
     });
     let failures = Vec::from_iter(damage.into_iter().chain(unverified));

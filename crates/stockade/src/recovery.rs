@@ -309,7 +309,7 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
             "No service can apply block {height}. If the group has one that needs it, plan again with --damaged-blocks discard\n"
         );
     }
-    if !backup_report.is_state_verified {
+    if !backup_report.is_state_replayed {
         text += "Unverified: the sanctions, open proposals and live messages in that backup, which its member could have \
                  edited; plan with another backup too, unless you trust that member\n";
     }

@@ -12,7 +12,7 @@ use std::{
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use stockade_node::{NodeConfig, load_identity};
-use stockade_recovery::{Backup, restore_backup};
+use stockade_recovery::{Backup, RecoveryError, restore_backup, restore_trusted_backup};
 use stockade_storage::IdLookup;
 use stockade_types::{Digest, GroupFile, Receipt};
 use tempfile::TempDir;
@@ -185,7 +185,15 @@ fn restore_from_backup(directory: &Path, fixture: Fixture) {
     let config = NodeConfig::read_from(&get_config_path(directory, 3)).unwrap();
     let target = config.to_storage_config(load_identity(&config).unwrap().0.get_public_key());
     fs::remove_dir_all(&target.directory).unwrap();
-    restore_backup(&backup, &target).unwrap();
+    let result = restore_backup(&backup, &target);
+    assert_eq!(report.is_state_verified, !fixture.is_pruned());
+    if fixture.is_pruned() {
+        assert!(report.is_state_replayed, "{report:?}");
+        assert!(matches!(result, Err(RecoveryError::UnverifiedState { .. })), "{result:?}");
+        restore_trusted_backup(&backup, &target).unwrap();
+    } else {
+        result.unwrap();
+    }
     let reader = stockade_storage::open(&target, drop).unwrap().reader;
     assert_eq!(
         (reader.get_first_height(), reader.get_final_height()),

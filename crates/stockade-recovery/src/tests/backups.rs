@@ -230,7 +230,7 @@ fn refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote() {
     let fixture = Fixture::new();
     let (chain, storage) = (fixture.build_expiring_chain(8), fixture.get_member(1).storage);
     let path = fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 6).get_directory(), &chain[..6]);
-    restore_backup(&fixture.open_backup(0), &storage).unwrap();
+    restore_trusted_backup(&fixture.open_backup(0), &storage).unwrap();
     let is_restored = storage.directory.join("snapshots").join(path.file_name().unwrap()).exists();
     assert!(!is_restored, "a snapshot that nobody has signed is restored");
 }
@@ -241,7 +241,7 @@ fn gives_a_restored_disk_the_unsigned_snapshot_that_a_recovery_needs() {
     let chain = fixture.build_expiring_chain(8);
     let path = fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 6).get_directory(), &chain[..6]);
     let backups = [fixture.open_backup(0)];
-    restore_backup(&backups[0], &fixture.get_member(1).storage).unwrap();
+    restore_trusted_backup(&backups[0], &fixture.get_member(1).storage).unwrap();
     assert_eq!(fixture.find_recovered_snapshots(&backups, &[&path]), [true]);
 }
 
@@ -532,9 +532,7 @@ fn refuses_a_confirmed_record_that_locates_a_message_at_its_duplicate() {
     assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 1, .. })), "{result:?}");
 }
 
-/// Open, see `journal/bug-unverified-checkpoint-restored.md`.
 #[test]
-#[should_panic(expected = "the edited checkpoint is restored")]
 fn refuses_a_checkpoint_that_was_edited_together_with_an_unsigned_snapshot() {
     let fixture = Fixture::new();
     let mut chain = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c")]);

@@ -308,3 +308,71 @@ fn restores_no_unordered_batch_and_no_unfinalized_proposal() {
         assert_eq!(reader.read_messages(3, 0..9, usize::MAX).unwrap(), chain[2].batches[0].messages);
     }
 }
+
+#[test]
+fn restores_no_checkpoint_other_than_the_verified_one() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c")]);
+    let edited = Checkpoint { replay_from_height: 3, ..fixture.create_checkpoint(&chain[..2]) };
+    let checkpoints = [edited, fixture.create_checkpoint(&chain)].map(Arc::new).map(LogRecord::Checkpoint);
+    let backup = fixture.write_disk(0, [list_records(&chain, &[]), checkpoints.into()].concat(), None);
+    let storage = fixture.get_member(1).storage;
+    restore_backup(&backup, &storage).unwrap();
+    // The damage is in the replay range of the verified checkpoint, so a start looks for an older one.
+    damage_pattern(&storage.directory, &encode(&chain[2].block.summary));
+    assert_eq!(stockade_storage::open(&storage, drop).unwrap().recovered.checkpoint, None);
+}
+
+#[test]
+fn refuses_a_first_index_that_differs_from_the_first_block() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    let writer = stockade_storage::open(&fixture.get_member(0).storage, drop).unwrap().writer;
+    writer.install_checkpoint(fixture.create_checkpoint(&chain[..6]).into(), Vec::new(), 7);
+    list_records(&chain[5..], &[]).into_iter().for_each(|record| writer.append(record));
+    drop(writer);
+    let result = fixture.write_disk(0, Vec::new(), None).verify();
+    assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 6, .. })), "{result:?}");
+}
+
+/// Returns a backup with a verifiable state, in which block 2 is uncertified, and the record at `damaged_height` is damaged.
+fn write_damaged_backup(fixture: &Fixture, is_forged: bool, damaged_height: usize) -> Backup {
+    let (chain, mut stored) = (fixture.build_expiring_chain(8), fixture.build_expiring_chain(8));
+    if is_forged {
+        stored[1] = fixture.build_message_chain(&[(0, "a"), (0, "forged")]).remove(1);
+        Arc::make_mut(&mut stored[1].block).summary.previous = chain[1].block.summary.previous;
+    }
+    Arc::make_mut(&mut stored[1].block).certificate = None;
+    let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+    let directory =
+        fixture.write_disk(0, [list_records(&stored, &[]), vec![checkpoint]].concat(), None).directory;
+    fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..6]), 2);
+    damage_pattern(&directory, &encode(&chain[damaged_height - 1].block.summary));
+    fixture.open_backup(0)
+}
+
+#[test]
+fn restores_an_uncertified_block_below_a_damaged_record_only_if_the_summaries_prove_it() {
+    for is_forged in [false, true] {
+        let fixture = Fixture::new();
+        let backup = write_damaged_backup(&fixture, is_forged, 3);
+        let storage = fixture.get_member(1).storage;
+        if is_forged {
+            let result = backup.verify();
+            assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 2, .. })), "{result:?}");
+            fs::remove_file(backup.directory.join("summaries")).unwrap();
+        }
+        restore_backup(&fixture.open_backup(0), &storage).unwrap();
+        let reader = stockade_storage::open(&storage, drop).unwrap().reader;
+        assert_eq!(reader.read_messages(2, 0..1, usize::MAX).is_err(), is_forged);
+        assert_eq!(reader.get_final_height(), 8);
+    }
+}
+
+#[test]
+fn refuses_a_forged_record_whose_batch_is_damaged() {
+    let fixture = Fixture::new();
+    damage_pattern(&write_damaged_backup(&fixture, true, 1).directory, b"forged");
+    let result = fixture.open_backup(0).verify();
+    assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 2, .. })), "{result:?}");
+}

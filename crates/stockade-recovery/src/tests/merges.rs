@@ -202,9 +202,7 @@ fn lets_a_disk_with_blocks_above_a_damaged_one_sign_the_plan_of_a_merged_backup(
     assert_eq!(fixture.get_member(0).list_replaced_logs().len(), 1);
 }
 
-/// Open, see `journal/bug-plan-silent-about-blocks-after-damage.md`.
 #[test]
-#[should_panic(expected = "the disk with a gap cannot sign")]
 fn lets_a_disk_with_blocks_above_a_gap_sign_the_plan_of_a_backup_that_ends_in_the_gap() {
     let fixture = Fixture::new();
     let chain = fixture.build_expiring_chain(9);
