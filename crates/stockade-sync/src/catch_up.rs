@@ -85,6 +85,8 @@ pub struct CatchUp {
     is_snapshot_demanded: bool,
     /// See [`Self::set_departing_members`].
     departing_members: MemberSet,
+    /// See [`ServiceInput::LostMembers`].
+    lost_members: MemberSet,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
     certifier: Certifier,
@@ -120,6 +122,7 @@ impl CatchUp {
             snapshot_interval_blocks: None,
             is_snapshot_demanded: false,
             departing_members: MemberSet::EMPTY,
+            lost_members: MemberSet::EMPTY,
             recovery_snapshots: Vec::new(),
             certifier: Certifier::default(),
             group_space: GroupSpace::Sufficient,
@@ -213,7 +216,9 @@ impl CatchUp {
 
     /// Returns `false` while the replica lacks blocks that the group retains. It may vote, but must not be ready.
     pub fn has_retained_history(&self) -> bool {
-        self.state_sync.get_blocker().is_none() && self.is_backfill_complete()
+        self.state_sync.get_blocker().is_none()
+            && self.is_backfill_complete()
+            && self.find_unlinked_departing_member().is_none()
     }
 
     /// Sets the members that this replica's promotion removes; none unless it is a learner.
@@ -233,6 +238,21 @@ impl CatchUp {
         let has_damaged_remaining_holder = !(holders - intact_holders - self.departing_members).is_empty();
         let awaited_holders = if has_damaged_remaining_holder { intact_holders } else { holders };
         self.backfill.is_complete() && (awaited_holders & self.departing_members).is_empty()
+    }
+
+    /// A departing member without an inventory may be the only archive. No timeout distinguishes a paused member from a lost
+    /// one, so a learner without retention that lacks block 1 waits for it, unless the operator has declared it lost.
+    fn find_unlinked_departing_member(&self) -> Option<ReplicaId> {
+        if self.departing_members.is_empty()
+            || self.backfill.get_first_height() <= 1
+            || self.state_sync.has_retention()
+        {
+            return None;
+        }
+        let availability = self.certifier.get_availability(1);
+        (self.departing_members - self.lost_members - availability.holders - availability.non_holders)
+            .iter()
+            .next()
     }
 
     /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.
@@ -339,6 +359,7 @@ impl CatchUp {
                 // At a start, this input follows the stored snapshots and precedes the service's first block.
                 self.create_recovery_snapshots(context);
             }
+            ServiceInput::LostMembers(members) => self.lost_members = members,
             ServiceInput::ServiceConfigured => self.state_sync.record_service(),
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
@@ -543,7 +564,9 @@ impl CatchUp {
             first_height.saturating_sub(self.certifier.find_group_first_height(threshold).unwrap_or(1))
         };
         SyncStatus {
-            blocker: self.state_sync.get_blocker().or(first_height.map(SyncBlocker::Backfill)),
+            blocker: (self.state_sync.get_blocker())
+                .or(first_height.map(SyncBlocker::Backfill))
+                .or(self.find_unlinked_departing_member().map(SyncBlocker::UnlinkedDepartingMember)),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
             is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(context),
             certified_snapshots: self.certifier.list_restorable(),

@@ -199,6 +199,8 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
             api_listen_address,
             ..other
         };
+        // It concerns an earlier replacement, whose ids may have been reused.
+        config.snapshots.lost_members.clear();
     } else if (is_learner || member.incarnation > 0) && !arguments.force {
         compare_with_members(&arguments.config.override_config(config.clone())?, &arguments.client).await.map_err(
             |error| {

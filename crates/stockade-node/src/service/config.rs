@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use stockade_types::ReplicaId;
 
 const DEFAULT_SNAPSHOT_INTERVAL_BLOCKS: u64 = 16_384;
 const MIN_SNAPSHOT_INTERVAL_BLOCKS: u64 = 16;
@@ -45,6 +46,9 @@ pub struct SnapshotConfig {
     pub retention_s: Option<u64>,
     /// Size of a log segment, which is the unit of pruning. Default: 64 MiB.
     pub segment_bytes: Option<u64>,
+    /// A learner without `retention_s` replaces these members although it has no link with them and lacks block 1.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_members: Vec<ReplicaId>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -162,6 +162,9 @@ impl ServiceHost {
             interval_blocks,
             has_retention: retention_s.is_some(),
         });
+        notifier.send_service_input(ServiceInput::LostMembers(
+            config.snapshots.lost_members.iter().copied().collect(),
+        ));
         stored_snapshots.into_iter().for_each(|input| notifier.send_service_input(input));
 
         let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };

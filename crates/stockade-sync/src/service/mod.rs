@@ -16,7 +16,7 @@ mod tests;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stockade_types::{Checkpoint, Digest, EpochProof};
+use stockade_types::{Checkpoint, Digest, EpochProof, MemberSet, ReplicaId};
 
 pub use self::{
     artifacts::ArtifactContent,
@@ -85,6 +85,11 @@ pub enum SyncBlocker {
     Download(u64),
     #[error("the replica is fetching the retained blocks below height {0}")]
     Backfill(u64),
+    #[error(
+        "the learner lacks block 1 and has no link with replica {0}, which its promotion removes and which may be the only \
+         archive; start replica {0}, or if its disk is lost, restart the learner with snapshots.lost_members = [{0}]"
+    )]
+    UnlinkedDepartingMember(ReplicaId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -111,6 +116,8 @@ pub enum ServiceInput {
         interval_blocks: Option<u64>,
         has_retention: bool,
     },
+    /// The members whose disks the operator has declared lost. A learner that replaces one does not wait for its link.
+    LostMembers(MemberSet),
     /// The replica has a service, which may be down.
     ServiceConfigured,
     /// Sent at start, and soon after each change other than a new block.

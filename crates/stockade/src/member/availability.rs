@@ -12,7 +12,7 @@ use stockade_replica::{ReplicaStatus, Role};
 use stockade_types::{Change, Epoch, Member, MemberSet, Membership, ReplicaId};
 use tokio::task::JoinSet;
 
-use super::{POLL_INTERVAL, PROPAGATION_TIMEOUT};
+use super::{POLL_INTERVAL, PROPAGATION_TIMEOUT, format_replicas};
 use crate::diagnosis::format_ids;
 
 /// The status document of one replica, normally the signer's own.
@@ -95,11 +95,20 @@ pub async fn check_archives(
         async move { KeptBlocks::from_status(replica, &client.get_status(replica).await.ok()?) }
     };
     let answers = (departing & members).iter().map(start_fetch).collect::<JoinSet<_>>().join_all().await;
+    let silent = (departing & members) - answers.iter().flatten().map(|kept| kept.replica).collect();
     let longest = answers
         .into_iter()
         .flatten()
         .min_by_key(|kept| (kept.first_height, Reverse(kept.height), kept.replica));
-    let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else { return Ok(None) };
+    let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else {
+        let ids = format_replicas(&silent.iter().collect::<Vec<_>>());
+        return Ok((has_learner && !silent.is_empty()).then(|| {
+            format!(
+                "replicas {ids} do not answer. A learner without snapshots.retention_s waits for them unless another member has \
+                 block 1. If their disks are lost, pass --set 'snapshots.lost_members=[{ids}]' to `replica init`"
+            )
+        }));
+    };
     let KeptBlocks { replica: archive, first_height, is_intact, .. } = departing_blocks;
     let mut fetches: JoinSet<_> = (members - departing).iter().map(start_fetch).collect();
     let (mut has_answer, mut has_damaged_copy) = (false, false);

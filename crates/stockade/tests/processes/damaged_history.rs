@@ -155,10 +155,9 @@ fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_
     });
 }
 
-/// The damage keeps the learner from fetching the archive's first blocks.
-#[test]
-fn archive_learner_that_lacks_blocks_is_promoted_only_once_the_departing_archive_is_stopped() {
-    let ((mut group, _), mut learner) = (start_group_with_damaged_only_archive(), Group::new());
+/// Returns a stopped learner without retention, whose approved promotion removes replica 3.
+fn initialize_archive_learner(group: &Group) -> Group {
+    let learner = Group::new();
     let (path, learner_path) = (group.get_path().to_owned(), learner.get_path().to_owned());
     let key = run_command(&learner_path, "keygen --output-file 4.key");
     let member = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim(), port = learner.base_port);
@@ -177,26 +176,55 @@ fn archive_learner_that_lacks_blocks_is_promoted_only_once_the_departing_archive
         "replica init --group group.toml --key-file 4.key --output-directory replica-0 \
          --settings-from archive.toml --learner",
     );
+    learner
+}
 
-    // Without a quorum, the promotion cannot precede the link to the archive.
-    (1..3).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
-    learner.start_replica(0);
-    wait_until("the learner has a link to the archive", || {
-        let status = learner.get(0, "/v1/status").1;
-        let mut peers = status["peers"].as_array().into_iter().flatten();
-        peers.any(|peer| peer["replica"] == 3 && peer["is_connected"] == true)
-    });
-    (1..3).for_each(|replica| group.start_replica(replica));
+fn assert_learner_is_not_promoted(group: &Group, learner: &Group) {
     for block_count in [1, 200] {
-        let height = fetch_status_number(&group, 0, "height") + block_count;
+        let height = fetch_status_number(group, 0, "height") + block_count;
         wait_until("the learner follows the log", || {
-            post_expiring_message(&group, b"later");
-            assert_eq!(fetch_status_number(&group, 0, "epoch"), 0, "the promotion removed the archive");
-            fetch_status_number(&learner, 0, "height") >= height
+            post_expiring_message(group, b"later");
+            assert_eq!(fetch_status_number(group, 0, "epoch"), 0, "the promotion removed the archive");
+            learner.get(0, "/v1/status").1["height"].as_u64() >= Some(height)
         });
     }
+}
+
+#[test]
+fn learner_keeps_the_history_of_an_only_archive_that_is_stopped_at_its_start() {
+    let (mut group, message_id) = start_pruned_group(3);
+    let mut learner = initialize_archive_learner(&group);
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    learner.start_replica(0);
+    assert_learner_is_not_promoted(&group, &learner);
+
+    group.start_replica(3);
+    wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
+    wait_for_first_message(&learner, 0, message_id);
+}
+
+/// The damage keeps the learner from fetching the archive's first blocks.
+#[test]
+fn archive_learner_that_lacks_blocks_is_promoted_only_once_the_departing_archive_is_declared_lost() {
+    let (mut group, _) = start_group_with_damaged_only_archive();
+    let mut learner = initialize_archive_learner(&group);
+    learner.start_replica(0);
+    assert_learner_is_not_promoted(&group, &learner);
 
     assert!(group.stop_replica(3, Signal::SIGTERM));
+    let setting = "lost_members = [3]";
+    wait_until("the learner names the setting", || {
+        learner.get(0, "/v1/status").1["problem"]["message"]
+            .as_str()
+            .is_some_and(|text| text.contains(setting))
+    });
+    assert_learner_is_not_promoted(&group, &learner);
+
+    learner.stop_replica(0, Signal::SIGKILL);
+    let config_path = learner.get_path().join("replica-0/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(config_path, config.replace("[snapshots]", &format!("[snapshots]\n{setting}"))).unwrap();
+    learner.start_replica(0);
     wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
 }
 

@@ -30,6 +30,8 @@ struct Fixture {
     blamed: MemberSet,
     blocker: Option<SyncBlocker>,
     is_only_archive: bool,
+    /// The next step handles them.
+    inputs: Vec<ServiceInput>,
 }
 
 impl Fixture {
@@ -45,6 +47,7 @@ impl Fixture {
             blamed: MemberSet::EMPTY,
             blocker: None,
             is_only_archive: false,
+            inputs: Vec::new(),
         }
     }
 
@@ -99,6 +102,7 @@ impl Fixture {
                 expired_height: 0,
                 is_space_low: false,
             };
+            self.inputs.drain(..).for_each(|input| self.catch_up.handle_input(context, input));
             self.catch_up.handle_input(context, ServiceInput::StoredHistory(stored));
             self.catch_up.run_tick(context);
             for (request, spec) in self.catch_up.collect_needs(context) {
@@ -327,9 +331,28 @@ fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_depar
     }
 }
 
-/// Open, see `journal/bug-learner-replaces-only-archive.md`.
+/// Replica 6 departs, and has no link.
 #[test]
-#[should_panic(expected = "the learner may join without block 1")]
+fn learner_replaces_an_unlinked_member_if_it_has_block_1_or_retention_or_the_member_is_lost() {
+    for case @ (peer_first_height, has_retention, lost_index, expected) in
+        [(2, false, 5, false), (1, false, 5, true), (2, true, 5, true), (2, false, 6, true)]
+    {
+        let mut history = History::new(7);
+        history.append_blocks(1, 2, 100, 1);
+        let mut fixture = Fixture::from_snapshot(history, &[2, 2, 2, 2, peer_first_height]);
+        let departing = ReplicaId::from_index(6);
+        fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
+        fixture.inputs.push(ServiceInput::ConfigureSnapshots { interval_blocks: None, has_retention });
+        fixture
+            .inputs
+            .push(ServiceInput::LostMembers(MemberSet::EMPTY.with(ReplicaId::from_index(lost_index))));
+        fixture.run_steps(200, |_, _, body| body);
+        assert_eq!(fixture.catch_up.has_retained_history(), expected, "{case:?}");
+        assert_eq!(fixture.blocker, (!expected).then_some(SyncBlocker::UnlinkedDepartingMember(departing)));
+    }
+}
+
+#[test]
 fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
     let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[2; 5]);
     fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(6)));
