@@ -14,3 +14,8 @@ Found by a model tester of the operator's tools. Two of four members had no `ret
 **Tests.** `archive_that_restored_a_snapshot_fetches_the_earlier_blocks_from_one_archive`. `only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup` replaces both archives in turn, on real processes.
 
 **Open.** A model's review noted that such an archive is still ready before it has the earlier blocks. Waiting for the claim of one member would let a hostile one keep it unready. `archive_is_not_ready_before_it_has_the_earlier_blocks_of_another_archive` is expected to fail.
+
+**Why the replica cannot wait.** In that test's execution, five peers have pruned block 1, and one claims it and answers no request. The replica receives the same frames if the claimant is hostile and no correct member has the block.
+There it must become ready, since one hostile member could otherwise keep every archive that has ever restored a snapshot from admitting messages, after each restart. It does so after a finite time, and a correct archive can be silent for longer.
+A learner can wait, because it is not yet a member and the operator has named the departing one. Waiting only while the claimant supplies blocks would let a hostile archive set the duration by its rate.
+No block is deleted here: the backfill continues after the replica is ready, and `drain` and `member propose` name the only complete archive.
