@@ -4,6 +4,7 @@
 //! - The service gets exactly the block after the height that it last reported or applied, or a certified snapshot
 //!   above that height if the block is pruned or stays damaged or unconfirmed.
 //! - A service whose state is of another group, or above the log, gets nothing.
+//! - While the log ends with a recovery, the service passes the height of a required snapshot only once that is stored.
 //!
 //! Memory: one block.
 
@@ -139,7 +140,14 @@ impl Applier {
         while self.progress.is_running() {
             let height = self.progress.get_applied_height() + 1;
             self.answer_queries(height - 1);
-            if self.progress.get_delivered_height() < height || self.progress.is_paused() {
+            // The required checkpoints are added before the applier is resumed.
+            let is_paused = self.progress.is_paused();
+            if self.progress.has_required_checkpoint(height - 1) {
+                self.create_due_snapshot(height - 1)?;
+                lock(&self.progress.health).outage = None;
+                continue;
+            }
+            if self.progress.get_delivered_height() < height || is_paused {
                 let pause = lock(&self.progress.queries).get_pause(Instant::now());
                 thread::park_timeout(if pause.is_zero() { IDLE_TIMEOUT } else { pause });
                 continue;
@@ -217,14 +225,25 @@ impl Applier {
         while is_required && self.jobs.is_creating() && self.progress.is_running() {
             thread::sleep(RETRY_DELAY);
         }
-        if let Some(checkpoint) = checkpoint.filter(is_allowed) {
-            let state = self.application.create_snapshot(height).map_err(|error| {
-                let message = format!("the service fails to create a snapshot at height {height}: {error}");
-                Outage::new(ServiceState::Failing, message)
-            })?;
-            self.jobs.create_snapshot(checkpoint, Some(state));
+        let Some(checkpoint) = checkpoint.filter(is_allowed) else { return Ok(()) };
+        let result = self.application.create_snapshot(height).map_err(|error| {
+            let message = format!("the service fails to create a snapshot at height {height}: {error}");
+            Outage::new(ServiceState::Failing, message)
+        });
+        let result = result.map(|state| self.jobs.create_snapshot(checkpoint.clone(), Some(state)));
+        // The required heights are the last two of a recovery. A log that grows beyond them gets later snapshots.
+        let is_awaited =
+            || is_required && self.progress.is_running() && self.progress.get_delivered_height() <= height + 1;
+        while is_awaited() && self.jobs.is_creating() {
+            self.answer_queries(height);
+            thread::park_timeout(STORAGE_TIMEOUT);
         }
-        Ok(())
+        if is_awaited() && self.store.list_ids().iter().all(|id| id.height != height) {
+            self.progress.add_checkpoint(checkpoint);
+            let message = format!("the recovery's snapshot at height {height} cannot be stored");
+            return result.and(Err(Outage::new(ServiceState::Failing, message)));
+        }
+        result
     }
 
     /// Restores a certified snapshot that includes the unreadable block at `height`, or asks for its download.
@@ -402,7 +421,7 @@ pub(super) mod tests {
         let source = SnapshotSource {
             height: 1,
             state: Default::default(),
-            replay_from_height: None,
+            replay_from_height: Some(1),
             is_required: true,
         };
         progress.add_checkpoint(source.into());
@@ -428,9 +447,7 @@ pub(super) mod tests {
         lock(&service.snapshot_heights).clone()
     }
 
-    /// Open, see `journal/bug-restart-loses-recovery-snapshots.md`.
     #[test]
-    #[should_panic(expected = "no snapshot if applied_height is 1")]
     fn takes_a_required_snapshot_that_a_restart_interrupted() {
         assert_eq!(list_snapshot_heights(0), [1]);
         assert_eq!(list_snapshot_heights(1), [1], "no snapshot if applied_height is 1");

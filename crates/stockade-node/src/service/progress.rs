@@ -147,6 +147,10 @@ impl Progress {
         }
     }
 
+    pub fn has_required_checkpoint(&self, height: u64) -> bool {
+        lock(&self.checkpoints).get(&height).is_some_and(|checkpoint| checkpoint.is_required)
+    }
+
     pub fn take_checkpoint(&self, height: u64) -> Option<Arc<SnapshotSource>> {
         lock(&self.checkpoints).remove(&height)
     }
