@@ -143,10 +143,11 @@ impl CatchUp {
         Self { unreplayed_headers, unreplayed_heads, ..self }
     }
 
-    /// Sets the states after a recovery's last two blocks. While the log ends there, they become snapshots if space is low or
-    /// fewer than two earlier snapshots exist. A service may pass both heights before the peers state that their space is low.
+    /// Sets the states after a recovery's last two blocks. While the log ends there, they become snapshots.
     /// A recovered log can exceed the disk limit and lack the two snapshots that allow pruning, and no block would follow.
-    pub fn with_recovery_snapshots(self, recovery_snapshots: Vec<SnapshotSource>) -> Self {
+    /// They are taken regardless of space, because a service may pass both heights before the peers state theirs.
+    pub fn with_recovery_snapshots(mut self, recovery_snapshots: Vec<SnapshotSource>) -> Self {
+        self.certifier.set_recovery_height(recovery_snapshots.last().map(|source| source.height));
         Self { recovery_snapshots, ..self }
     }
 
@@ -154,11 +155,7 @@ impl CatchUp {
         if self.recovery_snapshots.last().is_some_and(|source| source.height != context.position.height) {
             self.recovery_snapshots.clear();
         }
-        let lacks_snapshots = (self.recovery_snapshots.first())
-            .is_some_and(|source| self.certifier.count_snapshots_below(source.height) < 2);
-        if self.snapshot_interval_blocks.is_some()
-            && (lacks_snapshots || self.certifier.is_space_low() || self.is_group_space_low())
-        {
+        if self.snapshot_interval_blocks.is_some() {
             let sources = self
                 .recovery_snapshots
                 .drain(..)

@@ -1,9 +1,17 @@
 //! Retained blocks across lost disks, and retention on a full disk.
 
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    io::Read,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
+use serde_json::Value;
 use stockade_key_value::KeyValueStore;
-use stockade_node::{NodeConfig, load_identity};
+use stockade_node::{Application, BlockOutcome, NodeConfig, ServiceBlock, ServiceError, load_identity};
 use stockade_recovery::*;
 use stockade_storage::EMBEDDED_SERVICE_FILE;
 use stockade_types::Digest;
@@ -149,8 +157,8 @@ fn member_with_free_space_replies_busy_while_f_plus_one_peers_have_little() {
     assert!(started_at.elapsed().as_millis() > 1_500, "barriers are not limited to one per second");
 }
 
-/// Deletes every disk, and recovers the stopped group from the log of replica 0 without its snapshots.
-fn recover_without_snapshots(group: &Group) {
+/// Deletes all disks but the first `kept_count`, and recovers the stopped group from backups without snapshots.
+fn recover_without_snapshots(group: &Group, kept_count: usize) {
     let load_member = |config: &NodeConfig| {
         let (key, known_epochs) = load_identity(config).unwrap();
         LocalMember {
@@ -164,12 +172,15 @@ fn recover_without_snapshots(group: &Group) {
         }
     };
     let members: Vec<_> = group.configs.iter().map(load_member).collect();
-    let LocalMember { storage, known_epochs, clock_ms, .. } = &members[0];
-    let backup_directory = storage.directory.with_file_name("backup");
-    fs::remove_dir_all(storage.directory.join("snapshots")).unwrap();
-    create_backup(storage, &backup_directory).unwrap();
-    members.iter().for_each(|member| fs::remove_dir_all(&member.storage.directory).unwrap());
-    let backups = [Backup::open(&backup_directory, known_epochs).unwrap()];
+    let LocalMember { known_epochs, clock_ms, .. } = &members[0];
+    let back_up_member = |LocalMember { storage, replica, .. }: &LocalMember| {
+        let backup_directory = storage.directory.with_file_name(format!("backup-{replica}"));
+        create_backup(storage, &backup_directory).unwrap();
+        fs::remove_dir_all(backup_directory.join("snapshots")).unwrap();
+        Backup::open(&backup_directory, known_epochs).unwrap()
+    };
+    let backups: Vec<_> = members[..kept_count.max(1)].iter().map(back_up_member).collect();
+    members[kept_count..].iter().for_each(|member| fs::remove_dir_all(&member.storage.directory).unwrap());
     let (plan, backup) =
         create_plan(&backups, known_epochs, false, *clock_ms, |_| Ok::<_, RecoveryError>(Vec::new()))
             .unwrap();
@@ -184,16 +195,21 @@ fn recover_without_snapshots(group: &Group) {
 
 #[test]
 fn services_replay_a_recovered_log_that_exceeds_the_disk_limit_before_it_is_pruned() {
-    check_recovery_above_disk_limit(0);
+    check_recovery_above_disk_limit(0, 0);
 }
 
 #[test]
 fn recovery_above_the_disk_limit_of_two_members_completes_if_the_other_services_replay_first() {
-    check_recovery_above_disk_limit(2);
+    check_recovery_above_disk_limit(2, 0);
 }
 
-/// The first `unlimited_count` replicas have no `max_disk_bytes`, and replay the log before the others start.
-fn check_recovery_above_disk_limit(unlimited_count: usize) {
+#[test]
+fn recovery_above_the_disk_limit_of_two_members_completes_if_the_others_have_earlier_snapshots() {
+    check_recovery_above_disk_limit(2, 2);
+}
+
+/// Returns a stopped group, and the reply for `key`. The first `unlimited_count` replicas have no `max_disk_bytes`.
+fn recover_above_disk_limit(unlimited_count: usize, kept_count: usize) -> (Group, Value) {
     let mut group = Group::create(4, enable_retention);
     group.configs.iter_mut().for_each(|config| config.snapshots.retention_s = None);
     let nodes = start_nodes(&group);
@@ -212,7 +228,13 @@ fn check_recovery_above_disk_limit(unlimited_count: usize) {
     for config in &mut group.configs[unlimited_count..] {
         (config.snapshots.retention_s, config.max_disk_bytes) = (Some(0), Some(SMALL_DISK_BYTES));
     }
-    recover_without_snapshots(&group);
+    recover_without_snapshots(&group, kept_count);
+    (group, saved)
+}
+
+/// The first `unlimited_count` replicas replay the log before the others start.
+fn check_recovery_above_disk_limit(unlimited_count: usize, kept_count: usize) {
+    let (group, saved) = recover_above_disk_limit(unlimited_count, kept_count);
     let mut nodes = Vec::new();
     for replica in 0..4 {
         nodes.push(group.start_node(replica, Arc::new(KeyValueStore::default())));
@@ -228,4 +250,55 @@ fn check_recovery_above_disk_limit(unlimited_count: usize) {
         let reply = group.query_until_answered(replica, "key", saved["height"].as_u64().unwrap()).1;
         assert_eq!(decode_result(&reply), "value");
     }
+}
+
+/// Keeps its state across restarts of its replica.
+#[derive(Default)]
+struct DurableStore {
+    store: KeyValueStore,
+    allows_snapshots: AtomicBool,
+    has_refused_snapshot: AtomicBool,
+}
+
+impl Application for DurableStore {
+    fn get_applied_height(&self) -> Result<u64, ServiceError> {
+        self.store.get_applied_height()
+    }
+
+    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
+        self.store.execute_block(block)
+    }
+
+    fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
+        if !self.allows_snapshots.load(Ordering::Relaxed) {
+            self.has_refused_snapshot.store(true, Ordering::Relaxed);
+            return Err("allows_snapshots is false".into());
+        }
+        self.store.create_snapshot(height)
+    }
+
+    fn restore_snapshot(
+        &self,
+        height: u64,
+        size_bytes: u64,
+        snapshot: &mut dyn Read,
+    ) -> Result<(), ServiceError> {
+        self.store.restore_snapshot(height, size_bytes, snapshot)
+    }
+}
+
+#[test]
+fn recovery_above_the_disk_limit_completes_after_failed_snapshots_and_restarts() {
+    let (group, _) = recover_above_disk_limit(0, 0);
+    let services: [Arc<DurableStore>; 4] = Default::default();
+    let start_node = |replica: usize| group.start_node(replica, services[replica].clone());
+    let mut nodes: Vec<_> = (0..4).map(start_node).collect();
+    wait_until("every service has refused a snapshot", || {
+        services.iter().all(|service| service.has_refused_snapshot.load(Ordering::Relaxed))
+    });
+    // Each quorum has a replica that restarts and one that does not.
+    nodes.truncate(2);
+    services.iter().for_each(|service| service.allows_snapshots.store(true, Ordering::Relaxed));
+    nodes.extend((2..4).map(start_node));
+    group.save_message(0, "delete filler");
 }

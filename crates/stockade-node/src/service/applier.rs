@@ -232,8 +232,9 @@ impl Applier {
         });
         let result = result.map(|state| self.jobs.create_snapshot(checkpoint.clone(), Some(state)));
         // The required heights are the last two of a recovery. A log that grows beyond them gets later snapshots.
-        let is_awaited =
-            || is_required && self.progress.is_running() && self.progress.get_delivered_height() <= height + 1;
+        let is_awaited = || {
+            is_required && self.progress.is_running() && self.progress.get_delivered_height() <= height + 1
+        };
         while is_awaited() && self.jobs.is_creating() {
             self.answer_queries(height);
             thread::park_timeout(STORAGE_TIMEOUT);

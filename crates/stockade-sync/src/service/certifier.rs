@@ -9,7 +9,7 @@
 //! - A snapshot's standing and signatures survive a restart, and the best restorable snapshot is never deleted.
 //!
 //! Rationale: the older of the two lets a download finish while its successor appears.
-//! Memory: [`MAX_HELD_SNAPSHOTS`] offers per member, with at most one signature per member in each.
+//! Memory: [`MAX_SNAPSHOTS_AFTER_RECOVERY`] offers per member, with at most one signature per member in each.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,8 @@ use super::{GroupSpace, ServiceOutput, SnapshotId, SpaceReport, group_space::eva
 use crate::{DamagedBlock, history::Availability};
 
 pub const MAX_HELD_SNAPSHOTS: usize = 3;
+/// Two confirmed snapshots, and both of a recovery. Peers without earlier ones need a quorum for each of those.
+const MAX_SNAPSHOTS_AFTER_RECOVERY: usize = MAX_HELD_SNAPSHOTS + 1;
 use crate::tuning::certifier::REPEAT_INTERVAL;
 
 /// A snapshot that the sender holds, with its own signature or with a whole certificate.
@@ -101,6 +103,8 @@ pub(crate) struct Certifier {
     is_space_low: bool,
     space_report: SpaceReport,
     held: BTreeMap<SnapshotId, Standing>,
+    /// The height of a recovery's last block, if the log ended there at the start.
+    recovery_height: Option<u64>,
     /// Verified under `epoch`, for snapshots that are held or offered.
     signatures: BTreeMap<SnapshotId, BTreeMap<ReplicaId, Signature>>,
     epoch: u64,
@@ -122,12 +126,8 @@ impl Certifier {
         self.held.keys().any(|id| id.height == height)
     }
 
-    pub fn count_snapshots_below(&self, height: u64) -> usize {
-        self.held.keys().filter(|id| id.height < height).count()
-    }
-
-    pub fn is_space_low(&self) -> bool {
-        self.is_space_low
+    pub fn set_recovery_height(&mut self, recovery_height: Option<u64>) {
+        self.recovery_height = recovery_height;
     }
 
     pub fn set_first_height(&mut self, first_height: u64) {
@@ -194,7 +194,7 @@ impl Certifier {
     }
 
     pub fn handle_inventory(&mut self, peer: ReplicaId, inventory: Inventory) {
-        let is_bounded = inventory.offers.len() <= MAX_HELD_SNAPSHOTS
+        let is_bounded = inventory.offers.len() <= MAX_SNAPSHOTS_AFTER_RECOVERY
             && inventory.offers.iter().all(|offer| offer.signatures.len() <= MAX_MEMBERS);
         if is_bounded {
             self.inventories.insert(peer, (inventory, 0));
@@ -286,9 +286,11 @@ impl Certifier {
         let oldest_kept = self.list_held(Standing::Confirmed).nth_back(1);
         let best_restorable = (self.list_held(Standing::Confirmed).next_back())
             .or_else(|| self.list_held(Standing::Certified).next_back());
+        let is_newest_of_recovery = self.held.keys().next_back().map(|id| id.height) == self.recovery_height;
+        let max_count = if is_newest_of_recovery { MAX_SNAPSHOTS_AFTER_RECOVERY } else { MAX_HELD_SNAPSHOTS };
         while let Some((&id, &standing)) = self.held.iter().find(|&(&id, &standing)| {
             Some(id) < oldest_kept
-                || (self.held.len() > MAX_HELD_SNAPSHOTS
+                || (self.held.len() > max_count
                     && standing != Standing::Confirmed
                     && Some(id) != best_restorable)
         }) {

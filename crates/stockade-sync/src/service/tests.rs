@@ -139,6 +139,24 @@ fn uncertified_snapshots_do_not_displace_the_only_restorable_one() {
 }
 
 #[test]
+fn offers_both_recovery_snapshots_beside_two_confirmed_ones_until_a_later_snapshot() {
+    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 4);
+    fixture.1.set_recovery_height(Some(10));
+    for id in [4, 8, 9, 10].map(create_snapshot_id) {
+        fixture.1.add_snapshot(id);
+        fixture.offer_snapshot(id, if id.height < 9 { &[(1, 1), (2, 2)] } else { &[] });
+    }
+    let mut peer = Certifier::default();
+    peer.handle_inventory(to_id(0), fixture.1.create_inventory());
+    for height in [4, 8, 9, 10] {
+        assert!(peer.get_holders(create_snapshot_id(height)).contains(to_id(0)), "height={height}");
+    }
+    fixture.1.add_snapshot(create_snapshot_id(12));
+    fixture.offer_snapshot(create_snapshot_id(12), &[]);
+    assert_eq!(fixture.1.create_inventory().offers.len(), MAX_HELD_SNAPSHOTS);
+}
+
+#[test]
 fn f_members_can_neither_mark_a_service_as_diverged_nor_clear_the_mark() {
     let (group, mut monitor) = (TestGroup::new(7), DivergenceMonitor::default());
     let (peers, thresholds) = ((1..7).map(to_id).collect(), group.membership.thresholds);

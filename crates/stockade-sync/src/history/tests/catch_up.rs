@@ -611,9 +611,7 @@ fn list_recovery_snapshots(stored_snapshot_heights: &[u64]) -> Vec<u64> {
         .collect()
 }
 
-/// Open, see `journal/bug-recovered-archive-fills-members.md`.
 #[test]
-#[should_panic(expected = "the service can pass both recovery heights without a snapshot")]
 fn takes_the_recovery_snapshots_beside_two_earlier_ones_that_no_peer_has() {
     assert_eq!(list_recovery_snapshots(&[4]), [9, 10]);
     assert_eq!(
