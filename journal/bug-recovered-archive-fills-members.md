@@ -36,7 +36,7 @@ A replica with two earlier snapshots still takes them only if space is low, sinc
 
 ## Open: the file system must hold the archive once
 
-`apply` still writes the whole log, and fails on a smaller file system. The members also stay paused if fewer than a quorum take the two snapshots, which a member with free space and two earlier snapshots on its own disk may omit.
+`apply` still writes the whole log, and fails on a smaller file system.
 
 Omitting blocks in `apply`, with snapshots that the signers compute and sign, was designed and rejected. Take two groups with the same keys, configurations and log, in which only the archive's disk survives. In one, the other members
 embed a service, and in the other they do not. `sign` and `apply` have equal inputs in both. The first group's state exists only as the whole log, so omitting a block leaves its services `restoring` for good.
@@ -50,9 +50,14 @@ The argument holds for a group with a service, whose state exists only as the lo
 For a group without a service, `backup create` could record that fact, the signers could compute and sign two snapshots from the log, and `apply` could omit the blocks below them. That was not built.
 It changes the backup and the plan, and a group that runs its service on only some members would lose that service's state, where it now only needs more space.
 
-## Open: a member with two earlier snapshots omits the recovery snapshots
+## A member with two earlier snapshots omitted the recovery snapshots
 
-With free space it waits until `f + 1` members state that theirs is low, and its service can pass both heights first. If no quorum has the two snapshots, the group halts.
-Taking them unconditionally was not built, since a replica holds at most three snapshots and never deletes its two newest confirmed ones for unconfirmed ones.
+With free space it waited until `f + 1` members stated that theirs was low, and its service could pass both heights first. No quorum had the two snapshots, and the group halted.
+Even if it took them, the limit of three snapshots deleted the first unless a quorum already had it.
 
-**Test.** `takes_the_recovery_snapshots_beside_two_earlier_ones_that_no_peer_has` is expected to fail. It shows the omitted requests, not the halt.
+**Fix.** Every replica that takes snapshots takes both. It holds and offers up to four while the newest is the recovery's.
+
+**Cost.** Two snapshots after every recovery, and a service waits until the first is written. If neither is confirmed, the next snapshot briefly needs the space of a fifth.
+
+**Test.** `takes_the_recovery_snapshots_beside_two_earlier_ones_that_no_peer_has`, `offers_both_recovery_snapshots_beside_two_confirmed_ones_until_a_later_snapshot` and
+`recovery_above_the_disk_limit_of_two_members_completes_if_the_others_have_earlier_snapshots`, which shows the halt.
