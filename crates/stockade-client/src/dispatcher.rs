@@ -77,8 +77,6 @@ pub(crate) struct Dispatcher {
     failures: Failures,
     /// The time of each entry of `failures`; indexed by replica id.
     failure_times: Vec<Option<Instant>>,
-    /// The members whose newest failure is the loss of an open stream, which a keep-alive timeout also causes.
-    disconnected_members: MemberSet,
     /// The busy replies since members became congested.
     busy_failures: Failures,
     has_reached_group: bool,
@@ -163,7 +161,6 @@ impl Dispatcher {
             congested: MemberSet::EMPTY,
             failures: Failures::default(),
             failure_times: vec![None; MAX_MEMBERS],
-            disconnected_members: MemberSet::EMPTY,
             busy_failures: Failures::default(),
             has_reached_group: false,
             newest_saved_sent_at: now,
@@ -539,16 +536,13 @@ impl Dispatcher {
                 self.record_failure(&failure, tags.len(), retry_after);
                 self.handle_refusals(&tags, &failure, !is_unadmitted(failure.get_code()));
             }
-            LinkEvent::Failed { sent_tags, unsent_tags, mut failure, was_open } => {
+            LinkEvent::Failed { sent_tags, unsent_tags, mut failure } => {
                 tracing::debug!(%failure, "submission stream ended");
                 // The status of a whole stream is no claim about any one message.
                 if is_about_message(failure.get_code()) {
                     failure.kind = FailureKind::InvalidAnswer;
                 }
                 self.record_failure(&failure, sent_tags.len() + unsent_tags.len(), RETRY_INTERVAL);
-                if was_open && failure.kind == FailureKind::Connection {
-                    self.disconnected_members.insert(failure.replica);
-                }
                 self.handle_refusals(&sent_tags, &failure, !is_unadmitted(failure.get_code()));
                 self.handle_refusals(&unsent_tags, &failure, false);
             }
@@ -596,7 +590,6 @@ impl Dispatcher {
         }
         self.failures.record_failure(failure.clone());
         self.failure_times[failure.replica.to_index()] = Some(self.now);
-        self.disconnected_members.remove(failure.replica);
         self.update_candidates();
     }
 
@@ -654,22 +647,9 @@ impl Dispatcher {
     fn find_final_error(&self, pending: &Pending) -> Option<ClientError> {
         let error = pending.refusals.find_final_error(&self.membership, &pending.submission.message)?;
         let others = self.membership.members - pending.refusals.list_claimants(self.membership.epoch.number);
-        let may_be_retained = matches!(error, ClientError::Pruned(_))
-            && others.iter().any(|member| self.may_return_receipt(member, pending));
+        // A member that has not refused the message may be an archive, whatever its failure.
+        let may_be_retained = matches!(error, ClientError::Pruned(_)) && !others.is_empty();
         (!may_be_retained).then_some(error)
-    }
-
-    /// Returns false if `member` has failed since the submission, other than by a timeout, a lost stream or overload.
-    fn may_return_receipt(&self, member: ReplicaId, pending: &Pending) -> bool {
-        let is_inconclusive = |failure: &ReplicaFailure| {
-            failure.is_timeout()
-                || matches!(failure.get_code(), ErrorCode::Busy | ErrorCode::OutcomeUnknown)
-                || is_about_message(failure.get_code())
-        };
-        pending.outstanding.contains(member)
-            || self.disconnected_members.contains(member)
-            || self.failure_times[member.to_index()] <= Some(pending.submitted_at)
-            || self.failures.get_failure(member).is_none_or(is_inconclusive)
     }
 
     fn handle_final_refusal(&mut self, pending: Pending, error: &ClientError) {

@@ -98,13 +98,6 @@ impl ReplicaFailure {
         )
     }
 
-    /// Returns whether the call or its connection has timed out. Queued pages can delay a keep-alive reply.
-    pub(crate) fn is_timeout(&self) -> bool {
-        self.kind == FailureKind::Timeout
-            || self.kind == FailureKind::Connection
-                && ["timed out", "TLS handshake timeout"].iter().any(|text| self.detail.contains(text))
-    }
-
     /// Returns whether the replica was reached.
     pub(crate) fn is_answer(&self) -> bool {
         !matches!(self.kind, FailureKind::Connection | FailureKind::TlsMismatch | FailureKind::Timeout)
@@ -187,24 +180,5 @@ impl fmt::Display for Failures {
             parts.push(format!("{} further causes", causes.len() - MAX_DISPLAYED_CAUSES));
         }
         formatter.write_str(&if parts.is_empty() { "no replica has failed".into() } else { parts.join("; ") })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tonic::transport::ClientTlsConfig;
-
-    use super::*;
-    use crate::{channel::create_channel, proto};
-
-    #[tokio::test]
-    async fn unanswered_tls_handshake_is_a_timeout() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let channel = create_channel(&address, Some(&ClientTlsConfig::new())).unwrap();
-        let mut stub = proto::stockade_client::StockadeClient::new(channel);
-        let status = stub.read(proto::ReadRequest::default()).await.unwrap_err();
-        let failure = ReplicaFailure::from_status(ReplicaId::from_index(0), &status);
-        assert!(failure.is_timeout(), "{failure:?}");
     }
 }

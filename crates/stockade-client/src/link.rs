@@ -48,8 +48,6 @@ pub(crate) enum LinkEvent {
         sent_tags: Vec<u64>,
         unsent_tags: Vec<u64>,
         failure: ReplicaFailure,
-        /// Whether the replica had accepted the stream.
-        was_open: bool,
     },
 }
 
@@ -76,15 +74,14 @@ pub(crate) fn start_link(
     let link = Link { epoch: group.get_epoch_number(), group, replica, events, queue: Arc::default() };
     let handle = LinkHandle { queue: link.queue.clone(), _is_in_use: receiver };
     tokio::spawn(async move {
-        let mut was_open = false;
         let failure = tokio::select! {
             biased;
-            Err(failure) = link.run_stream(&mut was_open) => failure,
+            Err(failure) = link.run_stream() => failure,
             () = is_in_use.closed() => ReplicaFailure::new(replica, FailureKind::Connection, "the membership has changed"),
             failure = link.wait_for_overdue_attempt() => failure,
         };
         let (sent_tags, unsent_tags) = lock(&link.queue).close_queue();
-        link.report_event(LinkEvent::Failed { sent_tags, unsent_tags, failure, was_open });
+        link.report_event(LinkEvent::Failed { sent_tags, unsent_tags, failure });
     });
     handle
 }
@@ -95,13 +92,12 @@ impl Link {
         let _ = self.events.send(event);
     }
 
-    async fn run_stream(&self, was_open: &mut bool) -> Result<std::convert::Infallible, ReplicaFailure> {
+    async fn run_stream(&self) -> Result<std::convert::Infallible, ReplicaFailure> {
         let (replica, batches) = (self.replica, BatchStream(self.queue.clone()));
         let mut results = self
             .group
             .call_replica(replica, |mut stub| async move { stub.submit_stream(batches).await })
             .await?;
-        *was_open = true;
         self.report_event(LinkEvent::Opened);
         while let Some(batch) =
             results.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?

@@ -9,7 +9,7 @@ use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, ReplicaId,
 use tokio::task::JoinSet;
 
 use crate::{
-    ClientError, ErrorCode, ReplicaFailure,
+    ClientError, ErrorCode, Failures, ReplicaFailure,
     group::{Group, Stub},
     proto,
     query::{Answer, Query, run_query},
@@ -20,6 +20,15 @@ use crate::{
 pub(crate) struct LogPosition {
     pub epoch: u64,
     pub summary: DeliverySummary,
+}
+
+/// What the members of a recovered group show about a block.
+pub(crate) enum BlockStatus {
+    Kept,
+    /// The recovery has abandoned it, or every member has pruned it.
+    Replaced,
+    /// Members have pruned it, and each of these failed members may be an archive.
+    Undecided(Failures),
 }
 
 /// Asks whether the members have this summary. `None` stands for a pruned block.
@@ -79,26 +88,39 @@ impl LogPosition {
         }
     }
 
-    /// Returns whether a quorum has this block, or else members have pruned it and an archive proves that it was kept.
-    pub async fn confirm_block(self, group: Arc<Group>) -> Result<bool, ClientError> {
-        match run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await? {
+    /// The block is kept if a quorum has it, or else members have pruned it and an archive proves it.
+    pub async fn confirm_block(self, group: Arc<Group>) -> Result<BlockStatus, ClientError> {
+        let result = match run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await?
+        {
             Some(is_kept) => Ok(is_kept),
-            None => Ok(self.check_archives(group).await == Some(true)),
-        }
+            None => self.check_archives(group).await,
+        };
+        Ok(match result {
+            Ok(true) => BlockStatus::Kept,
+            Ok(false) => BlockStatus::Replaced,
+            Err(failures) => BlockStatus::Undecided(failures),
+        })
     }
 
-    /// Returns whether the block leads to the closing block of its epoch, or `None` if no member proves either.
-    async fn check_archives(self, group: Arc<Group>) -> Option<bool> {
-        let proof = group.get_epochs().get_proofs().get(self.epoch as usize)?.clone();
+    /// Returns whether a member proves that the block leads to the closing block of its epoch. Without a proof of either
+    /// answer, it fails unless every member has pruned the block.
+    async fn check_archives(self, group: Arc<Group>) -> Result<bool, Failures> {
+        let Some(proof) = group.get_epochs().get_proofs().get(self.epoch as usize).cloned() else {
+            return Ok(false);
+        };
         let start_check = |replica| {
             let (group, proof) = (group.clone(), proof.clone());
             async move { group.check_closing_ancestor(replica, &proof.certificate, self.summary).await }
         };
         let mut checks: JoinSet<_> = group.get_membership().members.iter().map(start_check).collect();
-        loop {
-            if let Ok(Some(is_ancestor)) = checks.join_next().await? {
-                return Some(is_ancestor);
+        let mut failures = Failures::default();
+        while let Some(result) = checks.join_next().await {
+            match result.map_err(|_| failures.clone())? {
+                Ok(is_ancestor) => return Ok(is_ancestor),
+                Err(failure) if failure.get_code() == ErrorCode::Pruned => {}
+                Err(failure) => failures.record_failure(failure),
             }
         }
+        if failures.iter().len() == 0 { Ok(false) } else { Err(failures) }
     }
 }

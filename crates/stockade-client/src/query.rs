@@ -1,8 +1,8 @@
 //! Asks members until an answer is established.
 //!
 //! Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and
-//! only once a check that started after them has confirmed that epoch as current. A refusal such as `pruned` is believed
-//! only if no member can still answer, because members can retain different histories.
+//! only once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
+//! states that it lacks it, because any member can be an archive.
 //! A quorum of equal claims about an immutable answer replaces the check: both fail only if that whole quorum is hostile.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
@@ -105,8 +105,7 @@ pub(crate) fn shuffle_members(membership: &Membership) -> Vec<ReplicaId> {
     members
 }
 
-/// Returns the error for `code` if a quorum cannot answer and a correct member gives that code. No member that
-/// could still answer may be left. History that one member serves without sufficient proof is unavailable, not pruned.
+/// Returns the error for `code` if a quorum cannot answer and a correct member gives that code.
 pub(crate) fn find_established_refusal(
     code: ErrorCode,
     failures: &Failures,
@@ -119,9 +118,6 @@ pub(crate) fn find_established_refusal(
         return None;
     }
     Some(match code {
-        ErrorCode::Pruned if failures.iter().any(|failure| failure.kind == FailureKind::Unproven) => {
-            ClientError::Unavailable(failures.clone())
-        }
         ErrorCode::Pruned => ClientError::Pruned(refusals),
         ErrorCode::NotFound => ClientError::NotFound(refusals),
         ErrorCode::TooLarge => ClientError::TooLarge(Rejection::Members(refusals)),
@@ -289,10 +285,10 @@ pub(crate) async fn run_query<Q: Query>(
                 let find_refusal =
                     |&code| find_established_refusal(code, &failures, negative_count, thresholds);
                 if let Some(error) = Q::REFUSAL_CODES.iter().find_map(find_refusal) {
-                    // A member that timed out may be an archive behind a slow link.
                     let may_be_retained = Q::HAS_PROOFS
                         && matches!(error, ClientError::Pruned(_))
-                        && failures.iter().any(ReplicaFailure::is_timeout);
+                        && failures.count_refusals(ErrorCode::Pruned) + claims.len()
+                            < thresholds.member_count;
                     Err(if may_be_retained { ClientError::Unavailable(failures) } else { error })
                 } else if is_limited && count_timeouts(&failures) >= thresholds.one_honest {
                     // Small answers distinguish a slow link from an outage.

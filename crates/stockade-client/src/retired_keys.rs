@@ -33,6 +33,13 @@ enum Confirmation {
     Unconfirmed,
 }
 
+fn report_broken_chain(replica: ReplicaId, height: u64) -> ReplicaFailure {
+    ReplicaFailure::from_invalid_answer(
+        replica,
+        format!("block_proof lacks the requested summaries from height {height}"),
+    )
+}
+
 impl Group {
     /// Succeeds unless `proof`, which `replica` sent, rests on retired keys and too few members have its last summary.
     pub async fn check_retired_keys(
@@ -72,12 +79,19 @@ impl Group {
     }
 
     /// Returns a linked chain of summaries. Its certificate is not verified.
-    async fn fetch_summaries(&self, replica: ReplicaId, height: u64, last_height: u64) -> Option<BlockProof> {
+    async fn fetch_summaries(
+        &self,
+        replica: ReplicaId,
+        height: u64,
+        last_height: u64,
+    ) -> Result<BlockProof, ReplicaFailure> {
         let request = proto::BlockRangeRequest { height, descendant_count: (last_height - height) as u32 };
         let call = |mut stub: Stub| async move { stub.get_block_range(request).await };
-        let proof: BlockProof =
-            borsh::from_slice(&self.call_replica(replica, call).await.ok()?.block_proof).ok()?;
-        (proof.verify_summary_chain().ok()?.height == height).then_some(proof)
+        let proof =
+            borsh::from_slice::<BlockProof>(&self.call_replica(replica, call).await?.block_proof).ok();
+        proof
+            .filter(|proof| proof.verify_summary_chain().is_ok_and(|first| first.height == height))
+            .ok_or_else(|| report_broken_chain(replica, height))
     }
 
     /// Returns whether the summaries that `replica` has prove that `summary`, of the closed `epoch`, is final.
@@ -91,7 +105,7 @@ impl Group {
         let closing = &epochs.get_proofs().get(epoch as usize)?.certificate;
         let distant_height = summary.height.checked_add(FINALITY_DEPTH)?;
         if distant_height < self.find_closing_ancestor(closing, summary.height).0
-            && let Some(proof) = self.fetch_summaries(replica, summary.height, distant_height).await
+            && let Ok(proof) = self.fetch_summaries(replica, summary.height, distant_height).await
             && proof.summaries[0] == summary
             && proof.certificate.block.height >= distant_height
             && !epochs.rests_on_retired_keys(&proof.certificate)
@@ -99,7 +113,7 @@ impl Group {
         {
             return Some(true);
         }
-        self.check_closing_ancestor(replica, closing, summary).await
+        self.check_closing_ancestor(replica, closing, summary).await.ok()
     }
 
     /// Returns the height and the digest of the lowest summary from `min_height` on that is known to lead to `closing`.
@@ -109,20 +123,21 @@ impl Group {
         ancestor.unwrap_or((closing.block.height, closing.summary))
     }
 
-    /// Returns whether `summary` leads to that of `closing`, or `None` if `replica` proves neither.
+    /// Returns whether `summary` leads to that of `closing`. Fails if `replica` proves neither.
     pub async fn check_closing_ancestor(
         &self,
         replica: ReplicaId,
         closing: &Certificate,
         summary: DeliverySummary,
-    ) -> Option<bool> {
+    ) -> Result<bool, ReplicaFailure> {
         let (mut proven_height, mut proven_digest) = self.find_closing_ancestor(closing, summary.height);
         while proven_height > summary.height {
             let height = summary.height.max(proven_height.saturating_sub(MAX_DESCENDANT_COUNT.into()));
             let summaries = self.fetch_summaries(replica, height, proven_height).await?.summaries;
             summaries
                 .get((proven_height - height) as usize)
-                .filter(|last| last.compute_digest() == proven_digest)?;
+                .filter(|last| last.compute_digest() == proven_digest)
+                .ok_or_else(|| report_broken_chain(replica, height))?;
             (proven_height, proven_digest) = (height, summaries[0].compute_digest());
             if height > summary.height {
                 let (mut ancestors, mut is_kept) = (lock(&self.closing_ancestors), false);
@@ -135,7 +150,7 @@ impl Group {
                 ancestors.insert((closing.summary, height), proven_digest);
             }
         }
-        Some(proven_digest == summary.compute_digest())
+        Ok(proven_digest == summary.compute_digest())
     }
 
     async fn confirm_summary(&self, summary: DeliverySummary) -> Confirmation {

@@ -22,7 +22,7 @@ use crate::{
     Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
     epochs::EPOCH_CHECK_LIFETIME,
     group::{Group, get_unix_ms},
-    log_position::LogPosition,
+    log_position::{BlockStatus, LogPosition},
     proto,
     query::{find_established_refusal, shuffle_members},
     reads::verify_page,
@@ -32,8 +32,8 @@ use crate::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The limit of the timeout on a link that is too slow for a page.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
-/// How long a member that times out is retried for history that a quorum has pruned. Cancelled pages delay a retry.
-const ARCHIVE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(2);
+/// How long a member that fails is retried for history that others have pruned. It may be an archive that restarts.
+const ARCHIVE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(3);
 /// The messages per page after each round of the longest timeouts. 0 selects full pages.
 const PAGE_LIMITS: [u32; 6] = [0, 256, 64, 16, 4, 1];
 /// A stream that delivers this many pages per timeout returns to the previous limit.
@@ -152,8 +152,6 @@ pub struct Subscription {
     next_index: u64,
     /// The value of `next_index` when this round began.
     round_index: u64,
-    /// The last timeout of this round.
-    round_timeout: Option<ReplicaFailure>,
     /// The value of `next_index` for which a possible archive is retried, and when those retries end.
     archive_deadline: Option<(u64, Instant)>,
     /// A block that holds the message before `next_index`, or follows it.
@@ -161,7 +159,7 @@ pub struct Subscription {
     /// The recoveries up to this one are known to have kept `position`.
     checked_recovery: Option<RecoveryId>,
     /// Returns the newest recovery at its start, and whether the log holds `position`.
-    position_check: JoinSet<(Option<RecoveryId>, Result<bool, ClientError>)>,
+    position_check: JoinSet<(Option<RecoveryId>, Result<BlockStatus, ClientError>)>,
     source: Option<Source>,
     /// The epoch of this round, in which each member is tried once.
     membership: Arc<Membership>,
@@ -192,7 +190,6 @@ impl Client {
             group: self.group.clone(),
             next_index: from_index,
             round_index: from_index,
-            round_timeout: None,
             archive_deadline: None,
             position: None,
             checked_recovery: membership.last_recovery,
@@ -236,8 +233,8 @@ impl Subscription {
     ///
     /// # Errors
     /// If the history is pruned, replaced, or served only without sufficient proof, `f + 1` members refuse the client, or every
-    /// member has failed and the group was never reached. History that a quorum has pruned is unavailable while
-    /// another member times out. Otherwise the subscription waits through outages.
+    /// member has failed and the group was never reached. History that members have pruned is unavailable once
+    /// another member has failed for 72 s. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
             self.check_position().await?;
@@ -296,14 +293,28 @@ impl Subscription {
                 });
             }
             match self.position_check.join_next().await {
-                Some(Ok((recovery, Ok(true)))) => self.checked_recovery = recovery,
-                Some(Ok((_, Ok(false)))) => return Err(error),
+                Some(Ok((recovery, Ok(BlockStatus::Kept)))) => {
+                    (self.checked_recovery, self.archive_deadline) = (recovery, None)
+                }
+                Some(Ok((_, Ok(BlockStatus::Replaced)))) => return Err(error),
+                Some(Ok((_, Ok(BlockStatus::Undecided(failures))))) => {
+                    self.check_archive_deadline(failures)?
+                }
                 Some(Ok((_, Err(error @ ClientError::Unavailable(_))))) => self.outage = Some(error),
                 Some(Ok((_, Err(error)))) => return Err(error),
                 _ => return Err(ClientError::Closed),
             }
         }
         Ok(())
+    }
+
+    /// Fails once possible archives have been retried for `ARCHIVE_TIMEOUT`, so that a hostile member cannot hold the caller.
+    fn check_archive_deadline(&mut self, failures: Failures) -> Result<(), ClientError> {
+        self.archive_deadline.take_if(|(index, _)| *index != self.next_index);
+        let (_, deadline) =
+            *self.archive_deadline.get_or_insert((self.next_index, Instant::now() + ARCHIVE_TIMEOUT));
+        let error = self.outage.insert(ClientError::Unavailable(failures));
+        if Instant::now() < deadline { Ok(()) } else { Err(error.clone()) }
     }
 
     fn record_page(&mut self, message_count: usize, position: Option<LogPosition>) {
@@ -371,9 +382,6 @@ impl Subscription {
             self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
             self.silent_members = MemberSet::EMPTY;
         }
-        if failure.is_timeout() {
-            self.round_timeout = Some(failure.clone());
-        }
         self.failures.record_failure(failure);
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
         if failing_since.elapsed() >= STALL_TIMEOUT || self.has_every_member_failed() {
@@ -412,14 +420,16 @@ impl Subscription {
         if !Arc::ptr_eq(&membership, &self.membership) {
             (error, self.failures) = Default::default();
         }
-        if let (Some(ClientError::Pruned(_)), Some(timeout)) = (&error, self.round_timeout.take()) {
-            // The member that timed out may be an archive behind a slow link.
-            (self.stall_timeout, self.limit_index) = (MAX_STALL_TIMEOUT, PAGE_LIMITS.len() - 1);
-            self.failures.record_failure(timeout);
-            self.archive_deadline.take_if(|(index, _)| *index != self.next_index);
-            let (_, deadline) =
-                *self.archive_deadline.get_or_insert((self.next_index, Instant::now() + ARCHIVE_TIMEOUT));
-            error = (Instant::now() >= deadline).then(|| ClientError::Unavailable(self.failures.clone()));
+        if matches!(error, Some(ClientError::Pruned(_)))
+            && self.failures.count_refusals(ErrorCode::Pruned) < membership.members.len()
+        {
+            if self.failures.iter().any(|failure| failure.kind == FailureKind::Unproven) {
+                error = Some(ClientError::Unavailable(self.failures.clone()));
+            } else {
+                // An archive may be behind a slow link.
+                (self.stall_timeout, self.limit_index) = (MAX_STALL_TIMEOUT, PAGE_LIMITS.len() - 1);
+                error = self.check_archive_deadline(self.failures.clone()).err();
+            }
         }
         self.untried = shuffle_members(&membership);
         self.membership = membership;

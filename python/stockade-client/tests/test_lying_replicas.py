@@ -325,7 +325,7 @@ def test_resubmission_gets_the_receipt_of_the_only_archive(create_mocked_client,
     expected = client.submit_message(message := client.create_message(b"archived"))
     handlers = create_refusing_handler(pb.ERROR_CODE_PRUNED)
     assert create_mocked_client(handlers, replicas=range(3)).submit_message(message) == expected
-    for last_code in (pb.ERROR_CODE_PRUNED, pb.ERROR_CODE_UNAVAILABLE, pb.ERROR_CODE_EXPIRED):
+    for last_code in (pb.ERROR_CODE_PRUNED, pb.ERROR_CODE_EXPIRED):
         with pytest.raises(PrunedError):
             create_mocked_client({**handlers, 3: create_refusing_handler(last_code)}, range(4)).submit_message(message)
 
@@ -340,7 +340,32 @@ def abort_without_error_code(forward, request, context):
     context.abort(grpc.StatusCode.UNAVAILABLE, "Socket closed")
 
 
-@pytest.mark.parametrize("handle_archive_call", [withhold_response, abort_without_error_code])
+def report_unavailable(forward, request, context):
+    abort_call(context, "unavailable", "catching up")
+
+
+def report_busy(forward, request, context):
+    abort_call(context, "busy", "max_unsent_bytes is reached")
+
+
+@pytest.mark.parametrize("fail_call", [abort_without_error_code, report_unavailable, report_busy])
+def test_history_is_not_pruned_while_the_archive_fails(create_mocked_client, fail_call):
+    def handle_archive_call(forward, request, context):
+        return fail_call(forward, request, context) if is_failing else forward(request)
+
+    is_failing, handlers = True, dict.fromkeys(["Read", "Lookup", "Subscribe"], report_pruned)
+    client = create_mocked_client(handlers | {3: dict.fromkeys(handlers, handle_archive_call)}, range(4))
+    with pytest.raises(UnavailableError):
+        client.read_messages()
+    with pytest.raises(UnavailableError):
+        client.lookup_message(client.create_message(b"archived"))
+    subscription = client.subscribe()
+    assert subscription.receive_messages(timeout_s=2) == []
+    is_failing = False
+    assert next(subscription).index == 0
+
+
+@pytest.mark.parametrize("handle_archive_call", [withhold_response, abort_without_error_code, report_unavailable])
 def test_resubmission_waits_for_the_archive_without_repeating_refused_uploads(
     create_mocked_client, handle_archive_call
 ):

@@ -163,3 +163,43 @@ def test_certificate_of_a_recovery_reveals_it_and_an_archive_proves_a_kept_block
     assert confirm_block(reader._connections, reader._checker, position)
     replaced = position._replace(summary=position.summary._replace(digest=bytes(32)))
     assert not confirm_block(reader._connections, reader._checker, replaced)
+
+    handlers = dict.fromkeys(["GetBlock", "GetBlockRange"], refuse_as_pruned)
+    reader = create_mocked_client(handlers, range(4), group)
+    reader.refresh_epochs()
+    assert not confirm_block(reader._connections, reader._checker, position)
+
+
+def test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery(
+    create_group, create_mocked_client, tmp_path
+):
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    group.wait_until_ready()
+    handlers = dict.fromkeys(["GetBlock", "GetBlockRange"], refuse_as_pruned)
+    reader = create_mocked_client(handlers, range(1, 4), group, stall_timeout_s=1)
+    subscription = reader.subscribe()
+    with Client(group.group_file) as writer:
+        height = writer.submit_message(b"kept", entry=0).height
+        assert next(subscription).payload == b"kept"
+        while writer.submit_message(b"later", entry=0).height < height + 4:
+            pass
+    group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    recover_group(group, backup)
+    group.wait_until_ready()
+    deadline = time.monotonic() + 60
+    while reader.group.last_recovery == (0, 0):
+        assert time.monotonic() < deadline, "the client did not learn the recovery"
+        with contextlib.suppress(UnavailableError):
+            reader.refresh_epochs()
+    group.kill_replica(0)
+    assert subscription.receive_messages(timeout_s=2) == [] and subscription.outage
+    with pytest.raises(UnavailableError, match=r"replicas \[0\]"):
+        next(subscription)
+    group.start_replicas([0])
+    messages, deadline = [], time.monotonic() + 60
+    while not messages:
+        assert time.monotonic() < deadline, "the archive did not prove the block"
+        with contextlib.suppress(UnavailableError):
+            messages = subscription.receive_messages()
+    assert messages[0].index == 1

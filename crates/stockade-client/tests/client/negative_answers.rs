@@ -85,7 +85,7 @@ async fn one_member_cannot_name_the_cause_of_an_outage() {
 }
 
 #[tokio::test]
-async fn history_is_pruned_only_if_a_quorum_lacks_it_and_no_member_serves_it() {
+async fn history_is_pruned_only_if_every_member_lacks_it() {
     let (group, message) = start_with_message(&[PRUNED; 3]);
     let client = group.create_client(ClientConfig::default());
     assert_eq!(client.read_messages(0, 1).await.unwrap()[0].message, message);
@@ -94,7 +94,7 @@ async fn history_is_pruned_only_if_a_quorum_lacks_it_and_no_member_serves_it() {
     group.lock_log().behaviors[2..].fill(UNAVAILABLE);
     assert!(matches!(client.read_messages(0, 1).await, Err(ClientError::Unavailable(_))));
 
-    group.lock_log().behaviors[2] = PRUNED;
+    group.lock_log().behaviors.fill(PRUNED);
     for error in [
         client.read_messages(0, 1).await.unwrap_err(),
         client.lookup_message(message.get_id(), None).await.unwrap_err(),
@@ -231,14 +231,51 @@ async fn resubmission_waits_for_the_archive_without_repeating_refused_uploads() 
     assert!(outcome.attempt_count <= 4, "attempt_count is {} for 4 members", outcome.attempt_count);
 }
 
+/// Replica 0 is the only archive, and fails every call.
+async fn check_history_is_not_pruned(group: &MockGroup, message: &Message) {
+    let client =
+        group.create_client(ClientConfig { submit_timeout: Duration::from_secs(3), ..Default::default() });
+    let mut subscription = client.subscribe(0);
+    let (read, lookup, poll, outcome) = tokio::join!(
+        client.read_messages(0, 1),
+        client.lookup_message(message.get_id(), None),
+        tokio::time::timeout(Duration::from_secs(3), subscription.receive_messages()),
+        submit_to_first_replica(&client),
+    );
+    assert!(matches!(read, Err(ClientError::Unavailable(_))), "{read:?}");
+    assert!(matches!(lookup, Err(ClientError::Unavailable(_))), "{lookup:?}");
+    assert!(poll.is_err(), "{poll:?}");
+    assert!(matches!(outcome.result, Err(ClientError::OutcomeUnknown { .. })), "{outcome:?}");
+}
+
 #[tokio::test]
-async fn resubmission_is_pruned_when_the_last_member_refuses_connections() {
-    let mut group = MockGroup::start(&[Behavior::Honest, PRUNED, PRUNED, PRUNED]);
+async fn history_is_not_pruned_while_the_archive_refuses_connections() {
+    let (mut group, message) = start_with_message(&[Behavior::Honest, PRUNED, PRUNED, PRUNED]);
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     group.api_addresses.first_entry().unwrap().insert(socket.local_addr().unwrap().to_string());
-    let result = submit_to_first_replica(&group.create_client(ClientConfig::default())).await.result;
-    assert!(matches!(result, Err(ClientError::Pruned(_))), "{result:?}");
+    check_history_is_not_pruned(&group, &message).await;
+}
+
+#[tokio::test]
+async fn history_is_not_pruned_while_the_archive_is_busy_or_unavailable() {
+    for code in [ErrorCode::Busy, ErrorCode::Unavailable] {
+        let (group, message) = start_with_message(&[Behavior::Refuse(code), PRUNED, PRUNED, PRUNED]);
+        check_history_is_not_pruned(&group, &message).await;
+    }
+}
+
+/// A keep-alive timeout also ends a call without an error code.
+#[tokio::test]
+async fn subscription_retries_an_archive_whose_call_ends_without_an_error_code() {
+    let (group, expected) = start_with_message(&[Behavior::MalformedStatus, PRUNED, PRUNED, PRUNED]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    while group.lock_log().subscription_limits.len() <= 4 {
+        let poll = tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages()).await;
+        assert!(poll.is_err(), "{poll:?}");
+    }
+    group.lock_log().behaviors[0] = Behavior::Honest;
+    assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected);
 }
 
 #[tokio::test]

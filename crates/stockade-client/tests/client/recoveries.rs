@@ -156,7 +156,6 @@ async fn subscription_fails_if_the_certificate_of_a_recovery_proves_a_block_that
 }
 
 #[tokio::test]
-#[should_panic(expected = "a kept block is reported as replaced")]
 async fn subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a_recovery() {
     let group = MockGroup::start(&[]);
     group.lock_log().append_block(1, &[]);
@@ -173,4 +172,26 @@ async fn subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a
     group.lock_log().unavailable_replicas.clear();
     assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
     assert!(result.is_err(), "a kept block is reported as replaced");
+}
+
+#[tokio::test]
+async fn subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_after_a_recovery() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().append_block(1, &[]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+    {
+        let mut log = group.lock_log();
+        log.truncate_log(0);
+        (0..5).for_each(|_| log.append_block(0, &[]));
+        log.recover_from_height(5);
+        log.append_block(2, &[]);
+        (log.pruned_replicas, log.unavailable_replicas) = (vec![0, 1, 2], vec![3]);
+    }
+    let error = subscription.receive_messages().await.unwrap_err();
+    assert!(matches!(error, ClientError::Unavailable(_)), "{error}");
+    assert!(error.to_string().contains("replica 3"), "{error}");
+    group.lock_log().unavailable_replicas.clear();
+    let expected = ClientError::HistoryReplaced { height: 1, next_index: 1 };
+    assert_eq!(subscription.receive_messages().await, Err(expected));
 }

@@ -417,7 +417,7 @@ class Connections:
             height = max(summary.height, proven_height - MAX_DESCENDANT_COUNT)
             summaries, _ = self._fetch_summaries(replica, height, proven_height, deadline)
             if summaries[proven_height - height].digest != proven_digest:
-                return False
+                raise VerificationError(f"the summary at height {proven_height} does not lead to the closing block")
             proven_height, proven_digest = height, summaries[0].digest
             if height > summary.height:
                 with self._certificate_lock:

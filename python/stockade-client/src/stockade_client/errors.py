@@ -50,7 +50,7 @@ class UnavailableError(StockadeError):
 
 
 class PrunedError(StockadeError):
-    """A quorum of members has deleted the requested part of the log or result, and no member has served it."""
+    """Every member lacks the requested part of the log, or a quorum has deleted a service's result."""
 
 
 class HistoryReplacedError(StockadeError):

@@ -1,6 +1,5 @@
 """Why single replicas gave no usable answer. A failure's code and text can be a hostile replica's choice."""
 
-import re
 from collections import defaultdict
 from typing import Any
 
@@ -16,7 +15,6 @@ ERROR_CODE_NAMES = {value: name.removeprefix("ERROR_CODE_").lower() for name, va
 CONNECTION_CODES = ("unreachable", "connection_lost", "group_mismatch", "forbidden")
 # gRPC's texts for a call that never had a connection.
 UNREACHABLE_PREFIXES = ("failed to connect to all addresses", "DNS resolution failed", "errors resolving")
-TIMEOUT_PATTERN = re.compile("timeout|timed out", re.IGNORECASE)
 
 
 class ReplicaError(Exception):
@@ -25,10 +23,6 @@ class ReplicaError(Exception):
     def __init__(self, code: str, detail: str) -> None:
         super().__init__(f"{code} ({detail[:MAX_DETAIL_LENGTH]!r})")
         self.code = code
-        # Of the call or of its connection. Queued pages can delay a keep-alive reply.
-        self.is_timeout = code in ("timeout", "stalled") or (
-            code in ("unreachable", "connection_lost") and bool(TIMEOUT_PATTERN.search(detail))
-        )
 
 
 REPLICA_ERRORS = (ReplicaError, grpc.RpcError, VerificationError)

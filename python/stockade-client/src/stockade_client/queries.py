@@ -1,8 +1,8 @@
 """Asks members until an answer is established.
 
 Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and only
-once a check that started after them has confirmed that epoch as current. A refusal such as `pruned` is believed only if
-no member can still answer, because members can retain different histories.
+once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
+states that it lacks it, because any member can be an archive.
 A quorum of equal claims about an immutable answer replaces the check: both fail only if that whole quorum is hostile.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
@@ -206,7 +206,8 @@ class QueryRun(Generic[T, Claim]):
             if is_refusal_established(failures, code, negative_count, epoch):
                 if code == "pruned" and list_claimants(failures, "unproven"):
                     return Established(UnavailableError(self._describe_outcome("served without sufficient proof")))
-                if code == "pruned" and query.HAS_PROOFS and any(error.is_timeout for error in failures.values()):
-                    return Established(UnavailableError(self._describe_outcome("a possible archive timed out")))
+                answer_count = len(list_claimants(failures, code)) + negative_count
+                if code == "pruned" and query.HAS_PROOFS and answer_count < len(epoch.members):
+                    return Established(UnavailableError(self._describe_outcome("a possible archive has failed")))
                 return Established(error_type(self._describe_outcome(code)))
         return None

@@ -10,8 +10,8 @@ from .calls import CallSet
 from .codec import Epoch, Summary
 from .connections import Connections, LogPosition
 from .epochs import EpochChecker
-from .errors import ExpiredError, VerificationError
-from .failures import REPLICA_ERRORS, ReplicaError, convert_error
+from .errors import ExpiredError, VerificationError, UnavailableError
+from .failures import REPLICA_ERRORS, ReplicaError, convert_error, describe_failures
 from .group import decode_block_proof
 from .hashing import verify_multiproof
 from .messages import MAX_NONCE_BYTES, LogMessage, Message, compute_message_id
@@ -124,15 +124,27 @@ class SummaryQuery(Query[bool | None, bool | None]):
         return len(epoch.members)
 
 
+class ArchiveUnavailableError(UnavailableError):
+    """Members have pruned a block, and another one, which may be an archive, has failed."""
+
+
 def check_archives(connections: Connections, position: LogPosition) -> bool:
-    """Return whether a member proves that the block leads to the closing block of its epoch."""
-    timeout_s = connections.options.timeout_s
+    """Return whether a member proves that the block leads to the closing block of its epoch.
+
+    Without a proof of either answer, raise `ArchiveUnavailableError` unless every member has pruned the block.
+    """
+    timeout_s, members = connections.options.timeout_s, connections.group.get_newest_epoch().members
     calls = CallSet(lambda replica: connections.check_descendants(replica, position, timeout_s, accepts_attested=False))
-    for member in connections.group.get_newest_epoch().members:
+    failures = {member.replica: ReplicaError("timeout", f"no answer within {timeout_s} s") for member in members}
+    for member in members:
         calls.start_call(member.replica)
     while calls.open_count and (received := calls.receive_result(timeout_s)):
-        if received[1] is True:
-            return True
+        replica, result = received
+        if not isinstance(result, ReplicaError):
+            return result
+        failures[replica] = result
+    if any(error.code != "pruned" for error in failures.values()):
+        raise ArchiveUnavailableError(f"block at height {position.summary.height}: {describe_failures(failures)}")
     return False
 
 

@@ -54,8 +54,6 @@ FINAL_ERRORS: dict[str, type[StockadeError]] = {
 }
 # A correct replica that gives one of these codes has not admitted the message.
 UNADMITTED_CODES = {*FINAL_ERRORS, "busy", "unavailable", "unreachable", "group_mismatch", "forbidden"}
-# A member whose last failure has one of these codes may still return the receipt of a message that it has not refused.
-INCONCLUSIVE_CODES = {*FINAL_ERRORS, "busy", "outcome_unknown", "connection_lost"}
 
 
 class ChunkSubmission:
@@ -291,10 +289,7 @@ class ChunkSubmission:
 
     def _may_be_retained(self, tag: int) -> bool:
         """Return whether a member that has not refused the message may be an archive that can return its receipt."""
-        failed = {replica for replica, error in self._failures.items() if error.code not in INCONCLUSIVE_CODES}
-        failed -= {replica for replica, error in self._failures.items() if error.is_timeout}
-        failed -= {stream.replica for stream in self._attempts}
-        return bool({member.replica for member in self._epoch.members} - self._list_claimants(tag) - failed)
+        return bool({member.replica for member in self._epoch.members} - self._list_claimants(tag))
 
     def _settle_claims(self, deadline: float) -> None:
         """Fail the messages whose refusal is established. Others are retried until they are saved or have expired."""

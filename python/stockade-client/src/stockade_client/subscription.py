@@ -18,9 +18,11 @@ from .errors import ClosedError, HistoryReplacedError, PrunedError, UnavailableE
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
 from .queries import is_refusal_established
-from .reads import confirm_block, get_end_index, verify_page
+from .reads import ArchiveUnavailableError, confirm_block, get_end_index, verify_page
 
 MAX_STALL_TIMEOUT_FACTOR = 8
+# A member that fails is retried for this multiple of `stall_timeout_s` for history that others have pruned.
+ARCHIVE_TIMEOUT_FACTOR = 3 * MAX_STALL_TIMEOUT_FACTOR
 # The messages per page after each round of the longest timeouts. 0 selects full pages.
 PAGE_LIMITS = (0, 256, 64, 16, 4, 1)
 # A stream that delivers this many pages per timeout returns to the previous limit.
@@ -37,8 +39,6 @@ class Subscription:
         self._stream_index = from_index
         # The value of `_stream_index` when this round began.
         self._round_index = from_index
-        # The timeouts of this round.
-        self._round_timeouts: Failures = {}
         # The value of `_stream_index` for which a possible archive is retried, and when those retries end.
         self._retried_index: int | None = None
         self._archive_deadline = 0.0
@@ -154,17 +154,28 @@ class Subscription:
                     f"a recovery of the group may have abandoned the block at height {position.summary.height}; "
                     f"the indexes below {self._stream_index} may now hold other messages"
                 )
+        except ArchiveUnavailableError as error:
+            time.sleep(RETRY_DELAY_S)
+            self._check_archive_deadline(UnavailableError(str(error)))
+            return
         except UnavailableError as error:
             self._outage = error
             return
-        self._checked_recovery = recovery
+        self._checked_recovery, self._retried_index = recovery, None
+
+    def _check_archive_deadline(self, error: UnavailableError) -> None:
+        """Raise `error` once the retries of possible archives end, so that a hostile member cannot hold the caller."""
+        if self._retried_index != self._stream_index:
+            timeout_s = ARCHIVE_TIMEOUT_FACTOR * self._connections.options.stall_timeout_s
+            self._retried_index, self._archive_deadline = self._stream_index, time.monotonic() + timeout_s
+        self._outage = error
+        if time.monotonic() >= self._archive_deadline:
+            raise error
 
     def _record_failure(self, replica: int, error: ReplicaError) -> None:
         connections, now = self._connections, time.monotonic()
         connections.record_failure(replica, error)
         self._failures[replica] = error
-        if error.is_timeout:
-            self._round_timeouts[replica] = error
         if error.code == "stalled" and not self._has_received_page:
             self._silent_replicas.add(replica)
             # The member may have moved or been replaced.
@@ -187,21 +198,17 @@ class Subscription:
 
     def _end_round(self) -> None:
         self._tried_replicas.clear()
-        timeouts, self._round_timeouts = self._round_timeouts, {}
         # Every member has been asked for this index. One that sends only empty pages has no failure.
         is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
         if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
             if self._checker.confirm_epoch(0) and self._connections.group.get_newest_epoch() is self._epoch:
-                # One member may serve the history without sufficient proof, or be an archive behind a slow link.
-                is_unproven = bool(list_claimants(self._failures, "unproven"))
-                if timeouts and self._retried_index != self._stream_index:
-                    # The pages of the cancelled stream can delay the first retry.
-                    timeout_s = 2 * MAX_STALL_TIMEOUT_FACTOR * self._connections.options.stall_timeout_s
-                    self._retried_index, self._archive_deadline = self._stream_index, time.monotonic() + timeout_s
-                if is_unproven or not timeouts or time.monotonic() >= self._archive_deadline:
-                    error_type = UnavailableError if is_unproven or timeouts else PrunedError
-                    causes = describe_failures(self._failures | timeouts)
-                    raise error_type(f"subscription from index {self._stream_index}: {causes}")
+                description = f"subscription from index {self._stream_index}: {describe_failures(self._failures)}"
+                if len(list_claimants(self._failures, "pruned")) == len(self._epoch.members):
+                    raise PrunedError(description)
+                if list_claimants(self._failures, "unproven"):
+                    raise UnavailableError(description)
+                self._check_archive_deadline(UnavailableError(description))
+                # An archive may be behind a slow link.
                 self._timeout_factor, self._limit_index = MAX_STALL_TIMEOUT_FACTOR, len(PAGE_LIMITS) - 1
         else:
             self._checker.refresh_epoch()
@@ -210,7 +217,7 @@ class Subscription:
     def _select_replica(self) -> int:
         while True:
             if (epoch := self._connections.group.get_newest_epoch()) is not self._epoch:
-                self._epoch, self._failures, self._round_timeouts, self._tried_replicas = epoch, {}, {}, set()
+                self._epoch, self._failures, self._tried_replicas = epoch, {}, set()
             for replica in self._connections.rank_replicas():
                 if replica not in self._tried_replicas:
                     self._tried_replicas.add(replica)
