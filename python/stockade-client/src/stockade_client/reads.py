@@ -10,7 +10,7 @@ from .calls import CallSet
 from .codec import Epoch, Summary
 from .connections import Connections, LogPosition
 from .epochs import EpochChecker
-from .errors import ExpiredError, VerificationError, UnavailableError
+from .errors import ExpiredError, UnavailableError, VerificationError
 from .failures import REPLICA_ERRORS, ReplicaError, convert_error, describe_failures
 from .group import decode_block_proof
 from .hashing import verify_multiproof
