@@ -10,7 +10,9 @@ Found by a model tester of the clients. Long after a lossless recovery, every su
 
 **Test.** `subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_archive_proves_it` replaces a test that expected the false error. Python has `test_certificate_of_a_recovery_reveals_it_and_an_archive_proves_a_kept_block`.
 
-**Open.** A model tester of the fixes started the only archive 15 s after the other members, and got the error again. A client does not know which members are archives.
-If it waited for every member, one that is down or hostile would hide a true loss without end, also in a group without an archive. `Pruned` would hide it too. Neither was built.
-The error now says that the block may be abandoned, and the next call on the subscription repeats the check.
-Expected failure: `subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a_recovery`.
+**Second find.** A model tester of the fixes started the only archive 15 s after the other members, and got the error again, because a failed member counted as one without the block.
+The error now needs a proof of the loss, or `pruned` from every member. Otherwise the subscription retries for 72 s and then fails as `unavailable`, so that a member that is down or hostile cannot hold it. The next call repeats the check.
+The cost is that such a member turns a true loss into `unavailable` in a group without an archive. The subscription delivers nothing in either case.
+
+Tests: `subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a_recovery`, `subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_after_a_recovery` and
+`test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery`. In the tester's case on real processes, both clients now deliver all 8,000 messages.

@@ -9,5 +9,7 @@ The timeouts of a connection attempt, a read and a subscription are still recogn
 
 **Cost.** One more connection attempt before `pruned` after a member has crashed. A hostile member that ends every stream causes `outcome_unknown`, as a silent one does.
 
-**Test.** `resubmission_is_not_pruned_when_the_stream_to_the_archive_is_lost`, `unanswered_tls_handshake_is_a_timeout` and `test_resubmission_waits_for_the_archive_without_repeating_refused_uploads`.
+**Test.** `resubmission_is_not_pruned_when_the_stream_to_the_archive_is_lost` and `test_resubmission_waits_for_the_archive_without_repeating_refused_uploads`.
 On real processes, all 11 resubmissions of each client end as `outcome_unknown`.
+
+[A later fix](bug-false-pruned-while-archive-fails.md) made every failure inconclusive, and removed the matching of texts.

@@ -18,3 +18,5 @@ A member that refuses connections or replies `unavailable` still does not preven
 **Test.** `subscription_retries_an_archive_that_timed_out`, `history_is_unavailable_while_the_archive_times_out` and `resubmission_gets_the_receipt_of_the_only_archive`, in both clients.
 On real processes, both subscriptions follow the archive at the link's rate, and all 16 resubmissions get the receipt.
 Against an earlier build that does not limit a socket's unsent bytes, cancelled pages delayed the retries: Rust ended as `unavailable`, and Python advanced slowly.
+
+[A later fix](bug-false-pruned-while-archive-fails.md) made every failure inconclusive.

@@ -36,4 +36,6 @@ Test: `page_that_an_eviction_admits_does_not_postpone_the_next_eviction`.
 
 **Fifth find.** A model tester of the API added one live subscription. Its small pages counted as a busy link, so pages that paused for under 10 s were never evicted, and a replay took over 60 s.
 Pages of one chunk no longer count, and the replay takes 0.3 s. Test: `paused_page_is_evicted_beside_small_live_pages`.
-Larger live pages still have that effect: `paused_page_is_evicted_beside_large_live_pages` is an expected failure.
+Larger live pages had the same effect. A chunk now counts only if its page was loaded at least 500 ms earlier. That one rule replaces those of the fourth and fifth finds.
+Beside live messages of 100 kB, the replay takes 0.4 s instead of over 60 s. In six cases with 16 to 48 subscribers on a shared link of 0.15 to 2 MB/s, one run each, none delivered less than before.
+Test: `paused_page_is_evicted_beside_large_live_pages`.

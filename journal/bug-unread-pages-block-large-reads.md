@@ -4,6 +4,12 @@ Found by a model tester of the API, on real processes. Four clients each request
 
 **Cause.** Unary responses are never evicted, and the reserve of `max_unsent_bytes` admits only 256 KiB per client. On loopback the socket accepted whole responses until `TCP_NOTSENT_LOWAT` was set; other links always had the bug.
 
-**Open.** No fix was attempted. A unary page could be evicted and read again, as a subscription's is.
+**Fix.** A connection is closed if `max_unsent_bytes` refuses a request while no 64 KiB of one of its large responses were taken for `request_timeout_ms`. Other streams of that connection do not postpone this.
+Evicting the page instead would have needed a repeatable encoding of every unary response.
 
-**Test.** `client_reads_a_large_message_beside_unread_pages_of_other_clients`, an expected failure.
+**Cost.** Such a client has 10 s instead of 60 s to continue reading, and its other calls on that connection end too. Each connection wakes once per second.
+
+**Test.** `client_reads_a_large_message_beside_unread_pages_of_other_clients` and `unread_page_is_kept_while_no_request_is_refused`. On real processes, the fifth client gets its messages after 8.4 s, instead of none in 40 s.
+
+**Open.** Four clients that read slowly, or request the page again, still hold that room. A replica cannot tell them from correct clients on slow links, so it would have to send a message without holding it in memory.
+Expected failure: `client_reads_a_large_message_beside_slowly_read_pages_of_other_clients`.

@@ -399,9 +399,10 @@ impl Subscription {
         let pruned_error =
             find_established_refusal(ErrorCode::Pruned, &self.failures, 0, &self.membership.thresholds)
                 .filter(|_| self.round_index == self.next_index);
+        let may_be_retained = self.failures.count_refusals(ErrorCode::Pruned) < self.membership.members.len();
         if self.has_every_member_failed() || pruned_error.is_some() {
             if self.has_reached_group && self.epoch_check.is_empty() {
-                let max_age = if pruned_error.is_some() { Duration::ZERO } else { EPOCH_CHECK_LIFETIME };
+                let max_age = if may_be_retained { EPOCH_CHECK_LIFETIME } else { Duration::ZERO };
                 let group = self.group.clone();
                 self.epoch_check.spawn(async move {
                     tokio::time::sleep(ROUND_DELAY).await;
@@ -420,9 +421,7 @@ impl Subscription {
         if !Arc::ptr_eq(&membership, &self.membership) {
             (error, self.failures) = Default::default();
         }
-        if matches!(error, Some(ClientError::Pruned(_)))
-            && self.failures.count_refusals(ErrorCode::Pruned) < membership.members.len()
-        {
+        if matches!(error, Some(ClientError::Pruned(_))) && may_be_retained {
             if self.failures.iter().any(|failure| failure.kind == FailureKind::Unproven) {
                 error = Some(ClientError::Unavailable(self.failures.clone()));
             } else {

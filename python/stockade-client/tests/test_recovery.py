@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import time
 
+import grpc
 import pytest
 from test_retired_keys import refuse_as_pruned
 
@@ -173,11 +174,17 @@ def test_certificate_of_a_recovery_reveals_it_and_an_archive_proves_a_kept_block
 def test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery(
     create_group, create_mocked_client, tmp_path
 ):
+    def handle_archive_call(forward, request, context):
+        if is_archive_down:
+            context.abort(grpc.StatusCode.UNAVAILABLE, "Socket closed")
+        return forward(request)
+
     group, backup = create_group(), tmp_path / "backup"
     group.start_replicas()
     group.wait_until_ready()
     handlers = dict.fromkeys(["GetBlock", "GetBlockRange"], refuse_as_pruned)
-    reader = create_mocked_client(handlers, range(1, 4), group, stall_timeout_s=1)
+    handlers[0], is_archive_down = dict.fromkeys(handlers, handle_archive_call), True
+    reader = create_mocked_client(handlers, range(4), group, stall_timeout_s=1)
     subscription = reader.subscribe()
     with Client(group.group_file) as writer:
         height = writer.submit_message(b"kept", entry=0).height
@@ -192,11 +199,10 @@ def test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery(
         assert time.monotonic() < deadline, "the client did not learn the recovery"
         with contextlib.suppress(UnavailableError):
             reader.refresh_epochs()
-    group.kill_replica(0)
     assert subscription.receive_messages(timeout_s=2) == [] and subscription.outage
     with pytest.raises(UnavailableError, match=r"replicas \[0\]"):
         next(subscription)
-    group.start_replicas([0])
+    is_archive_down = False
     messages, deadline = [], time.monotonic() + 60
     while not messages:
         assert time.monotonic() < deadline, "the archive did not prove the block"

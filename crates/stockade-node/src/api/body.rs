@@ -247,17 +247,23 @@ impl Drop for ActiveRequest {
     }
 }
 
+/// A response frame, whose chunks share one allocation.
+pub(super) struct UnsentFrame {
+    /// When the frame was created, or the HTTP library last finished one of its chunks.
+    pub used_at: Mutex<Instant>,
+    _charge: Charge,
+}
+
 struct UnsentChunk {
     bytes: Bytes,
     request: Arc<ActiveRequest>,
-    /// Covers the whole frame, whose chunks share one allocation.
-    charge: Arc<Charge>,
+    frame: Arc<UnsentFrame>,
 }
 
 impl UnsentChunk {
-    fn new(bytes: Bytes, request: Arc<ActiveRequest>, charge: Arc<Charge>) -> Self {
+    fn new(bytes: Bytes, request: Arc<ActiveRequest>, frame: Arc<UnsentFrame>) -> Self {
         request.connection.update_activity(|activity| activity.unsent_chunk_count += 1);
-        Self { bytes, request, charge }
+        Self { bytes, request, frame }
     }
 
     /// Removes and returns the bytes beyond [`MAX_RESPONSE_CHUNK_BYTES`].
@@ -266,7 +272,7 @@ impl UnsentChunk {
             Self::new(
                 self.bytes.split_off(MAX_RESPONSE_CHUNK_BYTES),
                 self.request.clone(),
-                self.charge.clone(),
+                self.frame.clone(),
             )
         })
     }
@@ -280,6 +286,7 @@ impl AsRef<[u8]> for UnsentChunk {
 
 impl Drop for UnsentChunk {
     fn drop(&mut self) {
+        *lock(&self.frame.used_at) = Instant::now();
         self.request.connection.update_activity(|activity| activity.unsent_chunk_count -= 1);
     }
 }
@@ -310,8 +317,12 @@ impl ResponseBody {
         let frame = ready!(frame);
         self.unpolled_charge.release_all();
         let charge_chunk = |bytes: Bytes| {
-            let charge = Arc::new(self.request.charge_response(bytes.len()));
-            UnsentChunk::new(bytes, self.request.clone(), charge)
+            let _charge = self.request.charge_response(bytes.len());
+            let frame = Arc::new(UnsentFrame { used_at: Mutex::new(Instant::now()), _charge });
+            if bytes.len() > MAX_RESPONSE_CHUNK_BYTES && !self.request.is_bidirectional {
+                self.request.connection.register_large_frame(&frame);
+            }
+            UnsentChunk::new(bytes, self.request.clone(), frame)
         };
         Poll::Ready(frame.map(|frame| Ok(frame?.map_data(charge_chunk))))
     }

@@ -33,7 +33,8 @@ pub struct ApiConfig {
     /// A submission without a receipt by then gets `outcome_unknown`.
     pub submit_timeout_ms: u64,
     /// For the handshakes and the first request's headers, and for each request body or streamed message, which
-    /// gets 1 s more per 100 kB that has arrived.
+    /// gets 1 s more per 100 kB that has arrived. Also for a large response that is not read while
+    /// `max_unsent_bytes` refuses requests.
     pub request_timeout_ms: u64,
     /// Closes a connection that has no request, or whose client takes no response data.
     pub idle_timeout_ms: u64,

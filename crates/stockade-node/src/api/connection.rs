@@ -40,7 +40,7 @@ use tokio::{
 use super::{
     Api,
     access::ClientRole,
-    body::{ActiveRequest, REQUEST_OVERHEAD_BYTES, RequestBody, ResponseBody},
+    body::{ActiveRequest, REQUEST_OVERHEAD_BYTES, RequestBody, ResponseBody, UnsentFrame},
     error::ApiError,
     grpc::{self, GrpcRouter},
     json, lock,
@@ -80,6 +80,7 @@ const MIN_REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How often a connection compares its client certificate's expiry with the clock.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const UNREAD_RESPONSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ACCEPT_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
@@ -96,6 +97,8 @@ pub(super) struct Connection {
     /// The reply to every request, if the connection is beyond a limit.
     refusal: Option<ApiError>,
     activity: Mutex<Activity>,
+    /// The response frames of more than one chunk. Bound: `client_max_unsent_bytes`.
+    large_frames: Mutex<Vec<Weak<UnsentFrame>>>,
     /// What remains of [`READ_BYTES_PER_POLL`].
     pub read_allowance_bytes: AtomicUsize,
     /// Streams whose request body waits in the HTTP library until the client takes their responses.
@@ -107,6 +110,27 @@ impl Connection {
         let mut activity = lock(&self.activity);
         update(&mut activity);
         activity.changed_at = Some(Instant::now());
+    }
+
+    pub fn register_large_frame(&self, frame: &Arc<UnsentFrame>) {
+        let mut frames = lock(&self.large_frames);
+        frames.retain(|frame| frame.strong_count() > 0);
+        frames.push(Arc::downgrade(frame));
+    }
+
+    /// Returns once `max_unsent_bytes` refuses a request while a large response has not been read for `timeout`.
+    /// Only closing the connection releases a response that the HTTP library holds.
+    async fn wait_for_blocking_response(&self, timeout: Duration) {
+        loop {
+            let refusal_count = self.client.unsent_bytes.get_shared_refusal_count();
+            sleep(UNREAD_RESPONSE_CHECK_INTERVAL).await;
+            let is_unread = |frame: Arc<UnsentFrame>| lock(&frame.used_at).elapsed() >= timeout;
+            if self.client.unsent_bytes.get_shared_refusal_count() != refusal_count
+                && lock(&self.large_frames).iter().filter_map(Weak::upgrade).any(is_unread)
+            {
+                return;
+            }
+        }
     }
 
     /// Returns once the client has sent no request, or has taken no response data, for too long.
@@ -314,6 +338,7 @@ impl Server {
             role,
             refusal,
             activity: Mutex::default(),
+            large_frames: Mutex::default(),
             read_allowance_bytes: AtomicUsize::default(),
             unread_body_count: AtomicUsize::default(),
         });
@@ -335,6 +360,7 @@ impl Server {
                 tracing::debug!(%error, "API connection failed");
             },
             () = connection.wait_until_stalled(request_timeout, idle_timeout) => {}
+            () = connection.wait_for_blocking_response(request_timeout) => {}
         }
     }
 

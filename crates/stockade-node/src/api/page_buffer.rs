@@ -26,40 +26,17 @@ use super::{
 
 /// The HTTP library holds at most two chunks of a stream.
 const CHUNK_BYTES: usize = 16 << 10;
-/// A page can be evicted once its client has taken no chunk of any page for this long. While the client's link is busy,
+/// A page can be evicted once its client has taken no chunk of a slow page for this long. While the client's link is busy,
 /// an eviction would only admit another page to share it, until no page arrives within the subscriber's timeout.
 const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A page is slow from this long after it was loaded. Earlier chunks are no evidence of a busy link: an idle link carries
+/// a whole page in that time, and the library takes the first chunks of a page that nobody reads.
+const SLOW_PAGE_AGE: Duration = Duration::from_millis(500);
 /// A page can also be evicted once no chunk of it was taken for this long.
 const PAGE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const EVICTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Pages are evicted while a limit of unsent bytes is used beyond this share.
 const EVICTION_PERCENT: usize = 50;
-
-/// When the HTTP library took chunks of any subscription of one client.
-#[derive(Default)]
-pub(super) struct ReadActivity {
-    chunk_taken_at: Option<Instant>,
-    /// The end of the last period of [`CLIENT_IDLE_TIMEOUT`] without a chunk.
-    resumed_at: Option<Instant>,
-}
-
-impl ReadActivity {
-    fn is_idle(&self) -> bool {
-        self.chunk_taken_at.is_none_or(|taken_at| taken_at.elapsed() >= CLIENT_IDLE_TIMEOUT)
-    }
-
-    fn record_chunk(&mut self, taken_at: Instant) {
-        if self.is_idle() {
-            self.resumed_at = Some(taken_at);
-        }
-        self.chunk_taken_at = Some(taken_at);
-    }
-
-    /// An idle period counts after its end too, since the library takes the first chunks of a page that nobody reads.
-    fn was_idle_after(&self, time: Instant) -> bool {
-        self.is_idle() || self.resumed_at > Some(time)
-    }
-}
 
 /// Returns a length-prefixed gRPC message.
 fn encode_page(page: &proto::Page) -> Vec<u8> {
@@ -88,14 +65,14 @@ impl AsRef<[u8]> for Chunk {
 }
 
 enum Content {
-    Loaded { message: Vec<u8>, used_at: Instant, _charges: [Charge; 2] },
+    Loaded { message: Vec<u8>, loaded_at: Instant, used_at: Instant, _charges: [Charge; 2] },
     Evicted(Digest),
 }
 
 impl Content {
     fn new(client: &ClientQuota, message: Vec<u8>, subscription_charge: Charge) -> Self {
         let _charges = [subscription_charge, client.unsent_bytes.force_charge(message.len())];
-        Self::Loaded { message, used_at: Instant::now(), _charges }
+        Self::Loaded { message, loaded_at: Instant::now(), used_at: Instant::now(), _charges }
     }
 }
 
@@ -105,8 +82,8 @@ async fn evict_when_stalled(client: Arc<ClientQuota>, content: Arc<Mutex<Content
         let mut content = lock(&content);
         let Content::Loaded { message, used_at, .. } = &*content else { return };
         let budgets = [&client.subscription_bytes, &client.unsent_bytes];
-        let is_stalled =
-            lock(&client.read_activity).was_idle_after(*used_at) || used_at.elapsed() >= PAGE_IDLE_TIMEOUT;
+        let active_at = lock(&client.slow_page_read_at).map_or(*used_at, |read_at| read_at.max(*used_at));
+        let is_stalled = active_at.elapsed() >= CLIENT_IDLE_TIMEOUT || used_at.elapsed() >= PAGE_IDLE_TIMEOUT;
         if is_stalled && budgets.iter().any(|budget| budget.is_used_beyond(EVICTION_PERCENT)) {
             *content = Content::Evicted(hash_page(message));
         }
@@ -143,13 +120,12 @@ impl PageBuffer {
     /// Returns `None` if the page is evicted.
     pub fn take_chunk(&mut self) -> Option<Bytes> {
         let mut content = lock(&self.content);
-        let Content::Loaded { message, used_at, .. } = &mut *content else { return None };
+        let Content::Loaded { message, loaded_at, used_at, .. } = &mut *content else { return None };
         let remainder = &message[message.len() - self.remaining_bytes..];
         let bytes = remainder[..remainder.len().min(CHUNK_BYTES)].to_vec();
         *used_at = Instant::now();
-        // A page of one chunk is no evidence of a busy link.
-        if message.len() > CHUNK_BYTES {
-            lock(&self.client.read_activity).record_chunk(*used_at);
+        if loaded_at.elapsed() >= SLOW_PAGE_AGE {
+            *lock(&self.client.slow_page_read_at) = Some(*used_at);
         }
         self.remaining_bytes -= bytes.len();
         if !self.is_empty() && self.eviction_task.is_empty() {
@@ -235,7 +211,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "live pages prevent the eviction")]
     async fn paused_page_is_evicted_beside_large_live_pages() {
         check_eviction_beside_live_pages(100_000).await;
     }

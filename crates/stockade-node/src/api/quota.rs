@@ -15,7 +15,7 @@ use std::{
 };
 
 use stockade_types::Digest;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     ApiConfig,
@@ -23,7 +23,6 @@ use super::{
     error::ApiError,
     lock,
     monitoring::RefusalCounts,
-    page_buffer::ReadActivity,
 };
 
 const RESERVE_DIVISOR: usize = 4;
@@ -55,12 +54,20 @@ pub(super) struct Budget {
     name: &'static str,
     limit: usize,
     used: AtomicUsize,
+    /// The checks of child budgets that this limit has failed.
+    refusal_count: AtomicUsize,
     parent: Option<Arc<Budget>>,
 }
 
 impl Budget {
     pub fn new(name: &'static str, limit: usize, parent: Option<&Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self { name, limit, used: AtomicUsize::new(0), parent: parent.cloned() })
+        Arc::new(Self {
+            name,
+            limit,
+            used: AtomicUsize::new(0),
+            refusal_count: AtomicUsize::new(0),
+            parent: parent.cloned(),
+        })
     }
 
     fn list_levels(&self) -> impl Iterator<Item = &Self> {
@@ -73,6 +80,16 @@ impl Budget {
 
     pub fn get_used(&self) -> usize {
         self.used.load(Relaxed)
+    }
+
+    fn record_refusal(&self) -> ApiError {
+        self.refusal_count.fetch_add(1, Relaxed);
+        ApiError::at_limit(self.name, self.limit)
+    }
+
+    /// Returns how often the parent's limit has refused any client.
+    pub fn get_shared_refusal_count(&self) -> usize {
+        self.parent.as_ref().map_or(0, |parent| parent.refusal_count.load(Relaxed))
     }
 
     /// Returns whether more than `percent` of the limit or of the parent's limit is used.
@@ -95,7 +112,7 @@ impl Budget {
             apply_percent(self.get_unreserved_limit(parent))
         };
         if parent.get_used() + amount > open_limit {
-            return Err(ApiError::at_limit(parent.name, parent.limit));
+            return Err(parent.record_refusal());
         }
         Ok(())
     }
@@ -118,7 +135,7 @@ impl Budget {
     pub fn check_shared_room(&self, amount: usize) -> Result<(), ApiError> {
         match &self.parent {
             Some(parent) if amount.min(parent.limit / 2) > self.get_shared_room() => {
-                Err(ApiError::at_limit(parent.name, parent.limit))
+                Err(parent.record_refusal())
             }
             _ => Ok(()),
         }
@@ -187,7 +204,8 @@ pub(super) struct ClientQuota {
     pub unsent_bytes: Arc<Budget>,
     /// The part of `unsent_bytes` that subscriptions may use. A subscriber may need a response before it reads on.
     pub subscription_bytes: Arc<Budget>,
-    pub read_activity: Mutex<ReadActivity>,
+    /// When the HTTP library last took a chunk of a slow page of any subscription.
+    pub slow_page_read_at: Mutex<Option<Instant>>,
     pub subscriptions: Arc<Budget>,
     pub large_windows: Arc<Budget>,
     pub http2_bytes: Arc<Budget>,
@@ -269,7 +287,7 @@ impl Quotas {
                 config.client_max_unsent_bytes,
                 Some(&self.unsent_bytes),
             ),
-            read_activity: Mutex::default(),
+            slow_page_read_at: Mutex::default(),
             subscription_bytes: Budget::new(
                 "client_max_unsent_bytes",
                 config.client_max_unsent_bytes / 8 * 7,

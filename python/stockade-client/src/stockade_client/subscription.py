@@ -13,7 +13,7 @@ from queue import Empty, Queue
 from typing import Any, Self
 
 from .connections import RETRY_DELAY_S, Connections, LogPosition, Stream
-from .epochs import EpochChecker
+from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
 from .errors import ClosedError, HistoryReplacedError, PrunedError, UnavailableError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
@@ -201,9 +201,11 @@ class Subscription:
         # Every member has been asked for this index. One that sends only empty pages has no failure.
         is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
         if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
-            if self._checker.confirm_epoch(0) and self._connections.group.get_newest_epoch() is self._epoch:
+            may_be_retained = len(list_claimants(self._failures, "pruned")) < len(self._epoch.members)
+            max_age_s = EPOCH_CHECK_LIFETIME_S if may_be_retained else 0
+            if self._checker.confirm_epoch(max_age_s) and self._connections.group.get_newest_epoch() is self._epoch:
                 description = f"subscription from index {self._stream_index}: {describe_failures(self._failures)}"
-                if len(list_claimants(self._failures, "pruned")) == len(self._epoch.members):
+                if not may_be_retained:
                     raise PrunedError(description)
                 if list_claimants(self._failures, "unproven"):
                     raise UnavailableError(description)

@@ -290,7 +290,6 @@ async fn response_that_is_being_read_may_exceed_the_idle_timeout() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "unread pages block the read of another client")]
 async fn client_reads_a_large_message_beside_unread_pages_of_other_clients() {
     let server = start_server_with_largest_message(ApiConfig::default()).await;
     let mut stalled_connections = Vec::new();
@@ -307,4 +306,37 @@ async fn client_reads_a_large_message_beside_unread_pages_of_other_clients() {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     panic!("unread pages block the read of another client");
+}
+
+#[tokio::test]
+async fn unread_page_is_kept_while_no_request_is_refused() {
+    let config = ApiConfig { request_timeout_ms: 3_000, ..ApiConfig::default() };
+    let server = start_server_with_largest_message(config).await;
+    let connection = server.send_request(2, READ_FIRST_MESSAGE, "").await;
+    connection.peek(&mut [0]).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert_eq!(read_response(connection).await.2["messages"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "slowly read pages block the read of another client")]
+async fn client_reads_a_large_message_beside_slowly_read_pages_of_other_clients() {
+    let server = start_server_with_largest_message(ApiConfig::default()).await;
+    let mut slow_connections = Vec::new();
+    for host in 2..6 {
+        let connection = server.send_request(host, READ_FIRST_MESSAGE, "").await;
+        connection.peek(&mut [0]).await.unwrap();
+        slow_connections.push(connection);
+    }
+    for _ in 0..15 {
+        for connection in &mut slow_connections {
+            connection.read_exact(&mut vec![0; 128 << 10]).await.unwrap();
+        }
+        match server.call_json(READ_FIRST_MESSAGE, "").await.0 {
+            200 => return,
+            status => assert_eq!(status, 429),
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    panic!("slowly read pages block the read of another client");
 }
