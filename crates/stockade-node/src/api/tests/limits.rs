@@ -326,6 +326,8 @@ async fn client_reads_a_large_message_beside_slowly_read_pages_of_other_clients(
     for host in 2..6 {
         let connection = server.send_request(host, READ_FIRST_MESSAGE, "").await;
         connection.peek(&mut [0]).await.unwrap();
+        // A buffer that the kernel enlarges would take the whole response.
+        socket2::SockRef::from(&connection).set_recv_buffer_size(128 << 10).unwrap();
         slow_connections.push(connection);
     }
     for _ in 0..15 {
