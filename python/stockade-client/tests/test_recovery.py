@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import time
 
+import grpc
 import pytest
 from test_retired_keys import refuse_as_pruned
 
@@ -163,3 +164,48 @@ def test_certificate_of_a_recovery_reveals_it_and_an_archive_proves_a_kept_block
     assert confirm_block(reader._connections, reader._checker, position)
     replaced = position._replace(summary=position.summary._replace(digest=bytes(32)))
     assert not confirm_block(reader._connections, reader._checker, replaced)
+
+    handlers = dict.fromkeys(["GetBlock", "GetBlockRange"], refuse_as_pruned)
+    reader = create_mocked_client(handlers, range(4), group)
+    reader.refresh_epochs()
+    assert not confirm_block(reader._connections, reader._checker, position)
+
+
+def test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery(
+    create_group, create_mocked_client, tmp_path
+):
+    def handle_archive_call(forward, request, context):
+        if is_archive_down:
+            context.abort(grpc.StatusCode.UNAVAILABLE, "Socket closed")
+        return forward(request)
+
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    group.wait_until_ready()
+    handlers = dict.fromkeys(["GetBlock", "GetBlockRange"], refuse_as_pruned)
+    handlers[0], is_archive_down = dict.fromkeys(handlers, handle_archive_call), True
+    reader = create_mocked_client(handlers, range(4), group, stall_timeout_s=1)
+    subscription = reader.subscribe()
+    with Client(group.group_file) as writer:
+        height = writer.submit_message(b"kept", entry=0).height
+        assert next(subscription).payload == b"kept"
+        while writer.submit_message(b"later", entry=0).height < height + 4:
+            pass
+    group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    recover_group(group, backup)
+    group.wait_until_ready()
+    deadline = time.monotonic() + 60
+    while reader.group.last_recovery == (0, 0):
+        assert time.monotonic() < deadline, "the client did not learn the recovery"
+        with contextlib.suppress(UnavailableError):
+            reader.refresh_epochs()
+    assert subscription.receive_messages(timeout_s=2) == [] and subscription.outage
+    with pytest.raises(UnavailableError, match=r"replicas \[0\]"):
+        next(subscription)
+    is_archive_down = False
+    messages, deadline = [], time.monotonic() + 60
+    while not messages:
+        assert time.monotonic() < deadline, "the archive did not prove the block"
+        with contextlib.suppress(UnavailableError):
+            messages = subscription.receive_messages()
+    assert messages[0].index == 1
