@@ -15,4 +15,5 @@ mod tuning;
 pub use catch_up::CatchUp;
 pub use history::*;
 pub use protocol::*;
+pub use recovery_notices::create_recovery_prompt;
 pub use service::*;

@@ -1,13 +1,16 @@
 //! Tells a replica without links that a recovery has abandoned its newest block.
 //!
 //! The members do not link with a key that a recovery has dropped. A replica therefore names its newest block with each
-//! dial, and a member whose epochs contradict that block replies with its signature.
+//! dial, and a member whose epochs contradict that block replies with its signature. The recovery may have moved the members,
+//! so they also prompt the dropped replicas for that query.
 //! Invariant: the log counts as abandoned only if `f + 1` members of the newest known epoch, and so a correct one, have
 //! signed for that very block and for the newest known recovery. A replayed signature is thus true or invalid.
 //! Memory: one statement and its signers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Digest, EpochChain, MemberSet, RecoveryId, ReplicaId, Signature, Statement, encode};
+use stockade_types::{
+    Digest, EpochChain, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Statement, encode,
+};
 
 use crate::SyncContext;
 
@@ -57,7 +60,35 @@ impl AbandonedStatement {
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Notice {
     Query(AbandonedStatement),
-    Reply { signer: ReplicaId, signature: Signature },
+    Reply {
+        signer: ReplicaId,
+        signature: Signature,
+    },
+    /// As large as the largest query, because no reply may exceed its notice.
+    Prompt {
+        group_id: Digest,
+        padding: [u8; PROMPT_PADDING_BYTES],
+    },
+}
+
+const PROMPT_PADDING_BYTES: usize = 82;
+
+/// Returns the notice that asks a replica for its query, and the peer addresses at which the newest consecutive
+/// recoveries of `epochs` have left a key that the members do not dial. There are at most [`MAX_MEMBERS`].
+pub fn create_recovery_prompt(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
+    let proofs = (epochs.get_proofs().iter().rev())
+        .skip_while(|proof| !proof.closing_header.is_of_recovery())
+        .take_while(|proof| proof.closing_header.is_of_recovery());
+    let dropped_members = proofs.flat_map(|proof| {
+        let closed = epochs.get_membership(proof.closing_header.epoch);
+        closed.into_iter().flat_map(|closed| &closed.epoch.members).filter(|member| {
+            (proof.epoch.get_member(member.replica)).is_none_or(|next| {
+                next.public_key != member.public_key || next.peer_address != member.peer_address
+            })
+        })
+    });
+    let prompt = Notice::Prompt { group_id: epochs.get_group_id(), padding: [0; PROMPT_PADDING_BYTES] };
+    (encode(&prompt), dropped_members.map(|member| member.peer_address.as_str()).take(MAX_MEMBERS).collect())
 }
 
 #[derive(Debug, Default)]
@@ -87,6 +118,8 @@ impl RecoveryNotices {
                 let signature = context.key.sign_statement(statement.group_id, &statement);
                 encode(&Notice::Reply { signer: replica, signature })
             }),
+            Notice::Prompt { group_id, .. } => Self::create_query(context, replica)
+                .filter(|_| group_id == context.position.epochs.get_group_id()),
             Notice::Reply { signer, signature } => {
                 let (statement, newest) =
                     (AbandonedStatement::from_log_end(context)?, context.position.epochs.get_newest());
@@ -182,6 +215,21 @@ mod tests {
         {
             assert_eq!(collect_replies(log_end, &recovered, &[1]).len(), expected_count, "case {case}");
         }
+    }
+
+    #[test]
+    fn prompt_of_the_own_group_gets_a_query_that_is_no_larger() {
+        let (group, recovered) = (TestGroup::new(7), create_recovered_epochs(100));
+        let (context, replica) =
+            (create_context(&group, 0, (&recovered, 9, LOST_DIGEST)), ReplicaId::from_index(0));
+        let (mut prompt, addresses) = create_recovery_prompt(&recovered);
+        assert_eq!(addresses, [""; 0], "the recovery has dropped no member");
+        let query = RecoveryNotices::default().handle_notice(&context, replica, &prompt);
+        assert_eq!(query, RecoveryNotices::create_query(&context, replica));
+        assert_eq!(query.unwrap().len(), prompt.len());
+        // The group id follows the tag.
+        prompt[1] ^= 1;
+        assert_eq!(RecoveryNotices::default().handle_notice(&context, replica, &prompt), None);
     }
 
     #[test]

@@ -1,16 +1,21 @@
 //! Notices: single packets outside any link, for a replica whose key the members no longer accept.
 //!
 //! A notice accompanies each dial to a member without a link, and its receiver may reply with another. The transport
-//! authenticates neither.
+//! authenticates neither. A prompt is a notice that is repeated to addresses which are not dialed.
 //! Invariant: a notice causes at most one reply, which is no larger, and each socket has its own quota of notices.
-//! Memory: the notices that those quotas admit in one read pass.
+//! Memory: the notices that those quotas admit in one read pass, and [`MAX_MEMBERS`] prompted addresses.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use stockade_types::MAX_MEMBERS;
 
 use crate::{
     quota::create_handshake_quota,
+    resolver::Resolver,
     socket::{Received, Route, Socket},
     token_bucket::TokenBucket,
 };
@@ -21,19 +26,56 @@ const MAX_BODY_BYTES: usize = 256;
 /// A member dials at most twice per second, and replies to as many dials.
 const PEER_NOTICES_PER_S: u64 = 4;
 const LISTEN_NOTICES_PER_S: u64 = 100;
+/// The interval doubles after each prompt, because a prompted address is normally unused.
+const MIN_PROMPT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PROMPT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct NoticeExchange {
     dial_body: Option<Vec<u8>>,
     /// Indexed by the poller's token of a socket. The last one is that of the listen socket.
     quotas: Vec<TokenBucket>,
     received: VecDeque<(Route, Vec<u8>)>,
+    prompt_body: Vec<u8>,
+    prompted_addresses: Vec<Resolver>,
+    prompt_interval: Duration,
+    next_prompt_at: Instant,
 }
 
 impl NoticeExchange {
     pub fn new(now: Instant) -> Self {
         let rates = [PEER_NOTICES_PER_S; MAX_MEMBERS].into_iter().chain([LISTEN_NOTICES_PER_S]);
         let quotas = rates.map(|rate| create_handshake_quota(rate, now)).collect();
-        Self { dial_body: None, quotas, received: VecDeque::new() }
+        Self {
+            dial_body: None,
+            quotas,
+            received: VecDeque::new(),
+            prompt_body: Vec::new(),
+            prompted_addresses: Vec::new(),
+            prompt_interval: MIN_PROMPT_INTERVAL,
+            next_prompt_at: now,
+        }
+    }
+
+    pub fn set_prompt(&mut self, body: Vec<u8>, addresses: &[&str], now: Instant) {
+        let addresses = addresses.iter().copied().take(MAX_MEMBERS);
+        self.prompt_body = body;
+        if !self.prompted_addresses.iter().map(Resolver::get_address).eq(addresses.clone()) {
+            self.prompted_addresses = addresses.map(|address| Resolver::new(address.into())).collect();
+            (self.prompt_interval, self.next_prompt_at) = (MIN_PROMPT_INTERVAL, now);
+        }
+    }
+
+    pub fn send_due_prompts(&mut self, socket: &Socket, local_address: SocketAddr, now: Instant) {
+        if now < self.next_prompt_at {
+            return;
+        }
+        self.next_prompt_at = now + self.prompt_interval;
+        self.prompt_interval = MAX_PROMPT_INTERVAL.min(self.prompt_interval * 2);
+        for resolver in &mut self.prompted_addresses {
+            if let Ok(Some(remote)) = resolver.select_address(local_address) {
+                send_notice(socket, Route { local_ip: None, remote }, &self.prompt_body);
+            }
+        }
     }
 
     pub fn set_dial_notice(&mut self, body: Option<Vec<u8>>) {

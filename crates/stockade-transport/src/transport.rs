@@ -263,6 +263,11 @@ impl Transport {
         self.notices.set_dial_notice(notice);
     }
 
+    /// Sends `notice`, of at most 256 bytes, to each of `addresses` now, and then at intervals that grow to 30 s.
+    pub fn set_prompt(&mut self, notice: Vec<u8>, addresses: &[&str]) {
+        self.notices.set_prompt(notice, addresses, Instant::now());
+    }
+
     /// Passes each notice of the last [`wait`](Self::wait) to `create_reply`. Anyone may have sent it, so a reply that is
     /// larger than the notice is dropped.
     pub fn answer_notices(&mut self, create_reply: impl FnMut(&[u8]) -> Option<Vec<u8>>) {
