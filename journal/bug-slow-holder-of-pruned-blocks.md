@@ -21,9 +21,16 @@ that restarted with each new snapshot. The only member with a service restored a
 
 **Fix.** The rule compares lags. A suspended replay resumes if its download is replaced or times out. It also resumes, and is not suspended again, if the manifest lacks the state of the replica's service.
 
-**Cost.** A hostile holder that serves just above the group's block rate prolongs a replay. Each failed download costs 5 s of replay before the next.
+**Cost.** Each failed download costs 5 s of replay before the next.
 
 **Tests.** `keeps_a_slow_replay_that_gains_on_an_idle_group`, `resumes_a_suspended_replay_if_the_holders_delete_the_snapshot` and `keeps_a_slow_replay_if_the_snapshot_lacks_the_state_of_the_service`.
 
-**Open.** A model that reviewed the tests noted that the first rule also covered a holder just above a low block rate.
-`downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate` keeps that case as an expected failure.
+## A holder just above the block rate
+
+A model that reviewed the tests noted that such a holder could prolong a replay for hours.
+
+**Fix.** A replay is suspended below twice the group's block rate, so any other ends within the time in which its lag arose. After a failed download, a shrinking lag suffices, as before.
+
+**Cost.** A replay between one and two times the block rate is replaced by a snapshot, or loses the time of one failed download.
+
+**Tests.** `downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate`, `keeps_a_replay_whose_lag_shrinks_after_a_failed_download`.

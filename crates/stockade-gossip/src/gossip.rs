@@ -165,6 +165,12 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         }
     }
 
+    /// See [`Fetcher::set_paced_keys`].
+    pub fn with_paced_artifacts(mut self, is_paced: fn(&A) -> bool) -> Self {
+        self.fetcher.set_paced_keys(is_paced);
+        self
+    }
+
     pub fn set_members(&mut self, members: MemberSet, limits: Limits) {
         if limits.bodies_per_s != self.limits.bodies_per_s {
             self.assembler.reset_budgets();

@@ -86,6 +86,15 @@ pub fn recover_log_with_snapshots(
     });
 
     let (mut checkpoint, mut final_height) = choose_replay_range(blocks, &manifest);
+    if let Some(checkpoint) = &checkpoint
+        && let Some(former) = find_manifest_before_partial_replay(blocks, &segments, &manifest)?
+        && checkpoint.replay_from_height >= former.first_height
+    {
+        let start = (former.first_height, former.first_index);
+        (manifest.first_height, manifest.first_index) = start;
+        manifest.checkpoints.retain(|stored| stored.replay_from_height >= former.first_height);
+        blocks.update_extent(|extent| (extent.first_height, extent.first_index) = start);
+    }
     if checkpoint.is_none()
         && (first_height > 1 || is_unconfirmed(blocks, final_height + 1))
         && let Some(snapshot) = read_snapshot(first_height - 1..=stored_height)
@@ -169,6 +178,29 @@ pub fn recover_log_with_snapshots(
         unreplayed_checkpoints,
     };
     Ok((recovered, replay, appender))
+}
+
+/// Returns the last manifest from before a pruned log was replayed from height 0, unless that replay has appended every
+/// pruned block. Such a replay does not raise `stored_height`, which bounds the search.
+fn find_manifest_before_partial_replay(
+    blocks: &BlockStore,
+    segments: &[Segment],
+    manifest: &Manifest,
+) -> Result<Option<Manifest>, StorageError> {
+    let pairs = segments.array_windows().rev();
+    for &[segment, successor] in
+        pairs.take_while(|[_, successor]| successor.previous_height == manifest.stored_height)
+    {
+        if let Some(former) = blocks.segments.read_manifest(segment)?
+            && former.first_height > manifest.first_height
+        {
+            let replayed_positions = successor.base..blocks.segments.get_end_position();
+            let is_complete = (blocks.heights.read_entry(former.first_height - 1))
+                .is_some_and(|entry| replayed_positions.contains(&entry.location.position));
+            return Ok((!is_complete).then_some(former));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns whether the log reaches the epoch of `state`, and has every block for which `state` covers a commit vote.

@@ -72,6 +72,11 @@ pub enum SyncRequest {
 }
 
 impl SyncRequest {
+    /// Returns whether the holder answers from its disk, at a rate that its own configuration limits.
+    pub fn is_paced(self) -> bool {
+        matches!(self, Self::History(_) | Self::RecordDigests { .. } | Self::RetainedBlocks { .. })
+    }
+
     /// Returns whether the response may use a record that [`stockade_types::FinalBlock::is_unconfirmed`].
     pub(crate) fn allows_unconfirmed(self) -> bool {
         matches!(

@@ -4,8 +4,9 @@
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
 //! deletes the stored blocks, so a replica without retention does it only while it stores none, or
 //! if damage at the peers that it has just copied them from ends its first replay.
-//! A replay that makes progress is suspended for its rate only if its lag does not shrink. It resumes if that download
-//! fails, or lacks the state of the replica's service.
+//! A replay that makes progress is suspended for its rate only below twice the group's block rate, so any other ends
+//! within the time in which its lag arose. It resumes if that download fails, or lacks the state of the replica's service.
+//! After a failed download, it is suspended only if its lag does not shrink.
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
@@ -30,9 +31,11 @@ pub(crate) struct StateSync {
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
     pruned_since: Option<(u64, Instant)>,
-    /// The lag in blocks and the time at the start of the current [`REPLAY_WINDOW`], while the next block is pruned.
-    replay_window_start: Option<(u64, Instant)>,
-    /// Whether the lag did not shrink in the previous window.
+    /// The lag in blocks, `group_height` and the time at the start of the current [`REPLAY_WINDOW`], while the next block is pruned.
+    replay_window_start: Option<(u64, u64, Instant)>,
+    /// Whether a suspended replay has resumed since the next block was first pruned.
+    has_replay_resumed: bool,
+    /// Whether the lag shrank too little in the previous window.
     is_replay_slow: bool,
     /// Whether only `is_replay_slow` caused the current `blocker`.
     is_replay_suspended: bool,
@@ -132,15 +135,19 @@ impl StateSync {
     fn measure_replay(&mut self, context: &SyncContext, is_pruned: bool) {
         let (now, lag_blocks) = (context.now, self.group_height.saturating_sub(context.position.height));
         self.is_service_state_missing &= is_pruned;
+        self.has_replay_resumed &= is_pruned;
         if !is_pruned || lag_blocks == 0 || self.is_service_state_missing {
             (self.replay_window_start, self.is_replay_slow) = (None, false);
             return;
         }
-        let (start_lag_blocks, started_at) = *self.replay_window_start.get_or_insert((lag_blocks, now));
+        let (start_lag_blocks, start_group_height, started_at) =
+            *self.replay_window_start.get_or_insert((lag_blocks, self.group_height, now));
         if now - started_at >= REPLAY_WINDOW {
-            self.is_replay_slow =
-                lag_blocks >= start_lag_blocks || (self.is_replay_slow && self.is_replacing_log(now));
-            self.replay_window_start = Some((lag_blocks, now));
+            let new_block_count = self.group_height.saturating_sub(start_group_height);
+            let min_gain_blocks = if self.has_replay_resumed { 1 } else { new_block_count.max(1) };
+            self.is_replay_slow = start_lag_blocks.saturating_sub(lag_blocks) < min_gain_blocks
+                || (self.is_replay_slow && self.is_replacing_log(now));
+            self.replay_window_start = Some((lag_blocks, self.group_height, now));
         }
     }
 
@@ -148,7 +155,7 @@ impl StateSync {
     fn resume_replay(&mut self) {
         let service_height = self.service_height;
         self.cancel_download();
-        self.service_height = service_height;
+        (self.service_height, self.has_replay_resumed) = (service_height, true);
     }
 
     /// Starts, replaces, cancels or completes the download.
@@ -473,15 +480,23 @@ mod tests {
         assert_eq!((height, state_sync.get_blocker()), (200, None));
     }
 
-    /// Open, see `journal/bug-slow-holder-of-pruned-blocks.md`. The lag of 9,500 blocks shrinks by one per second.
+    /// The lag of 9,500 blocks shrinks by one per second.
     #[test]
-    #[should_panic(expected = "the replica keeps a replay that needs hours")]
     fn downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate() {
         let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
         let mut state_sync = StateSync { has_retention: true, ..StateSync::default() };
         run_replay(&mut state_sync, &certifier, &mut 0, 0..80, 9);
         let expected = Some(SyncBlocker::Download(9_100));
         assert_eq!(state_sync.get_blocker(), expected, "the replica keeps a replay that needs hours");
+    }
+
+    #[test]
+    fn keeps_a_replay_whose_lag_shrinks_after_a_failed_download() {
+        let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
+        let (mut state_sync, mut height) = (StateSync { has_retention: true, ..StateSync::default() }, 0);
+        // The download gets no chunk from step 50, and times out at step 100.
+        run_replay(&mut state_sync, &certifier, &mut height, 0..400, 9);
+        assert_eq!((height, state_sync.get_blocker()), (351, None));
     }
 
     #[test]

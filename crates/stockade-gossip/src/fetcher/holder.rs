@@ -36,6 +36,7 @@ pub(super) struct Request<K> {
     pub queued_bytes: u64,
     /// Whether the response is subject to the queueing delay of large transfers.
     pub is_bulk: bool,
+    pub is_paced: bool,
     pub was_advertised: bool,
     pub sent_at: Instant,
     pub overdue_at: Instant,
@@ -219,7 +220,7 @@ impl<K: Clone> Holder<K> {
             self.requests.remove(self.requests.iter().position(|request| now >= request.get_expiry())?);
         let key = request.key.clone();
         if !request.is_answered {
-            self.record_stall(now);
+            self.record_stall(now, request.is_paced);
         }
         self.expired_requests.push_back(request);
         if self.expired_requests.len() > MAX_EXPIRED_REQUESTS {
@@ -250,12 +251,13 @@ impl<K: Clone> Holder<K> {
         if now <= request.stalled_at {
             self.is_proven = now >= self.backoff_until;
         } else if now < request.get_expiry() {
-            self.record_stall(now);
+            self.record_stall(now, request.is_paced);
         }
     }
 
-    fn record_stall(&mut self, now: Instant) {
-        self.counters.stalled_request_count += 1;
+    fn record_stall(&mut self, now: Instant, is_paced: bool) {
+        self.counters.stalled_request_count += u64::from(!is_paced);
+        self.counters.paced_stall_count += u64::from(is_paced);
         self.record_failure(now);
     }
 

@@ -74,8 +74,10 @@ pub enum ResponseError {
 pub struct HolderCounters {
     pub request_count: u64,
     pub delivered_count: u64,
-    /// Requests that timed out or were answered very late.
+    /// Requests that timed out or were answered very late, except for paced ones.
     pub stalled_request_count: u64,
+    /// The same for paced requests, whose delay is no sign of withholding. See [`Fetcher::set_paced_keys`].
+    pub paced_stall_count: u64,
     /// Requests to this holder that became overdue while their artifact was still needed.
     pub hedged_request_count: u64,
 }
@@ -93,6 +95,7 @@ pub struct Fetcher<K> {
     holders: Vec<Holder<K>>,
     connected: MemberSet,
     demoted: MemberSet,
+    is_paced: fn(&K) -> bool,
     latency: LatencyModel,
     outbox: VecDeque<(ReplicaId, u64, K)>,
     deadline: Option<Instant>,
@@ -108,12 +111,18 @@ impl<K: Ord + Clone> Fetcher<K> {
             holders: (0..MAX_MEMBERS).map(|_| Holder::new()).collect(),
             connected: MemberSet::EMPTY,
             demoted: MemberSet::EMPTY,
+            is_paced: |_| false,
             latency: LatencyModel::new(),
             outbox: VecDeque::new(),
             deadline: None,
             newest_now: Instant::default(),
             random: fastrand::Rng::with_seed(seed),
         }
+    }
+
+    /// `is_paced` selects the keys whose responses a correct holder delays by its own rate limit.
+    pub fn set_paced_keys(&mut self, is_paced: fn(&K) -> bool) {
+        self.is_paced = is_paced;
     }
 
     /// Replaces the set of needs. Within one urgency, earlier needs are served first. A repeated key gets the

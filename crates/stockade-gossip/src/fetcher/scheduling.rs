@@ -144,10 +144,11 @@ impl<K: Ord + Clone> Fetcher<K> {
                 continue;
             }
             // One holder that mostly stalls is asked beside the others. Its rare responses cost little as duplicates.
-            let HolderCounters { stalled_request_count, delivered_count, .. } = self.get_counters(peer);
+            let HolderCounters { stalled_request_count, paced_stall_count, delivered_count, .. } =
+                self.get_counters(peer);
             if need.spec.urgency == Urgency::Blocking
                 && need.asked.len() == 1
-                && stalled_request_count > delivered_count
+                && stalled_request_count + paced_stall_count > delivered_count
                 && !is_congested
             {
                 continue;
@@ -246,6 +247,7 @@ impl<K: Ord + Clone> Fetcher<K> {
             expected_bytes,
             queued_bytes,
             is_bulk: is_bulk(&need.spec),
+            is_paced: (self.is_paced)(key),
             was_advertised: holders.contains(peer),
             sent_at: now,
             overdue_at: now + retransmission_delay + hedge_delay,

@@ -64,6 +64,18 @@ fn refusal_lowers_the_rank_only_if_it_is_late_or_denies_a_needed_advert() {
 }
 
 #[test]
+fn late_or_missing_response_to_a_paced_request_is_no_sign_of_withholding() {
+    let mut fetcher = create_fetcher(1, 1);
+    fetcher.set_paced_keys(|&key| key < 2);
+    let spec = create_spec(create_set(0..1), Urgency::Blocking);
+    let requests = request_keys(&mut fetcher, 0, 0..3, spec);
+    answer_request(&mut fetcher, 1_000, requests[0], Outcome::Delivered);
+    request_keys(&mut fetcher, 10_000, 1..3, spec);
+    let counters = fetcher.get_counters(PEER);
+    assert_eq!((counters.paced_stall_count, counters.stalled_request_count), (2, 1));
+}
+
+#[test]
 fn delivery_counts_as_stalled_after_two_response_times_and_a_queue() {
     for (delay_ms, expected_count) in [(385, 0), (395, 1)] {
         let mut fetcher = create_fetcher(1, 1);

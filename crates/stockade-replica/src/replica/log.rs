@@ -57,7 +57,10 @@ impl Replica {
             ticked_at: now.instant,
             outputs: [Output::SetEpochs(epochs.clone())].into(),
             durability: Default::default(),
-            gossip: Gossip::new(id, membership.members, get_gossip_limits(&membership), fetcher_seed),
+            gossip: Gossip::new(id, membership.members, get_gossip_limits(&membership), fetcher_seed)
+                .with_paced_artifacts(
+                    |artifact| matches!(artifact, Artifact::Sync(request) if request.is_paced()),
+                ),
             statuses: StatusSender::new(),
             own_lanes: Default::default(),
             proposal_latencies: Default::default(),

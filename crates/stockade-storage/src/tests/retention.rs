@@ -187,9 +187,36 @@ fn start_without_a_checkpoint(config: &StorageConfig, history: &History) -> Fixt
     fixture
 }
 
-/// Open, see `journal/bug-restarted-replay-reports-pruned-blocks-as-damaged.md`.
 #[test]
-#[should_panic(expected = "a pruned block reads as damaged")]
+fn restores_the_first_height_unless_a_replay_from_height_zero_has_reached_it() {
+    for (replayed_height, expected_first_height) in [(1, 112), (110, 112), (111, 1)] {
+        let (history, directory) = (History::generate(2, 123), create_directory());
+        let config = create_config(directory.path(), &history);
+        let (fixture, repaired) = (start_without_a_checkpoint(&config, &history), history.get_block(118));
+        fixture.writer.repair_block(repaired.block.clone(), repaired.batches.clone());
+        for model in (1..=replayed_height).map(|height| history.get_block(height)) {
+            model.batches.iter().for_each(|batch| fixture.writer.append(LogRecord::Batch(batch.clone())));
+            fixture.writer.append(LogRecord::Final(model.block.clone()));
+        }
+        drop(fixture);
+        // Each start prepends 50 blocks.
+        for first_height in [0, 50, 100].map(|count| u64::saturating_sub(expected_first_height, count).max(1))
+        {
+            let fixture = Fixture::open(&config).unwrap();
+            assert_eq!(
+                (fixture.reader.get_first_height(), fixture.reader.get_final_height()),
+                (first_height, 123)
+            );
+            fixture.check_all_reads(&history);
+            fixture.sync_state(Some(create_state(3))).unwrap();
+            for model in (1..first_height).rev().take(50).map(|height| history.get_block(height)) {
+                fixture.writer.prepend_block(model.block.clone(), model.batches.clone());
+            }
+        }
+    }
+}
+
+#[test]
 fn reports_no_pruned_block_as_damaged_after_a_restart_during_a_replay_from_height_zero() {
     let (history, directory) = (History::generate(2, 123), create_directory());
     let config = create_config(directory.path(), &history);

@@ -66,6 +66,8 @@ pub struct BlockRepair {
     jobs: BTreeMap<u64, Job>,
     /// Jobs start in descending order, because a block proves its parent. The next one is below this height.
     started_height: u64,
+    /// Whether a damaged block waits for [`MAX_JOBS`] or [`MAX_FETCHED_BYTES`].
+    has_waiting_block: bool,
 }
 
 fn get_entry_tips(block: &FinalBlock, entry_index: u16) -> impl Iterator<Item = &LaneTip> {
@@ -194,6 +196,20 @@ impl Job {
         body.is_empty().then(|| _ = self.entries.insert(entry_index, batches))
     }
 
+    /// A job that lacks batches gets one more [`JOB_TIMEOUT`] per missing [`MAX_CHUNK_BYTES`], and ends only if
+    /// `has_waiting_block`. Its responses may be in transit, and cannot be verified without its record.
+    fn has_timed_out(&self, now: Instant, has_waiting_block: bool) -> bool {
+        let timeout_count = (now - self.progressed_at).div_duration_f64(JOB_TIMEOUT) as u64;
+        let Some(block) = self.block.as_ref().filter(|block| self.entries.len() < block.header.cut.len())
+        else {
+            return timeout_count > 0;
+        };
+        let missing_sizes = (0..block.header.cut.len() as u16)
+            .filter(|entry_index| !self.entries.contains_key(entry_index))
+            .map(|entry_index| estimate_entry_bytes(block, entry_index));
+        has_waiting_block && timeout_count > missing_sizes.sum::<u64>() / MAX_CHUNK_BYTES
+    }
+
     fn is_complete(&self) -> bool {
         self.block.as_ref().is_some_and(|block| {
             self.entries.len() == block.header.cut.len()
@@ -220,7 +236,8 @@ impl BlockRepair {
 
     /// Returns the requests that should be in flight. No peer has advertised an old block, so all are fallbacks.
     pub fn get_needs(&mut self, now: Instant, peers: MemberSet) -> Vec<(HistoryRequest, FetchSpec)> {
-        self.jobs.retain(|_, job| now - job.progressed_at < JOB_TIMEOUT);
+        self.jobs.retain(|_, job| !job.has_timed_out(now, self.has_waiting_block));
+        self.has_waiting_block = self.damaged_blocks.len() > MAX_JOBS;
         let (lower, upper) = (
             self.damaged_blocks.range(..self.started_height),
             self.damaged_blocks.range(self.started_height..),
@@ -244,6 +261,7 @@ impl BlockRepair {
                 continue;
             };
             if fetched_bytes >= MAX_FETCHED_BYTES {
+                self.has_waiting_block = true;
                 continue;
             }
             // One request per entry, so that holders with different damage complement each other.

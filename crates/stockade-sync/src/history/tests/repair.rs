@@ -5,6 +5,7 @@ use stockade_gossip::Outcome;
 use stockade_types::*;
 
 use super::fixture::{History, MAX_FRAME_BYTES};
+use crate::tuning::repair::{JOB_TIMEOUT, MAX_JOBS};
 use crate::{BlockRepair, DamagedBlock, RepairedBlock};
 
 struct Fixture {
@@ -91,7 +92,6 @@ fn hostile_holder_cannot_change_any_part_of_a_repaired_block() {
 }
 
 #[test]
-#[should_panic(expected = "the block is not repaired at bytes_per_s=300000")]
 fn repairs_a_block_whose_batches_take_more_than_5_seconds_to_transfer() {
     for bytes_per_s in [1_000_000, 300_000] {
         let mut fixture = Fixture { history: History::new(4), ..Fixture::new(1) };
@@ -109,6 +109,25 @@ fn repairs_a_block_whose_batches_take_more_than_5_seconds_to_transfer() {
             assert_ne!(outcome, Some(Outcome::Invalid));
         }
         assert!(repair.poll_block().is_some(), "the block is not repaired at bytes_per_s={bytes_per_s}");
+    }
+}
+
+#[test]
+fn job_that_lacks_batches_times_out_only_if_another_block_waits() {
+    for (damaged_count, expected) in [(1, true), (MAX_JOBS as u64 + 1, false)] {
+        let mut fixture = Fixture::new(1);
+        assert_eq!([2, 3].map(|peer| fixture.send_record(peer, |_| {})), [Outcome::Delivered; 2]);
+        fixture.repair.set_damaged_blocks(&Vec::from_iter((1..=damaged_count).map(|height| DamagedBlock {
+            height,
+            summary_digest: None,
+            is_record_readable: false,
+            is_readable: false,
+        })));
+        fixture.repair.get_needs(Instant(0), MemberSet::EMPTY);
+        let needs = fixture.repair.get_needs(Instant(0) + JOB_TIMEOUT, MemberSet::EMPTY);
+        let requests_batches =
+            needs.iter().any(|(request, _)| matches!(request, HistoryRequest::Batches { .. }));
+        assert_eq!(requests_batches, expected, "damaged_count={damaged_count}");
     }
 }
 
