@@ -112,6 +112,10 @@ impl EarlierLog {
         let location = active.append_record(RecordKind::Final, &[&encode(&stored)])?;
         let entry = HeightEntry::new(&stored.block, location);
         self.unpublished_blocks.push((stored.block, entry));
+        if stored.batch_locations.contains(&Location::default()) {
+            self.publish_blocks()?;
+            self.blocks.list_damage(lowest_height - 1);
+        }
         Ok(())
     }
 

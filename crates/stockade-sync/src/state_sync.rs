@@ -3,14 +3,14 @@
 //!
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
 //! deletes the stored blocks, so a replica without retention does it only while it stores none, or
-//! if damage at the peers that it has just copied them from ends its first replay.
+//! if damage or a false record at the peers that it has just copied them from ends its first replay.
 //! A replay that makes progress is suspended for its rate only below twice the group's block rate, so any other ends
 //! within the time in which its lag arose. It resumes if that download fails, or lacks the state of the replica's service.
 //! After a failed download, it is suspended only if its lag does not shrink.
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
-use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant};
+use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant, MemberSet};
 
 use crate::tuning::state_sync::{DOWNLOAD_TIMEOUT, HISTORY_TIMEOUT, REPLAY_WINDOW};
 use crate::{
@@ -27,6 +27,8 @@ pub(crate) struct StateSync {
     group_height: u64,
     /// Whether the replica started without blocks and has not caught up since. `None` until the driver reports its disk.
     is_initial_sync: Option<bool>,
+    /// The peers that have not failed a request for the batches of the next block.
+    untried_peers: MemberSet,
     /// Verified chunks that the driver has not written yet.
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
@@ -80,16 +82,34 @@ impl StateSync {
         self.has_retention
     }
 
-    pub fn finish_initial_sync(&mut self) {
-        self.is_initial_sync = Some(false);
+    pub fn set_initial_sync(&mut self, is_initial_sync: bool) {
+        self.is_initial_sync = Some(is_initial_sync);
     }
 
-    /// Returns whether a first replay that stalls after `height` has only damaged holders, one of which claims block 1.
-    fn can_discard_replay(&self, height: u64, certifier: &Certifier) -> bool {
-        let damaged_peers = certifier.get_damaged_peers(height + 1);
+    pub fn is_initial_sync(&self) -> bool {
         self.is_initial_sync == Some(true)
-            && (certifier.get_availability(height + 1).holders - damaged_peers).is_empty()
-            && !(certifier.get_availability(1).get_all_holders() & damaged_peers).is_empty()
+    }
+
+    pub fn set_untried_peers(&mut self, untried_peers: MemberSet) {
+        self.untried_peers = untried_peers;
+    }
+
+    /// Returns whether a first replay that stalls after `height` began at a snapshot below `lost_height`, or has only holders
+    /// that are damaged or whose unconfirmed record is unusable, one of which claims block 1.
+    fn can_discard_replay(
+        &self,
+        height: u64,
+        lost_height: u64,
+        certifier: &Certifier,
+        backfill: &Backfill,
+    ) -> bool {
+        let availability = certifier.get_availability(height + 1);
+        let unusable_peers = certifier.get_damaged_peers(height + 1)
+            | (availability.non_holders - availability.pruners - self.untried_peers);
+        let can_fetch_again = (availability.holders - unusable_peers).is_empty()
+            && !(certifier.get_availability(1).get_all_holders() & unusable_peers).is_empty();
+        self.is_initial_sync()
+            && (can_fetch_again || (lost_height > height && backfill.has_restored_snapshot()))
     }
 
     pub fn set_service_height(&mut self, height: Option<u64>) {
@@ -192,12 +212,13 @@ impl StateSync {
             self.service_height
         } else if self.has_retention
             || !backfill.has_stored_blocks(height)
-            || self.can_discard_replay(height, certifier)
+            || self.can_discard_replay(height, lost_height, certifier, backfill)
         {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
-            // The group may need this replica's vote to reach a snapshot at `lost_height`. With retention, the
-            // replica can restore that one later, if no peer supplies the record.
-            let accepts_earlier_snapshot = self.has_retention
+            // The group may need this replica's vote to reach a snapshot at `lost_height`. With retention or in its
+            // first replay, the replica can restore that one later, if no peer supplies the record.
+            let is_empty = self.is_initial_sync != Some(false) && !backfill.has_stored_blocks(height);
+            let accepts_earlier_snapshot = (self.has_retention || is_empty)
                 && (is_next_block_pruned || lacks_space)
                 && certifier.list_certified_offers(threshold).all(|id| id.height < lost_height);
             Some(if accepts_earlier_snapshot { height + 1 } else { lost_height.max(height + 1) })
@@ -343,11 +364,12 @@ mod tests {
     /// The replay of an archive stalls at height 5, and the only other archive states `inventory`.
     fn find_blocker_of_stalled_replay(
         stored_height_at_start: u64,
+        mut state_sync: StateSync,
         inventory: Inventory,
     ) -> Option<SyncBlocker> {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
         certifier.handle_inventory(ReplicaId::from_index(1), inventory);
-        let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
+        let mut backfill = Backfill::default();
         for (step, height) in (0..).zip([stored_height_at_start, 5, 5]) {
             backfill.set_stored_history(StoredHistory {
                 first_height: 1,
@@ -364,32 +386,61 @@ mod tests {
         state_sync.get_blocker()
     }
 
-    /// Open, see `journal/bug-lost-record-blocks-sync.md`.
     #[test]
-    #[should_panic(expected = "the restarted archive refuses the snapshot")]
     fn archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot() {
         let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
-        let expected = Some(SyncBlocker::Download(200));
-        assert_eq!(find_blocker_of_stalled_replay(0, inventory.clone()), expected);
-        assert_eq!(
-            find_blocker_of_stalled_replay(5, inventory),
-            expected,
-            "the restarted archive refuses the snapshot"
-        );
+        for case @ (stored_height, is_initial_sync, expected) in [
+            (0, None, SyncBlocker::Download(200)),
+            (5, Some(true), SyncBlocker::Download(200)),
+            (5, None, SyncBlocker::CompleteHistory(5)),
+        ] {
+            let state_sync = StateSync { is_initial_sync, ..StateSync::default() };
+            let blocker = find_blocker_of_stalled_replay(stored_height, state_sync, inventory.clone());
+            assert_eq!(blocker, Some(expected), "case={case:?}");
+        }
     }
 
-    /// Open, see `journal/bug-holder-repeats-batches.md`.
     #[test]
-    #[should_panic(expected = "the new archive refuses the snapshot")]
     fn archive_restores_a_snapshot_if_its_first_replay_stalls_at_an_unconfirmed_record() {
         let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
-        let blocker = find_blocker_of_stalled_replay(0, inventory);
+        let blocker = find_blocker_of_stalled_replay(0, StateSync::default(), inventory);
         assert_eq!(blocker, Some(SyncBlocker::Download(200)), "the new archive refuses the snapshot");
     }
 
-    /// Open, see `journal/bug-reported-damage-blocks-snapshot.md`. Two peers state a damaged record at height 202.
     #[test]
-    #[should_panic(expected = "the empty archive refuses the snapshot")]
+    fn archive_keeps_its_first_replay_while_the_holder_of_unconfirmed_records_has_not_responded() {
+        let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
+        let untried_peers = MemberSet::EMPTY.with(ReplicaId::from_index(1));
+        let state_sync = StateSync { untried_peers, ..StateSync::default() };
+        assert_eq!(
+            find_blocker_of_stalled_replay(0, state_sync, inventory),
+            Some(SyncBlocker::CompleteHistory(5))
+        );
+    }
+
+    #[test]
+    fn new_archive_replaces_a_snapshot_below_a_lost_record_by_a_later_one() {
+        let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [200, 300]));
+        for peer in [1, 2].map(ReplicaId::from_index) {
+            let inventory =
+                Inventory { first_height: 90, last_damaged_record_height: 202, ..Inventory::default() };
+            certifier.handle_inventory(peer, inventory);
+        }
+        let mut backfill = Backfill::default();
+        backfill.record_restore(200);
+        for (is_initial_sync, expected) in
+            [(true, SyncBlocker::Download(300)), (false, SyncBlocker::CompleteHistory(201))]
+        {
+            let mut state_sync = StateSync { is_initial_sync: Some(is_initial_sync), ..StateSync::default() };
+            for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
+                state_sync.select_snapshot(&create_context(&group, now, 201), &certifier, &backfill);
+            }
+            assert_eq!(state_sync.get_blocker(), Some(expected));
+        }
+    }
+
+    /// Two peers state a damaged record at height 202.
+    #[test]
     fn empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists() {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [100, 200]));
         for peer in [1, 2].map(ReplicaId::from_index) {

@@ -80,6 +80,9 @@ pub mod backfill {
     /// Without a stored block for this long, fetching starts again, and `f + 1` claims to lack the block end it.
     pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
     pub const EXPECTED_DIGEST_BYTES: u64 = 24 << 10;
+    /// Bounds the blocks that a replica stores without a batch on the claim of a single holder, per start. Each false claim
+    /// costs a repair once a correct holder is linked.
+    pub const MAX_INCOMPLETE_BLOCKS: u32 = 64;
     /// Bounds the number of unstored blocks.
     pub const MIN_BLOCK_CHARGE_BYTES: u64 = 4 << 10;
     const _: () = assert!(DIGEST_TIMEOUT.as_millis() < PROGRESS_TIMEOUT.as_millis());

@@ -54,7 +54,7 @@ pub(super) struct PendingBlock {
     /// `None` for a lost batch.
     pub batches: Vec<Option<Arc<Batch>>>,
     /// The peers that have stated that their copy of the next batch is damaged.
-    damaged_holders: MemberSet,
+    pub damaged_holders: MemberSet,
     pub size_bytes: u64,
 }
 
@@ -70,6 +70,11 @@ impl PendingBlock {
 
     pub fn is_complete(&self) -> bool {
         self.record.as_ref().is_some_and(|record| record.batches.len() == self.batches.len())
+    }
+
+    pub fn omit_batch(&mut self) {
+        self.batches.push(None);
+        self.damaged_holders = MemberSet::EMPTY;
     }
 
     /// Returns `None` unless `encoding` is the block's next item.
@@ -279,8 +284,7 @@ impl Transfer {
         let membership = context.position.epochs.get_newest();
         block.damaged_holders.insert(peer);
         if (block.damaged_holders & membership.members).len() + 1 >= membership.thresholds.quorum {
-            block.batches.push(None);
-            block.damaged_holders = MemberSet::EMPTY;
+            block.omit_batch();
         }
     }
 
@@ -367,6 +371,11 @@ impl Backfill {
         self.get_first_height() <= delivered_height.max(self.stored.map_or(0, |stored| stored.stored_height))
     }
 
+    /// Returns whether the log of a replica without retention continues a snapshot.
+    pub fn has_restored_snapshot(&self) -> bool {
+        self.restored_height > 0 || self.get_first_confirmed_height() > 1
+    }
+
     fn is_active(&self) -> bool {
         self.stored.is_some_and(|stored| stored.first_height > 1 && !stored.covers_retention())
     }
@@ -408,6 +417,11 @@ impl Backfill {
 
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.transfer.as_mut().map(|transfer| transfer.digests.remove(&peer));
+    }
+
+    /// See [`SingleHolderBackfill::omit_lost_batch`].
+    pub fn omit_lost_batch(&mut self, is_block_lost: impl Fn(u64, ReplicaId) -> bool) {
+        self.single_holder.omit_lost_batch(is_block_lost);
     }
 
     /// While `is_paused`, the replica needs its links for newer blocks.

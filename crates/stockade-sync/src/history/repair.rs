@@ -88,7 +88,7 @@ fn is_header_consistent(FinalBlock { header, summary, certificate, .. }: &FinalB
 }
 
 /// Checks everything else in `block` that its summary determines.
-fn is_consistent(block: &FinalBlock) -> bool {
+pub(super) fn is_consistent(block: &FinalBlock) -> bool {
     let FinalBlock { header, summary, .. } = block;
     let ids = block.messages.iter().map(|message| message.id).collect();
     let last_tips = block.batches.chunk_by(|left, right| left.lane == right.lane).filter_map(<[_]>::last);

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The stored successor proves a block's summary, and the summary proves its header and its messages. The block is
 //!   marked as unconfirmed (see [`FinalBlock::is_unconfirmed`]), because the holder can have falsified the rest.
+//! - A batch is omitted only if no linked member claims an intact block. Storage keeps such a block as damaged.
 //! - No response is blamable, since a correct holder may pass on such a record.
 //! - Each holder gets the same time in each round, so hostile ones only divide the rate.
 //!
@@ -11,11 +12,14 @@
 use std::sync::Arc;
 
 use stockade_gossip::{FetchSpec, Outcome};
-use stockade_types::{Digest, EpochChain, FinalBlock, Instant, MemberSet, ReplicaId, assemble_message};
+use stockade_types::{
+    Batch, Digest, EpochChain, FinalBlock, Instant, LaneTip, MemberSet, ReplicaId, assemble_message, encode,
+};
 
 use super::backfill::{PendingBlock, Transfer};
 use super::encoding::{MAX_CHUNK_BYTES, MAX_HEADERS_PER_RESPONSE};
-use crate::tuning::backfill::{MAX_BUFFERED_BYTES, MAX_CHUNKS, PROGRESS_TIMEOUT};
+use super::repair::is_consistent;
+use crate::tuning::backfill::{MAX_BUFFERED_BYTES, MAX_CHUNKS, MAX_INCOMPLETE_BLOCKS, PROGRESS_TIMEOUT};
 use crate::{RepairedBlock, SyncContext, SyncRequest};
 
 /// A correct response has less than three chunks.
@@ -47,22 +51,43 @@ pub(super) struct SingleHolderBackfill {
     failed_attempt_count: u32,
     /// Consecutive blocks that were returned without a certificate. It spans holders, since two hostile ones could alternate.
     uncertified_count: u64,
+    /// The blocks that were returned without one of their batches.
+    incomplete_count: u32,
 }
 
-/// Returns whether each message of a complete block is at its stated location, as storage reads it.
+/// Checks what the summary of `record` implies without the omitted ones of `batches`. A lane without an omitted batch is
+/// then the digest chain of its tip, so no peer blames this replica for serving it.
+fn is_incomplete_record_valid(record: &FinalBlock, batches: &[Option<Arc<Batch>>]) -> bool {
+    let is_linked = |(parent, batch): (&LaneTip, &Option<Arc<Batch>>)| {
+        batch
+            .as_ref()
+            .is_none_or(|batch| batch.header.lane != parent.lane || batch.header.parent == parent.digest)
+    };
+    is_consistent(record)
+        && record.batches.iter().zip(batches.iter().skip(1)).all(is_linked)
+        && encode(record).len() as u64 <= record.header.backlog_bytes.saturating_add(MAX_CHUNK_BYTES)
+}
+
+/// Returns whether each message of a complete block is at its stated location, as storage reads it, or in an omitted batch.
 fn has_valid_content(block: &PendingBlock) -> bool {
-    let batches: Option<Vec<_>> = block.batches.iter().cloned().collect();
-    let (Some(record), Some(batches)) = (&block.record, batches) else { return false };
+    let Some(record) = &block.record else { return false };
+    let batches: Vec<_> = block.batches.iter().flatten().cloned().collect();
+    let is_record_valid = match batches.len() == block.batches.len() {
+        true => record.verify_content(&batches, record.header.group_id).is_ok(),
+        false => is_incomplete_record_valid(record, &block.batches),
+    };
     // Without this bound, a holder could repeat all earlier batches of a lane in each block.
     batches.iter().map(|batch| batch.charge_bytes).sum::<u64>() <= record.header.backlog_bytes
-        && record.verify_content(&batches, record.header.group_id).is_ok()
+        && is_record_valid
         && record.messages.iter().all(|entry| {
             let (batch_index, entry_index) = (entry.batch_index as usize, entry.entry_index as usize);
-            let message = match record.get_message_lane(entry) {
-                Some(lane) if lane.is_bulk() => (batches[batch_index..].get(..entry_index))
-                    .and_then(|fragments| assemble_message(record.header.group_id, fragments)),
-                Some(_) => batches[batch_index].messages.get(entry_index).cloned(),
-                None => None,
+            let Some(lane) = record.get_message_lane(entry) else { return false };
+            let batch_count = if lane.is_bulk() { entry_index } else { 1 };
+            let Some(batches) = block.batches[batch_index..].get(..batch_count) else { return false };
+            let Some(batches) = batches.iter().cloned().collect::<Option<Vec<_>>>() else { return true };
+            let message = match lane.is_bulk() {
+                true => assemble_message(record.header.group_id, &batches),
+                false => batches[0].messages.get(entry_index).cloned(),
             };
             message.map(|message| (message.get_id(), message.get_expiry_ms()))
                 == Some((entry.id, entry.expires_at_ms))
@@ -114,6 +139,22 @@ impl SingleHolderBackfill {
             block.map_or(1, |block| 2 + block.size_bytes.min(attempt.backlog_bytes) / MAX_CHUNK_BYTES);
         attempt.timeout_count = u32::try_from(timeout_count).unwrap_or(u32::MAX);
         Some(attempt.get_deadline())
+    }
+
+    /// Omits the next batch if its holder has stated that it is damaged, and `is_block_lost` is `true` for its height and holder.
+    pub fn omit_lost_batch(&mut self, is_block_lost: impl Fn(u64, ReplicaId) -> bool) {
+        if let Some(attempt) = &mut self.attempt
+            && let Some(transfer) = &mut attempt.transfer
+            && let Some(block) = transfer.blocks.front_mut()
+            && !block.damaged_holders.is_empty()
+            && self.incomplete_count < MAX_INCOMPLETE_BLOCKS
+            && is_block_lost(block.height, attempt.holder)
+        {
+            block.omit_batch();
+            if attempt.verify_blocks().is_none() {
+                attempt.transfer = None;
+            }
+        }
     }
 
     /// Fetches the blocks below `first_height`. `get_holders` returns the peers that claim a block, with a confirmed record or not.
@@ -183,6 +224,7 @@ impl SingleHolderBackfill {
             .find(|block| is_below_bound || block.certificate.is_some())?;
         let RepairedBlock { block, batches } = transfer.poll_block(epochs)?;
         self.uncertified_count = if block.certificate.is_some() { 0 } else { self.uncertified_count + 1 };
+        self.incomplete_count += u32::from(batches.len() < block.batches.len());
         attempt.has_progressed = true;
         Some(RepairedBlock { block: Arc::new(FinalBlock::to_unconfirmed(&block)), batches })
     }

@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use base64::{Engine, engine::general_purpose::STANDARD};
 use nix::sys::signal::Signal;
+use serde_json::Value;
 use stockade_types::Digest;
 
 use crate::{
@@ -110,14 +112,18 @@ fn damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archiv
     });
 }
 
-/// Returns a group whose only archive, replica 3, has a damaged batch above the first message, and that message's id.
-fn start_group_with_damaged_only_archive() -> (Group, Digest) {
+/// Returns a group whose only archive, replica 3, has a damaged record or batch above the first message, and that message's id.
+fn start_group_with_damaged_only_archive(is_record_damaged: bool) -> (Group, Digest) {
     let (mut group, message_id) = start_pruned_group(3);
     let payload = b"the payload of a later message";
     wait_until("the later message is saved", || post_expiring_message(&group, payload));
     let height = fetch_status_number(&group, 0, "height") + 1;
     post_until_pruned(&group, 3, |replica| fetch_status_number(&group, replica, "first_height") > height);
-    restart_with_damage(&mut group, 3, payload);
+    let page = group.get(3, "/v1/messages?from_index=0&limit=100").1;
+    let is_later = |message: &&Value| message["payload"] == STANDARD.encode(payload);
+    let later = page["messages"].as_array().unwrap().iter().find(is_later).unwrap();
+    let later_id: Digest = serde_json::from_value(later["message_id"].clone()).unwrap();
+    restart_with_damage(&mut group, 3, if is_record_damaged { &later_id.0 } else { payload });
     wait_until("the archive has found the damage", || {
         fetch_status_number(&group, 3, "damaged_block_count") > 0
     });
@@ -126,7 +132,7 @@ fn start_group_with_damaged_only_archive() -> (Group, Digest) {
 
 #[test]
 fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_blocks() {
-    let (mut group, message_id) = start_group_with_damaged_only_archive();
+    let (mut group, message_id) = start_group_with_damaged_only_archive(false);
     let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
     let key = run_command(&path, "keygen --output-file 4.key");
     let learner = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
@@ -152,6 +158,30 @@ fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_
     group.start_replica(3);
     wait_until("the restored archive serves the first message", || {
         group.get(3, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"] == serde_json::json!(message_id)
+    });
+}
+
+#[test]
+fn archive_that_restarts_during_its_stalled_first_replay_fetches_the_whole_log() {
+    let (mut group, message_id) = start_group_with_damaged_only_archive(false);
+    (1..3).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
+    let directory = group.get_path().join("replica-2");
+    let (config_path, mark_path) = (directory.join("config.toml"), directory.join("data/initial-sync"));
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+        .unwrap();
+    fs::remove_dir_all(directory.join("data")).unwrap();
+    // Only `f` running members have pruned the damaged block, so no download starts.
+    group.start_replica(2);
+    wait_until("replica 2 has replayed the first message", || {
+        group.get(2, "/v1/status").1["message_count"].as_u64() > Some(0) && mark_path.exists()
+    });
+    assert!(group.stop_replica(2, Signal::SIGTERM));
+
+    (1..3).for_each(|replica| group.start_replica(replica));
+    group.wait_until_ready();
+    wait_until("replica 2 has finished its initial sync, and serves the first message", || {
+        group.get(2, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"] == serde_json::json!(message_id)
+            && !mark_path.exists()
     });
 }
 
@@ -203,10 +233,31 @@ fn learner_keeps_the_history_of_an_only_archive_that_is_stopped_at_its_start() {
     wait_for_first_message(&learner, 0, message_id);
 }
 
+#[test]
+fn learner_fetches_the_blocks_below_a_damaged_batch_of_the_only_archive() {
+    let (group, message_id) = start_group_with_damaged_only_archive(false);
+    let mut learner = initialize_archive_learner(&group);
+    for _ in 0..2 {
+        learner.start_replica(0);
+        wait_until("the learner is a ready member with the first message and the damage", || {
+            learner.get(0, "/readyz").0 == 200
+                && learner.get(0, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"]
+                    == serde_json::json!(message_id)
+                && fetch_status_number(&learner, 0, "damaged_block_count") > 0
+        });
+        learner.stop_replica(0, Signal::SIGKILL);
+    }
+    assert_command_fails(
+        learner.get_path(),
+        "backup create --config replica-0/config.toml --output-directory copy",
+        "is usable except for damage",
+    );
+}
+
 /// The damage keeps the learner from fetching the archive's first blocks.
 #[test]
 fn archive_learner_that_lacks_blocks_is_promoted_only_once_the_departing_archive_is_declared_lost() {
-    let (mut group, _) = start_group_with_damaged_only_archive();
+    let (mut group, _) = start_group_with_damaged_only_archive(true);
     let mut learner = initialize_archive_learner(&group);
     learner.start_replica(0);
     assert_learner_is_not_promoted(&group, &learner);

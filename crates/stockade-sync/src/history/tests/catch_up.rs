@@ -310,6 +310,16 @@ fn is_the_only_archive_until_the_other_one_has_fetched_the_pruned_blocks() {
     }
 }
 
+/// Returns the response of a holder whose record at height 2 is damaged.
+fn omit_second_record(request: SyncRequest, body: Option<Bytes>) -> Option<Bytes> {
+    match request {
+        SyncRequest::RecordDigests { last_height: 2, .. } | SyncRequest::RetainedBlocks { height: 2, .. } => {
+            None
+        }
+        _ => edit_digests(request, body?, |response| response.digests.truncate(1)),
+    }
+}
+
 #[test]
 fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_departing_member() {
     for case @ (departing, is_damaged, expected) in
@@ -317,13 +327,13 @@ fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_depar
     {
         let mut history = History::new(7);
         history.append_blocks(3, 2, 100, 1);
-        if is_damaged {
-            history.blocks[1].1.truncate(2);
-        }
         let mut fixture = Fixture::from_snapshot(history, &[4, 4, 4, 4, 4, 1]);
         fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(departing)));
         let actual = [10, 200].map(|step_count| {
-            fixture.run_steps(step_count, |_, _, body| body);
+            fixture.run_steps(
+                step_count,
+                |_, request, body| if is_damaged { omit_second_record(request, body) } else { body },
+            );
             fixture.catch_up.has_retained_history()
         });
         assert_eq!(actual, expected, "{case:?}");
@@ -717,9 +727,61 @@ fn asks_a_returning_holder_within_80_seconds_after_hours_of_failed_attempts() {
     assert_eq!(fixture.prepended.len(), 1);
 }
 
+#[test]
+fn omits_a_bounded_number_of_batches_and_only_if_a_quorum_claims_no_intact_copy() {
+    for case @ (first_heights, expected_count) in [
+        (&[1, 99, 99, 99][..], tuning::backfill::MAX_INCOMPLETE_BLOCKS as usize),
+        (&[1, 99, 99], 0),
+        (&[1, 99, 99, 99, 99, 1], 0),
+    ] {
+        let mut history = History::new(7);
+        history.append_blocks(70, 1, 100, 1);
+        history.blocks.iter_mut().for_each(|(_, batches)| _ = batches.pop());
+        let mut fixture = Fixture::from_snapshot(history, first_heights);
+        fixture.run_steps(400, |peer, _, body| body.filter(|_| peer == 1));
+        assert_eq!(fixture.prepended.len(), expected_count, "case={case:?}");
+    }
+}
+
+#[test]
+fn refuses_a_false_record_beside_an_omitted_batch() {
+    let edits: [fn(&mut FinalBlock, &mut Vec<Bytes>); 7] = [
+        |_, _| {},
+        |block, _| block.messages.clear(),
+        |block, _| block.messages[0].batch_index = 1,
+        |block, _| block.messages[0].batch_index = u32::MAX,
+        |block, _| block.batches[3].digest = Digest::ZERO,
+        |block, _| block.records.push((ReplicaId::from_index(1), vec![0; 1 << 20].into())),
+        |block, batches| {
+            block.batches.insert(0, block.batches[0]);
+            batches.insert(0, batches[0].clone());
+        },
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let mut history = create_history_with_message();
+        let (block, batches) = &mut history.blocks[0];
+        batches.pop();
+        edit(Arc::make_mut(block), batches);
+        let mut fixture = Fixture::from_snapshot(history, &[1, 2, 2, 2, 2, 2]);
+        fixture.run_steps(150, |_, _, body| body);
+        assert_eq!(fixture.prepended.len(), usize::from(index == 0), "index={index}");
+    }
+}
+
 /// Open, see `journal/bug-lost-record-blocks-sync.md`.
 #[test]
 #[should_panic(expected = "the replica lacks the intact block 1")]
+fn fetches_the_intact_blocks_below_a_damaged_record_of_the_only_archive() {
+    let mut history = History::new(7);
+    history.append_blocks(3, 2, 100, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[4, 4, 4, 4, 4, 1]);
+    fixture.run_steps(300, |_, request, body| omit_second_record(request, body));
+    assert_eq!(fixture.prepended[0].block.header.height, 3);
+    let first_height = fixture.prepended.last().unwrap().block.header.height;
+    assert!(first_height == 1, "the replica lacks the intact block 1");
+}
+
+#[test]
 fn fetches_the_intact_blocks_below_a_damaged_batch_of_the_only_archive() {
     let mut history = History::new(7);
     history.append_blocks(3, 2, 100, 1);
