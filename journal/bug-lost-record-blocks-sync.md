@@ -12,13 +12,34 @@ An empty archive also stopped below a damaged block of the only other archive.
 - A lookup with an expiry ignores unindexed blocks outside the message's lifetime. Without an expiry, the answer depends on the record and stays `unavailable`.
 
 **Cost.** The new member does not get the blocks below the lost one; `backup restore` copies them, and `drain` warns at their last holder. Up to three snapshots stay on the disks of a group without
-`snapshots.interval_blocks`, and a hostile member of such a group can keep them being taken. An archive that restarts during its first replay still needs its data directory moved away.
+`snapshots.interval_blocks`, and a hostile member of such a group can keep them being taken.
 
 **Learners.** A model tester of this fix found that a learner caused no snapshots, since only members' heights counted. Now they do (`takes_snapshots_while_a_learner_is_below_a_lost_record`).
 
-**Open.** Neither was attempted.
-- `fetches_the_intact_blocks_below_a_damaged_batch_of_the_only_archive`: the log has no gaps, and one holder's record cannot be verified without all its batches.
-- `archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot`: no stored mark distinguishes a first replay from an archive's own history.
-
 **Tests.** `empty_member_joins_a_group_without_snapshots_that_has_lost_an_old_record`, `damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archive`,
 `calls_a_recent_message_absent_although_an_earlier_block_is_not_indexed`.
+
+## A damaged batch of the only archive
+
+No replica fetched the blocks below it, since one holder's record was accepted only with all its batches.
+
+**Fix.** The batch is omitted if every linked holder states damage and `q - 1` members state damage or pruning. The summary still proves the header, the message ids and the preceding summary.
+The record is unconfirmed, and the block is listed as damaged, so any intact copy replaces it.
+
+**Cost.** While no correct holder is linked, a hostile one can make a replica store 64 such blocks per start, which then need a repair. An archive with more of them needs a restart of the fetching replica for each 64.
+
+**Tests.** `fetches_the_intact_blocks_below_a_damaged_batch_of_the_only_archive`, `omits_a_bounded_number_of_batches_and_only_if_a_quorum_claims_no_intact_copy`,
+`refuses_a_false_record_beside_an_omitted_batch`, `learner_fetches_the_blocks_below_a_damaged_batch_of_the_only_archive`.
+
+**Open.** A damaged record still ends the transfer (`fetches_the_intact_blocks_below_a_damaged_record_of_the_only_archive`). That needs a request for the summary's copy, and a gap in the earlier log. It was not attempted.
+
+## A restart during the first replay
+
+The archive took the replayed blocks for its own history, and refused the snapshot.
+
+**Fix.** The file `initial-sync` marks a replica without retention from its start without blocks until it has caught up. `backup restore` and the recovery commands delete it.
+The expected failure had required a restore without such a mark. One hostile member that claims damage and block 1 could then have made the only archive delete its history, so the test now requires a refusal there.
+
+**Cost.** One file. Blocks of an unfinished first replay can be discarded after a restart too, even if their source has since been lost and a hostile member claims them.
+
+**Tests.** `archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot`, `archive_that_restarts_during_its_stalled_first_replay_fetches_the_whole_log`.

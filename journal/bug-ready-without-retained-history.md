@@ -33,7 +33,7 @@ The whole record cannot be verified: `backlog_bytes` fixes only the sum of the l
 - A lookup with an expiry needs no index of blocks that are too old to deliver the message, since a ready archive can be fetching those for hours.
 
 **Cost.** Three wire fields. A replica without `retention_s` fetches every block that any member has. Confirming downloads the blocks again, and stores their records twice.
-During the backfill, a lookup of an absent id without an expiry can get `unavailable` instead of `pruned`. A damaged batch at the only holder ends the backfill at that block.
+During the backfill, a lookup of an absent id without an expiry can get `unavailable` instead of `pruned`. A damaged record at the only holder ends the backfill at that block.
 
 **Tests.** `becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block`, `confirms_the_blocks_of_one_holder_once_f_plus_one_respond`, `refuses_a_false_record_of_one_holder_and_fetches_from_the_next`,
 `serves_an_unconfirmed_record_only_if_the_request_allows_it`, `keeps_records_unconfirmed_across_restarts_and_repairs_until_they_are_replaced`.

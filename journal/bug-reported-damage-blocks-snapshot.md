@@ -8,9 +8,10 @@ The simulator does not retract a report of damage after the repair. The server d
 
 **Fix.** While no certified snapshot reaches the lost record, a replica with retention restores an earlier one, if its next block is pruned or its disk is full.
 
-**Cost.** A second download if no peer supplies the record. A replica without retention still waits for the repair or for a later snapshot, since it could not replace its blocks again.
+**Cost.** A second download if no peer supplies the record.
 
-**Open.** That wait halts a group that needs the vote of an empty archive (`empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists`). The fix was not extended to it:
-if no peer supplied the record, it would store blocks below that record, and could refuse the later snapshot even in a group with a quorum, where it joins today.
+**Archives.** The first fix left out a replica without retention, which could not have replaced its blocks again. An empty one now restores the earlier snapshot too
+(`empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists`). Its first replay lasts until it has passed the lost record, and until then it may restore a later snapshot
+(`new_archive_replaces_a_snapshot_below_a_lost_record_by_a_later_one`).
 
 **Test.** `restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote`.

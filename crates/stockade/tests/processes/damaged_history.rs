@@ -4,7 +4,6 @@ use std::fs;
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use nix::sys::signal::Signal;
-use serde_json::Value;
 use stockade_types::Digest;
 
 use crate::{
@@ -119,9 +118,12 @@ fn start_group_with_damaged_only_archive(is_record_damaged: bool) -> (Group, Dig
     wait_until("the later message is saved", || post_expiring_message(&group, payload));
     let height = fetch_status_number(&group, 0, "height") + 1;
     post_until_pruned(&group, 3, |replica| fetch_status_number(&group, replica, "first_height") > height);
-    let page = group.get(3, "/v1/messages?from_index=0&limit=100").1;
-    let is_later = |message: &&Value| message["payload"] == STANDARD.encode(payload);
-    let later = page["messages"].as_array().unwrap().iter().find(is_later).unwrap();
+    let later = (0..fetch_status_number(&group, 3, "message_count"))
+        .map(|index| {
+            group.get(3, &format!("/v1/messages?from_index={index}&limit=1")).1["messages"][0].clone()
+        })
+        .find(|message| message["payload"] == STANDARD.encode(payload))
+        .unwrap();
     let later_id: Digest = serde_json::from_value(later["message_id"].clone()).unwrap();
     restart_with_damage(&mut group, 3, if is_record_damaged { &later_id.0 } else { payload });
     wait_until("the archive has found the damage", || {
