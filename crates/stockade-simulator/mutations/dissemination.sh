@@ -172,7 +172,7 @@ disable_rule window-follows-fastest fetcher/latency 'least_time.max(self.idle_ba
 disable_rule window-halves-when-idle fetcher/latency 'self.background_window_bytes / 2' self.background_window_bytes
 disable_rule window-covers-round-trip fetcher/latency '+ get_transferred_bytes(2 * self.round_trip_cap)' ''
 disable_rule chunk-stall-limit fetcher/latency 'stall_delay.max(CHUNK_STALL_FACTOR * (self.round_trip_cap + TARGET_QUEUE_DELAY))' stall_delay
-disable_rule bypass-stalling-holder fetcher/scheduling 'stalled_request_count > delivered_count' false
+disable_rule bypass-stalling-holder fetcher/scheduling 'stalled_request_count + paced_stall_count > delivered_count' false
 disable_rule delivery-shortens-timers fetcher/holder '.min(now + hedge_delay)' ''
 disable_rule chunk-does-not-await-probation fetcher/scheduling '&& tier == Tier::Probation' '&& false'
 disable_rule stall-allows-queue fetcher/latency '* 2 + TARGET_QUEUE_DELAY' '* 2'
