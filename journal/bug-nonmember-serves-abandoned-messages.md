@@ -23,9 +23,25 @@ another log, and a removed archive whose log was kept goes on serving. The reply
 key that only an abandoned epoch listed.
 
 **Cost.** One packet of at most 117 bytes per dial, and at most 100 signatures or checks per second for strangers and 4 for each member. The replica serves its log until its next dial, up to 1.2 s after the
-members start. Like any member that missed a recovery, it learns nothing while it reaches fewer than `f + 1` members, as when the plan changed the keys or addresses of all others.
+members start. Like any member that missed a recovery, it learns nothing while it reaches fewer than `f + 1` members.
 
 **Test.** `member_that_a_recovery_replaced_serves_no_abandoned_message`, which now waits for that dial, `member_signs_only_for_a_block_that_a_later_recovery_abandoned`,
 `log_is_abandoned_only_if_f_plus_one_members_signed_for_its_newest_block` and `notices_of_a_stranger_are_rate_limited_and_get_no_larger_reply`.
 
-**Open.** A model's review reproduced the remaining case on real processes: `replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members` is expected to fail.
+## The plan also moves the other members
+
+A model's review reproduced this on real processes: the replaced member dialed only their former addresses.
+
+**Fix.** Each member sends a prompt to the address at which the newest recovery left a dropped or moved key. The replica there replies with its query, and gets the same signatures as for a dial.
+The prompt grants nothing, and is padded to the size of the query.
+
+**Cost.** One packet of 117 bytes per member and such address, at its start and then at intervals that double up to 30 s, until a later recovery. Anyone who knows the group id and reaches
+the peer port can ask for the height and digest of a replica's newest block.
+
+**Test.** `replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members` and `prompt_of_the_own_group_gets_a_query_that_is_no_larger`.
+
+## Open: the replica is cut off
+
+Take a replica that receives no packet from time `t` on. In one execution the other members are merely stopped or partitioned from it. In the other, they recover from an older backup.
+Its inputs are equal in both, so it serves its log in both or in neither. Serving in neither ends the reads of saved messages in every outage of the quorum, and on a removed archive.
+The same holds if at most `f` of the keys that it knows remain, since `f` hostile members could send those packets. `replaced_member_serves_no_abandoned_message_while_it_is_cut_off` is expected to fail.

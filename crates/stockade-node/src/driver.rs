@@ -11,7 +11,7 @@ use std::{
     time::{self, Duration},
 };
 
-use stockade_replica::{Admission, Input, Output, Protocol};
+use stockade_replica::{Admission, Input, Output, Protocol, create_recovery_prompt};
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
 use stockade_transport::{Event, PeerConfig, Transport, Waker};
 use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
@@ -360,6 +360,8 @@ impl<P: Protocol> Driver<P> {
             address: member.peer_address.clone(),
         });
         self.transport.set_dial_notice(self.protocol.create_dial_notice());
+        let (prompt, addresses) = create_recovery_prompt(&self.epochs);
+        self.transport.set_prompt(prompt, &addresses);
         self.transport.set_peers(&configs.collect::<Vec<_>>());
         for member in &peers {
             self.transport

@@ -282,6 +282,7 @@ impl Transport {
             self.connect_link_sockets(now);
         }
         self.start_dials(now);
+        self.notices.send_due_prompts(&self.context.listen_socket, self.local_address, now);
         // The filter must admit the replies to this flush.
         let filter_expiry = self.update_listen_filter(now);
         let has_queued_frames = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);

@@ -688,28 +688,51 @@ fn member_that_a_recovery_replaced_serves_no_abandoned_message() {
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
-/// Replica 3 dials the former addresses, so it cannot distinguish the recovery from a partition.
-#[test]
-#[should_panic(expected = "the replaced member serves an abandoned message")]
-fn replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members() {
-    let (mut group, lost) = start_group_with_old_backup();
-    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
-    let mut options = format!("--replace {}", create_member(&group, 3, reserve_base_port()));
+/// Returns the new `peer_listen_address`.
+fn change_listen_address(group: &Group, replica: u16) -> String {
+    let config_path = group.get_path().join(format!("replica-{replica}/config.toml"));
+    let old_address = stockade_node::NodeConfig::read_from(&config_path).unwrap().peer_listen_address;
+    let new_address = format!("127.0.0.1:{}", reserve_base_port());
+    let config = fs::read_to_string(&config_path).unwrap();
+    let format_setting = |address: &str| format!("peer_listen_address = \"{address}\"");
+    let config = config.replace(&format_setting(&old_address.to_string()), &format_setting(&new_address));
+    fs::write(&config_path, config).unwrap();
+    new_address
+}
+
+/// Recovers replicas 0 to 2 at new peer addresses, and replaces member 3, whose replica dials the former ones.
+fn recover_at_new_addresses(group: &mut Group) {
+    let mut options = format!("--replace {}", create_member(group, 3, reserve_base_port()));
     for replica in 0..3 {
-        let config_path = group.get_path().join(format!("replica-{replica}/config.toml"));
-        let old_address = stockade_node::NodeConfig::read_from(&config_path).unwrap().peer_listen_address;
-        let new_address = format!("127.0.0.1:{}", reserve_base_port());
-        let config = fs::read_to_string(&config_path).unwrap();
-        let format_setting = |address: &str| format!("peer_listen_address = \"{address}\"");
-        let config = config.replace(&format_setting(&old_address.to_string()), &format_setting(&new_address));
-        fs::write(&config_path, config).unwrap();
+        let new_address = change_listen_address(group, replica);
         options += &format!(" --address {replica},{new_address},127.0.0.1:{}", group.base_port + replica);
     }
-    recover_three_replicas(&mut group, &options);
+    recover_three_replicas(group, &options);
     // An idle group makes a block per second, and replica 3 dials about as often.
     let get_height = || group.get(0, "/v1/status").1["height"].as_u64().unwrap();
     let start_height = get_height();
     wait_until("the group makes blocks", || get_height() >= start_height + 5);
+}
+
+#[test]
+fn replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members() {
+    let (mut group, lost) = start_group_with_old_backup();
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    recover_at_new_addresses(&mut group);
+    assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
+    wait_until("replica 3 stops", || group.get_path().join("replica-3/data/abandoned").exists());
+}
+
+/// No packet passes between replica 3 and the members. See `journal/bug-nonmember-serves-abandoned-messages.md`.
+#[test]
+#[should_panic(expected = "the replaced member serves an abandoned message")]
+fn replaced_member_serves_no_abandoned_message_while_it_is_cut_off() {
+    let (mut group, lost) = start_group_with_old_backup();
+    group.stop_replica(3, Signal::SIGTERM);
+    change_listen_address(&group, 3);
+    group.start_replica(3);
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    recover_at_new_addresses(&mut group);
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
