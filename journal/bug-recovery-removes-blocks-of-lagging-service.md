@@ -14,3 +14,6 @@ The configuration shows a gRPC service. A replica that embeds one creates the fi
 
 **Open.** An empty disk, or one that this release has never started on, does not show an embedded service, and gets only the retained blocks. Giving the whole log to every member would restore `bug-recovered-archive-fills-members.md`.
 It matters only if the other members run no service. `gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state` and `keeps_the_log_of_a_lagging_embedded_service_of_an_earlier_release` are expected to fail.
+
+No change of `apply` alone passes them. Their configurations, disks and snapshots equal those of `gives_a_pruning_member_only_the_retained_blocks_of_an_archive` and
+`gives_a_lagging_pruning_member_only_the_retained_blocks_of_an_archive`, which require the opposite result. A fix needs a new setting, or a replica that fetches pruned blocks for its service.
