@@ -18,7 +18,9 @@ and uses the summary copies to pass a damaged record. A record that no certifica
 **Cost.** A restored log has one checkpoint, so damage in its replay range sets the start back to a snapshot or the genesis. That already applied to the backups of most running replicas.
 Without a summary copy, as in an earlier release's backup, the uncertified blocks directly below a damaged record are not imported. They were already reported as damaged.
 
-**Not covered.** The checkpoint is compared at the newest certified block, so an edit without an effect at that height passes. Only a start that new damage sets back below it would use that state.
+**Open.** The checkpoint is compared at the newest certified block, so an edit without an effect at that height passes. Only a start that new damage sets back below it would use that state.
+A comparison at the checkpoint's own height needs a snapshot below it, which the backup's member can delete. Importing the later snapshot as the checkpoint would close that gap. It was not built,
+since it changes the restore of intact backups. Expected failure: `starts_from_no_checkpoint_whose_edit_has_expired_at_the_end_of_the_backup`.
 
 **Test.** `restores_no_checkpoint_other_than_the_verified_one`, `restores_an_uncertified_block_below_a_damaged_record_only_if_the_summaries_prove_it`,
 `refuses_a_forged_record_whose_batch_is_damaged` and `refuses_a_first_index_that_differs_from_the_first_block`.

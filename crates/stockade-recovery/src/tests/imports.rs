@@ -376,3 +376,18 @@ fn refuses_a_forged_record_whose_batch_is_damaged() {
     let result = fixture.open_backup(0).verify();
     assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 2, .. })), "{result:?}");
 }
+
+/// Open, see `journal/bug-restore-copies-unverified-records.md`.
+#[test]
+#[should_panic(expected = "the start uses the edited checkpoint")]
+fn starts_from_no_checkpoint_whose_edit_has_expired_at_the_end_of_the_backup() {
+    let fixture = Fixture::new();
+    let (chain, storage) = (fixture.build_expiring_chain(4), fixture.get_member(1).storage);
+    let edited = Arc::new(Checkpoint { replay_from_height: 3, ..fixture.create_checkpoint(&chain[..2]) });
+    let records = [list_records(&chain, &[]), vec![LogRecord::Checkpoint(edited.clone())]].concat();
+    if restore_backup(&fixture.write_disk(0, records, None), &storage).is_ok() {
+        damage_pattern(&storage.directory, &encode(&chain[2].block.summary));
+        let checkpoint = stockade_storage::open(&storage, drop).unwrap().recovered.checkpoint;
+        assert!(checkpoint != Some(edited), "the start uses the edited checkpoint");
+    }
+}
