@@ -8,7 +8,7 @@ use stockade_types::{
     Reason, ReplicaId, Signature, Thresholds, encode,
 };
 
-use crate::Governance;
+use crate::{Governance, RecordError};
 
 /// Every document would otherwise repeat a chain that grows with the age of the group.
 const MAX_REPORTED_PROOF_BYTES: usize = 1_000_000;
@@ -146,6 +146,14 @@ impl Governance {
             is_lane_limited: self.get_limited().contains(replica),
         };
         replicas.map(get_status).collect()
+    }
+
+    /// Returns the error of a rejoin request for each of the at most `f` members that have exhausted their quota.
+    pub fn list_rejoin_refusals(&self) -> Vec<RecordError> {
+        self.members
+            .iter()
+            .filter_map(|replica| self.schedule.rejoin_quota.check_member(replica).err())
+            .collect()
     }
 
     pub fn list_complaint_tallies(&self) -> Vec<ComplaintTally> {

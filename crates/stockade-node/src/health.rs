@@ -184,6 +184,7 @@ fn describe_missing_votes(snapshot: &NodeSnapshot) -> Option<String> {
 
 fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
     let mut warnings = Vec::from_iter(describe_missing_votes(snapshot));
+    warnings.extend(snapshot.governance.list_rejoin_refusals().iter().map(ToString::to_string));
     let members = snapshot.governance.get_member_states();
     for (state, name) in [(MemberState::Demoted, "demoted"), (MemberState::Disconnected, "disconnected")] {
         let sanctioned =

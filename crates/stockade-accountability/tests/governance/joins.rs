@@ -322,6 +322,17 @@ fn reinstatement_resets_the_rejoin_quota_of_its_member_only() {
     assert_eq!([0, 1].map(|index| count_rejoins(&mut log, &[index], 40)), [0, 30]);
 }
 
+#[test]
+fn reports_an_exhausted_rejoin_quota_until_the_reinstatement() {
+    let mut log = Log::new(7);
+    count_rejoins(&mut log, &[1], 29);
+    assert_eq!(log.governance.list_rejoin_refusals(), []);
+    count_rejoins(&mut log, &[1], 1);
+    assert_eq!(log.governance.list_rejoin_refusals(), [RecordError::RejoinQuota(to_replica(1))]);
+    log.adopt_changes(vec![Change::Reinstate { replica: to_replica(1) }]);
+    assert_eq!(log.governance.list_rejoin_refusals(), []);
+}
+
 /// An honest start from an old copy of the disk signs the same pair.
 #[test]
 #[should_panic(expected = "a lane that is forked under two start ids leaves no proof")]
