@@ -1306,7 +1306,6 @@ def check_unique_guard(state):
     assert state.answer_query(b"PRAGMA integrity_check(items)") == b"[('ok',)]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="legacy_alter_table disables the UNIQUE guard")
 def test_update_keeps_the_index_intact_with_legacy_alter_table(tmp_path):
     script = "PRAGMA legacy_alter_table = ON;" + GUARDED_SCHEMA.format("BEFORE", "SELECT RAISE(IGNORE)")
     state = State(ScriptRunner(script), tmp_path / "state")
@@ -1351,7 +1350,6 @@ def test_row_with_a_colliding_boolean_default_can_be_replaced_or_get_another_val
         assert replica.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
 def test_restore_keeps_a_colliding_boolean_default_that_one_block_adds_and_updates(tmp_path):
     state = State(ScriptRunner(), tmp_path / "state")
     apply_statements(state, 1, COLLIDING_DEFAULT_SCRIPT, "ALTER TABLE flags ADD other; UPDATE flags SET other = 1")
@@ -1391,7 +1389,6 @@ def test_restore_keeps_the_order_of_tables_in_the_schema_table(tmp_path):
     assert check_copies(tmp_path, ScriptRunner(), state, 1).answer_query(query) == state.answer_query(query)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite keeps the index entry of the overwritten row")
 def test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the_delete_of_a_replace(tmp_path):
     service = ConflictIgnorer("""
         CREATE TABLE items (owner, key, value UNIQUE, PRIMARY KEY (key, owner)) WITHOUT ROWID;
@@ -1435,3 +1432,77 @@ def test_digest_covers_a_row_whose_temporary_trigger_uses_an_object_with_raise_i
         create = f"{setup}\nCREATE TEMP TRIGGER after_{height} AFTER INSERT ON {table} BEGIN {body}; END"
         insert = f"INSERT INTO {table} VALUES ({height})"
         assert apply_statements(state, height, f"{create}\n{insert}") == apply_statements(control, height, insert)
+
+
+REFUSAL_PREFIX = b"rejected: stockade-service refuses this UPDATE"
+KEEP_TRIGGER = "CREATE TRIGGER keep_rows BEFORE DELETE ON items WHEN OLD.value = 1 BEGIN SELECT RAISE(IGNORE); END"
+
+
+@pytest.mark.parametrize(
+    ("collation", "kept_key", "new_key"), [("BINARY", "1", "1.0"), ("NOCASE", "'a'", "'A'"), ("RTRIM", "'a'", "'a '")]
+)
+def test_update_of_a_primary_key_is_refused_only_if_it_overwrites_a_kept_row(tmp_path, collation, kept_key, new_key):
+    service = StatementRunner()
+    service.schema = f"""
+        CREATE TABLE items (owner, key, value, PRIMARY KEY (key COLLATE {collation}, owner)) WITHOUT ROWID;
+        CREATE INDEX by_value ON items (value); {KEEP_TRIGGER};
+        INSERT INTO items VALUES (1, {kept_key}, 1), (1, 2, 2), (1, 3, 3)
+    """
+    state, update = State(service, tmp_path / "state"), "UPDATE OR {} items SET key = {} WHERE value = {}".format
+    updates = [("REPLACE", new_key, 2), ("IGNORE", new_key, 2), ("REPLACE", new_key, 1), ("REPLACE", 3, 2)]
+    refusal, *results = apply_statements(state, 1, *(update(*arguments) for arguments in updates)).results
+    assert refusal.startswith(REFUSAL_PREFIX) and results == [b"done"] * 3
+    assert state.answer_query(b"SELECT value FROM items ORDER BY value") == b"[(1,), (2,)]"
+
+
+@pytest.mark.parametrize(
+    "scripts",
+    [
+        [KEEP_TRIGGER, "{}"],
+        [f"{KEEP_TRIGGER}; {{}}; DROP TRIGGER keep_rows"],
+        [KEEP_TRIGGER.replace("TRIGGER", "TEMP TRIGGER") + "; {}"],
+    ],
+)
+@pytest.mark.parametrize("column", ["key", "value"])
+def test_corrupting_update_in_the_block_of_its_trigger_rejects_only_its_message(tmp_path, scripts, column):
+    service = ScriptRunner("""
+        CREATE TABLE items (owner, key, value UNIQUE, PRIMARY KEY (key, owner)) WITHOUT ROWID;
+        INSERT INTO items VALUES (1, 1, 1)
+    """)
+    state, insert = State(service, tmp_path / "state"), "INSERT INTO items VALUES (1, {0}, {0})".format
+    scripts = [script.format(f"UPDATE OR REPLACE items SET {column} = 1 WHERE key = 2") for script in scripts]
+    results = apply_statements(state, 1, insert(2), *scripts, insert(3)).results
+    assert results.pop(-2).startswith(REFUSAL_PREFIX) and set(results) == {b"done"}
+    assert state.answer_query(b"SELECT key, value FROM items ORDER BY value") == b"[(1, 1), (2, 2), (3, 3)]"
+    check_copies(tmp_path, service, state, 1)
+
+
+def test_corrupting_update_is_rejected_in_and_after_the_block_of_a_legacy_rename(tmp_path):
+    service = StatementRunner()
+    service.schema = "PRAGMA legacy_alter_table = ON;" + GUARDED_SCHEMA.format("BEFORE", "SELECT RAISE(IGNORE)")
+    state, update = State(service, tmp_path / "state"), "UPDATE OR REPLACE renamed SET value = 'a' WHERE key = 2"
+    for height, statement in enumerate(["ALTER TABLE items RENAME TO renamed", "SELECT 1"], 1):
+        result, refusal = apply_statements(state, height, statement, update).results
+        assert result == b"done" and refusal.startswith(REFUSAL_PREFIX)
+
+
+def test_message_that_corrupts_an_index_and_then_deletes_its_rows_fails_no_block(tmp_path):
+    state = State(ScriptRunner(), tmp_path / "state")
+    rows = ", ".join(f"({key}, 0)" for key in range(200))
+    migration = "ALTER TABLE items ADD is_set TEXT DEFAULT TRUE; CREATE INDEX by_flag ON items (is_set)"
+    scripts = [f"INSERT INTO items VALUES {rows}", migration, "UPDATE items SET value = 1; DELETE FROM items"]
+    *results, refusal = apply_statements(state, 1, *scripts).results
+    assert results == [b"done"] * 2 and refusal.startswith(REFUSAL_PREFIX)
+    assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
+
+
+def test_index_that_is_corrupt_on_the_disk_fails_the_block_and_rejects_no_message(tmp_path):
+    script = """
+        INSERT INTO items VALUES (7, 7);
+        CREATE INDEX by_value ON items (value) WHERE key != 7;
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = 'CREATE INDEX by_value ON items (value)' WHERE name = 'by_value'
+    """
+    state = State(ScriptRunner(), create_released_database(tmp_path, script))
+    with pytest.raises(sqlite3.DatabaseError, match="malformed"):
+        apply_statements(state, 2, "DELETE FROM items WHERE key = 7")

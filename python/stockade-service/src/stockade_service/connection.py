@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
 
+from .tokens import normalize_statement
+
 PROGRESS_TABLE = "stockade_progress"
 SCHEMA_TABLE = "stockade_schema"
 PARTIAL_BLOCK_TABLE = "stockade_partial_block"
@@ -127,6 +129,10 @@ class Connection(sqlite3.Connection):
         self._trigger_tables: set[str] = set()
         # The tables for which SQLite may have skipped the digest's AFTER triggers in this transaction.
         self.unlogged_tables: set[str] = set()
+        # The tables that may have lacked a guard in this transaction.
+        self.unguarded_tables: set[str] = set()
+        # The primary keys that the running message tried to assign while another row had them, in guarded tables.
+        self.conflicting_keys: set[tuple[object, ...]] = set()
         # The garbage collector cannot free a cycle through an SQL function.
         proxy = weakref.proxy(self)
         self.create_function("stockade_is_service_running", 0, lambda: proxy._is_service_running)
@@ -199,6 +205,7 @@ class Connection(sqlite3.Connection):
             self._drop_temporary_objects()
         self._has_temporary_objects = False
         self._trigger_tables.clear()
+        self.conflicting_keys.clear()
         if self._can_write_sequences and self.in_transaction:
             self._delete_sequences()
 
@@ -310,6 +317,8 @@ class Connection(sqlite3.Connection):
         may_ignore_indirectly = "trigger" in statement.lower() and any(
             kind != "trigger" and RAISE_IGNORE_PATTERN.search(text) for kind, text in self._read_definitions()
         )
+        if "rename" in statement.lower() and "rename" in normalize_statement(statement):
+            self._drop_guards_for_legacy_rename()
         try:
             method(*arguments)
         except sqlite3.Error as error:
@@ -324,6 +333,16 @@ class Connection(sqlite3.Connection):
         finally:
             if self._trigger_tables and (may_ignore_indirectly or RAISE_IGNORE_PATTERN.search(statement)):
                 self._mark_unlogged_tables()
+                self.unguarded_tables |= self._trigger_tables
+
+    def _drop_guards_for_legacy_rename(self) -> None:
+        """Such a rename would leave the old table name in their queries. The end of the block creates them again."""
+        query = "SELECT name, tbl_name FROM temp.sqlite_schema WHERE type = 'trigger' AND (name GLOB ? OR name GLOB ?)"
+        if self.read_pragma("legacy_alter_table"):
+            patterns = f"{DIGEST_TRIGGER_PREFIX}* AFTER GUARD", f"{DIGEST_TRIGGER_PREFIX}* TRACKER"
+            for name, table in self._read_text_rows(query, *patterns):
+                self.unguarded_tables.add(table)
+                self.run_statement(f"DROP TRIGGER temp.{quote_name(name)}")
 
     def _has_fail_keyword(self, statement: str) -> bool:
         """Search `statement` and the schema for FAIL, the only resolution that keeps a failed statement's writes."""
@@ -332,9 +351,13 @@ class Connection(sqlite3.Connection):
     def _read_definitions(self) -> list[tuple[str, str]]:
         """Return the type and the SQL of each permanent or temporary object."""
         query = "SELECT type, sql FROM main.sqlite_schema UNION ALL SELECT type, sql FROM temp.sqlite_schema"
+        return [(kind, text or "") for kind, text in self._read_text_rows(query)]
+
+    def _read_text_rows(self, query: str, *parameters: object) -> list[Any]:
+        """Run a query of the library while the service's `text_factory` is set."""
         service_text_factory, self.text_factory = self.text_factory, str
         try:
-            return [(kind, text or "") for kind, text in self.run_statement(query).fetchall()]
+            return self.run_statement(query, *parameters).fetchall()
         finally:
             self.text_factory = service_text_factory
 

@@ -14,7 +14,7 @@ import marshal
 from collections.abc import Callable, Iterable, Iterator
 
 from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, WRITTEN_KEYS_TABLE, Connection, quote_name
-from .guards import format_guards
+from .guards import format_guards, install_key_tracking
 from .rows import encode_row, encode_table, format_expressions, read_columns
 
 DIGEST_BYTES = 32
@@ -95,6 +95,7 @@ def install_digest(database: Connection) -> None:
 
     database.create_function("stockade_log_attempted_key", -1, log_attempted_key)
     database.create_function("stockade_encode_key", -1, lambda *values: marshal.dumps(values), deterministic=True)
+    install_key_tracking(database)
     database.run_statement(f"CREATE TEMP TABLE {DIGEST_TABLE} (name TEXT PRIMARY KEY, digest BLOB, lookup TEXT)")
     database.run_statement(f"CREATE TEMP TABLE {WRITTEN_KEYS_TABLE} (name TEXT, key BLOB)")
     database.run_statement(f'CREATE INDEX temp."{DIGEST_TRIGGER_PREFIX}keys" ON {WRITTEN_KEYS_TABLE} (name)')
@@ -120,12 +121,13 @@ def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[
 def refresh_digest(database: Connection) -> list[str]:
     """Discard the sum of each table whose triggers are absent or do not match it, and return those tables.
 
-    It also creates the guards again.
+    It also creates the guards again, and adds the tables that lacked one to `unguarded_tables`.
     """
     columns = read_columns(database)
     collations = {table: read_key_collations(database, table) for table in columns}
     has_foreign_keys = bool(database.read_pragma("foreign_keys"))
     triggers = {table: format_triggers(table, columns[table], collations[table], has_foreign_keys) for table in columns}
+    existing = {statement for (statement,) in database.run_statement("SELECT sql FROM temp.sqlite_schema")}
     missing = drop_digest_triggers(database, (definition for own in triggers.values() for definition in own))
     lookups = dict(database.run_statement(f"SELECT name, lookup FROM {DIGEST_TABLE}").fetchall())
     for table in lookups.keys() - columns.keys():
@@ -135,7 +137,10 @@ def refresh_digest(database: Connection) -> list[str]:
         # SQLite renames a column in the triggers, but not in the lookup.
         if definitions or lookup != lookups.get(table):
             database.run_statement(f"REPLACE INTO {DIGEST_TABLE} VALUES (?, NULL, ?)", table, lookup)
-        for definition in sorted(definitions) + format_guards(database, table, collations[table]):
+        guards = format_guards(database, table, collations[table])
+        if any(f"CREATE TRIGGER {definition}" not in existing for definition in guards):
+            database.unguarded_tables.add(table)
+        for definition in sorted(definitions) + guards:
             database.run_statement(f"CREATE TEMP TRIGGER {definition}")
     return [table for table in columns if triggers[table] & missing]
 

@@ -4,6 +4,7 @@ Invariant: the schema, the rows, the height and the digest change in one transac
 that resolves by ROLLBACK. Such a block is committed in parts, so that no message runs more than twice. Between them
 `PARTIAL_BLOCK_TABLE` has the results so far, nothing reads the state, and only the same block continues it.
 Another block at that height, as after a recovery, first undoes the parts with the changed rows in `UNDO_TABLE`.
+A part that corrupts an index runs once more to find the message, which is then rejected like such a conflict.
 """
 
 import contextlib
@@ -22,7 +23,13 @@ from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, UNDO_TABLE, Connection
 from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, reset_last_row_id, update_digest
-from .guards import GUARD_ERROR_PREFIX
+from .guards import (
+    GUARD_ERROR_PREFIX,
+    CorruptIndexError,
+    find_corrupted_table,
+    is_corrupt_index_error,
+    list_corruptible_tables,
+)
 from .rows import decode_row, encode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
@@ -191,25 +198,38 @@ class State:
             outcomes = [MessageOutcome._make(row[:-1]) for row in rows]
             end_position = len(messages)
             while True:
-                part = self._apply_part(height, messages, range(len(outcomes), end_position), rejections)
+                positions, earlier_rejections = range(len(outcomes), end_position), set(rejections)
+                try:
+                    part = self._apply_part(height, messages, positions, rejections, checks_each_message=False)
+                except sqlite3.DatabaseError as error:
+                    if not is_corrupt_index_error(error):
+                        raise
+                    rejections = {position: rejections[position] for position in earlier_rejections}
+                    part = self._apply_part(height, messages, positions, rejections, checks_each_message=True)
                 if isinstance(part, int):
                     end_position = part + 1
                     continue
                 outcomes += part
                 if end_position == len(messages):
                     break
-                end_position = len(messages)
+                end_position, rejections = len(messages), {}
             reported_replicas = {messages[item.position].entry_replica for item in outcomes if item.is_reported}
             return BlockOutcome([item.result for item in outcomes], get_digest(self._database), reported_replicas)
 
     def _apply_part(
-        self, height: int, messages: Sequence[Message], positions: range, rejections: dict[int, RejectionError]
+        self,
+        height: int,
+        messages: Sequence[Message],
+        positions: range,
+        rejections: dict[int, RejectionError],
+        checks_each_message: bool,
     ) -> list[MessageOutcome] | int:
         """Commit the messages at `positions`, or return the position of one that rolled the others back.
 
         Skips the messages in `rejections`, and adds to it.
         """
         is_last = positions.stop == len(messages)
+        apply_message = self._apply_checked_message if checks_each_message else self._apply_message
         with self._open_transaction(is_undoable=not is_last) as database:
             # A call from a replica that has since restarted may still be running.
             statement = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?"
@@ -219,9 +239,10 @@ class State:
             if schema_version != self._listed_objects[0]:
                 self._listed_objects = schema_version, schema.read_schema_rows(database)
             reset_last_row_id(database)
+            database.unguarded_tables.clear()
             outcomes = []
             for position in positions:
-                result = rejections.get(position) or self._apply_message(messages[position])
+                result = rejections.get(position) or apply_message(messages[position])
                 is_reported = isinstance(result, InadmissibleError)
                 if isinstance(result, RejectionError):
                     rejections[position] = result
@@ -236,6 +257,9 @@ class State:
                 schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
+            unchecked_tables = () if checks_each_message else database.unguarded_tables
+            if (table := find_corrupted_table(database, self._committed, unchecked_tables)) is not None:
+                raise CorruptIndexError(f"block {height} corrupts an index of table {table!r}")
             if not is_last:
                 for outcome in outcomes:
                     row = *outcome, hash_message(messages[outcome.position])
@@ -243,6 +267,26 @@ class State:
             elif positions.start > 0:
                 clear_partial_block(database)
             return outcomes
+
+    def _apply_checked_message(self, message: Message) -> bytes | RejectionError:
+        """Roll the transaction back if `message` corrupts an index, since SQLite may then refuse every write in it."""
+        try:
+            result = self._apply_message(message)
+        except sqlite3.DatabaseError as error:
+            # If the committed state is intact, the cause is this transaction and not the disk.
+            if not is_corrupt_index_error(error) or self._committed.read_pragma("integrity_check") != "ok":
+                raise
+            self._database.rollback()
+            return RejectionError(f"{GUARD_ERROR_PREFIX}SQLite would corrupt an index")
+        return self._roll_back_corruption() or result
+
+    def _roll_back_corruption(self) -> RejectionError | None:
+        database = self._database
+        tables = database.unguarded_tables | list_corruptible_tables(database)
+        if (table := find_corrupted_table(database, self._committed, tables)) is None:
+            return None
+        database.rollback()
+        return RejectionError(f"{GUARD_ERROR_PREFIX}SQLite would corrupt an index of {table}")
 
     def _apply_message(self, message: Message) -> bytes | RejectionError:
         database = self._database
