@@ -20,7 +20,7 @@ A model refuted that: the ledgers' states are equal, but the headers that 66b978
 A field of `GetAppliedHeight` would miss a replica that connects before it has fetched block 1. The review's other design, a check in `create_transfer`, does not cover the admission.
 
 **Cost.** A field in two requests of the service protocol, and the method `Service.record_first_header_version`. An upgraded group needs `activate` even if all its ledgers are new.
-So does a new group whose hostile first leader proposes a header of version 1.
+A hostile first leader cannot cause that in a new group, because voters refuse its header of version 1 (`voters_refuse_a_new_header_with_the_earlier_rules`). Beside a leader that was built to propose one, real processes accepted the first transfer.
 
 **Test.** `test_reset_ledgers_of_an_upgraded_group_refuse_version_2_until_the_activation` runs real processes on a log of 66b9789, and accepted the transfer without the fix.
 `test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2` and `test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer` have no replica, so they now pass the version themselves.

@@ -17,5 +17,8 @@ Tests: `test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index` an
 A temporary trigger now aborts such an UPDATE, which rejects the message unless the service catches the error. The row can be replaced, deleted or given another value.
 Test: `test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column`.
 
-**Open.** The trigger is created at the end of the block that adds the column. Creating it after each message would take time for all objects per message, and would still miss one script.
-Expected failure: `test_restore_keeps_a_colliding_boolean_default_that_one_block_adds_and_updates`.
+**Third find.** The trigger is created at the end of the block that adds the column. Creating it after each message would take time for all objects per message, and would still miss one script.
+A block in which a table lacked a guard now runs `PRAGMA integrity_check` on that table. If it has corrupted an index, it runs again with a check after each message, and rejects the responsible one.
+`SQLITE_CORRUPT_INDEX`, which failed the block at every attempt, rejects the message only if the committed database is intact.
+Cost: one scan of such a table in that block, and one per message if the block corrupts it. Other blocks run no check.
+Tests: `test_restore_keeps_a_colliding_boolean_default_that_one_block_adds_and_updates`, `test_message_that_corrupts_an_index_and_then_deletes_its_rows_fails_no_block`, `test_index_that_is_corrupt_on_the_disk_fails_the_block_and_rejects_no_message`.

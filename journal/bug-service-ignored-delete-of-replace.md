@@ -12,19 +12,22 @@ Found by a model tester's fuzzer, before the release: a restored state gave othe
 A comparison with 66b9789 on 3,000 random schemas found a false refusal for a nested `COLLATE`, and a missed duplicate in a table named `new`. Both are fixed, and it now finds neither kind.
 Test: `test_update_is_refused_only_for_a_duplicate_in_the_collation_of_the_index`.
 
-**Open.** The check starts after the block that creates those objects; see `bug-service-boolean-default-collision.md`.
-If the conflict is in the primary key, SQLite overwrites the kept row and leaves its index entries, which only a scan of each index finds.
-Expected failure: `test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the_delete_of_a_replace`.
-
 **Second find.** A model tester of the fixes updated 1,000 of 50,000 rows of a table with a partial UNIQUE index, which took all services down for 60 s.
 The check used a range, to which the planner preferred an index on a column of the predicate. It now uses an `IN` with one value, which is estimated like an equality, and the case takes 0.05 s on real processes.
 A `likelihood` on the range was not kept, since three other schemas scanned with it. Test: `test_unique_guard_scans_no_table`.
 
 **Third find.** With `PRAGMA legacy_alter_table`, a rename left the old table name in the check, and the next UPDATE stopped all services. The check now exists only for a DELETE trigger with `RAISE(IGNORE)`; SQLite itself refuses a row that a trigger inserts again or moves.
-With that pragma there is no check, so the first bug remains there, as in 66b9789. The tester's case passes on real processes.
+The tester's case passes on real processes.
 Tests: `test_table_with_a_delete_trigger_can_be_updated_after_a_legacy_rename` and `test_unique_guard_exists_only_for_a_trigger_that_can_keep_a_deleted_row`.
 
 **Fourth find.** A model tester's fuzzer corrupted the index in two more ways, in process only. The check was not created if the `RAISE(IGNORE)` was in a view; it now is, also for a constraint.
 It also missed a duplicate if the index repeats its last term, because the equality on the first occurrence constrained both index columns. Every term now uses the `IN`.
 Cost: if a view or constraint has `RAISE(IGNORE)`, any DELETE trigger enables the check, whether or not it uses that object.
 Tests: `test_unique_guard_covers_a_trigger_that_uses_an_object_with_raise_ignore` and `test_unique_guard_covers_an_index_that_repeats_a_term`.
+
+**Remaining triggers.** If the conflict is in the primary key, SQLite overwrites the kept row and leaves its index entries. Three more temporary triggers now track whether another row still has the new key, and the check aborts if so.
+The block that creates the objects is checked as in `bug-service-boolean-default-collision.md`. With `legacy_alter_table`, the guards exist, are dropped before a rename, and that block is checked likewise.
+Of 3,000 random histories of such statements, 347 corrupted an index and 18 failed a block before, and none does now.
+Cost: such a table has one more lookup per changed key, and a function call per deleted row. Overwriting a kept row is also refused if both rows have the same indexed values.
+Tests: `test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the_delete_of_a_replace`, `test_update_of_a_primary_key_is_refused_only_if_it_overwrites_a_kept_row`,
+`test_corrupting_update_in_the_block_of_its_trigger_rejects_only_its_message`, `test_corrupting_update_is_rejected_in_and_after_the_block_of_a_legacy_rename`.

@@ -90,6 +90,9 @@ impl Governance {
         let membership = epochs.require_membership(self.epoch)?;
         match record {
             Record::Proof(proof) => {
+                if self.has_current_rules() {
+                    proof.check_view()?;
+                }
                 if !self.is_liable_after_rejoin(proof.get_culprit(), proof.get_epoch()) {
                     membership.check_incarnation(proof.get_culprit(), proof.get_epoch())?;
                 }

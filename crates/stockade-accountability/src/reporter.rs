@@ -113,7 +113,9 @@ impl Reporter {
     /// Queues a proof that was found here, or a record from `source` that passed [`Governance::check_record`].
     /// It replaces a queued record of `source` about the same subject.
     pub fn queue_record(&mut self, source: ReplicaId, record: Record) {
-        if self.queues.values().flatten().any(|queued| queued.record == record) {
+        // An invalid proof must not replace a valid one against the same culprit.
+        let is_invalid = matches!(&record, Record::Proof(proof) if proof.check_view().is_err());
+        if is_invalid || self.queues.values().flatten().any(|queued| queued.record == record) {
             return;
         }
         let queue = self.queues.entry(source).or_default();

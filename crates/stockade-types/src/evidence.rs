@@ -24,6 +24,8 @@ pub enum EvidenceError {
     EarlierIncarnation { replica: ReplicaId, epoch: u64, incarnation: u64 },
     #[error("the two statements do not conflict")]
     NoConflict,
+    #[error("view {0} belongs to recoveries, and a correct member can sign more than one recovery")]
+    RecoveryView(u64),
     #[error("the signature of replica {0} is invalid")]
     InvalidSignature(ReplicaId),
     #[error(
@@ -117,7 +119,7 @@ impl Evidence {
 
     pub fn verify(&self, epochs: &EpochChain) -> Result<Verdict, EvidenceError> {
         match self {
-            Self::Proof(proof) => proof.verify(epochs)?,
+            Self::Proof(proof) => proof.check_view().and_then(|()| proof.verify(epochs))?,
             Self::ComplaintCertificate(certificate) => certificate.verify(epochs)?,
         }
         let (replica, epoch) = (self.get_accused(), self.get_epoch());

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchStatement, BlockRef, CommitStatement, EpochChain, EvidenceError, Membership, PrepareStatement,
-    ReplicaId, Signature, Statement,
+    RECOVERY_VIEW, ReplicaId, Signature, Statement,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -54,6 +54,17 @@ impl Proof {
             Self::Commit { .. } => "conflicting_commits",
             Self::Batch { .. } => "conflicting_batches",
         }
+    }
+
+    /// Refuses the votes of recoveries, which all have one view, so that a correct member can sign several at one height.
+    /// [`Self::verify`] omits this check, because a log under rules version 1 must replay as it was written.
+    pub fn check_view(&self) -> Result<(), EvidenceError> {
+        let view = match self {
+            Self::Prepare { first, .. } => first.0.block.view,
+            Self::Commit { first, .. } => first.0.block.view,
+            Self::Batch { .. } => return Ok(()),
+        };
+        (view < RECOVERY_VIEW).then_some(()).ok_or(EvidenceError::RecoveryView(view))
     }
 
     /// Checks that the culprit, as a member of [`Self::get_epoch`], signed two conflicting statements.

@@ -1506,3 +1506,13 @@ def test_index_that_is_corrupt_on_the_disk_fails_the_block_and_rejects_no_messag
     state = State(ScriptRunner(), create_released_database(tmp_path, script))
     with pytest.raises(sqlite3.DatabaseError, match="malformed"):
         apply_statements(state, 2, "DELETE FROM items WHERE key = 7")
+
+
+def test_upgraded_and_replayed_databases_agree_after_two_blocks_rename_initial_tables(tmp_path):
+    renames = ["""ALTER TABLE "odd ""name'" RENAME TO first""", "ALTER TABLE items RENAME TO second"]
+    upgraded = State(ScriptRunner(), create_released_database(tmp_path, ";".join(renames)))
+    (directory := tmp_path / "replayed").mkdir()
+    replayed = State(ScriptRunner(), create_released_database(directory, ""))
+    for height, rename in enumerate(renames, 2):
+        apply_statements(replayed, height, rename)
+    assert apply_statements(upgraded, 2).state_digest == apply_statements(replayed, 4).state_digest

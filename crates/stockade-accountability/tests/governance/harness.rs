@@ -189,10 +189,14 @@ impl Log {
     }
 
     pub fn create_vote_proof(&self, culprit: usize) -> Record {
+        self.create_vote_proof_in_view(culprit, 0)
+    }
+
+    pub fn create_vote_proof_in_view(&self, culprit: usize, view: u64) -> Record {
         let [first, second] = [1, 2].map(|digest_byte| {
             let block = BlockRef {
                 epoch: self.get_epoch().number,
-                view: 0,
+                view,
                 height: self.height,
                 digest: Digest([digest_byte; 32]),
             };

@@ -19,6 +19,14 @@ fn one_proof_disconnects_and_then_removes_the_culprit() {
 }
 
 #[test]
+fn votes_of_two_recoveries_convict_only_in_a_log_of_the_earlier_rules() {
+    for (mut log, expected) in [(Log::new(7), Active), (Log::with_version_1_rules(7), Disconnected)] {
+        log.append_records(&[log.create_vote_proof_in_view(2, RECOVERY_VIEW)]);
+        assert_eq!(log.get_state(2), expected);
+    }
+}
+
+#[test]
 fn blamable_complaints_need_more_than_a_third_of_distinct_members() {
     let mut log = Log::new(15);
     log.append_complaints(0..5, 14, Reason::WrongDigest);

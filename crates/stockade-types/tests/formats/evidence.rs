@@ -34,6 +34,14 @@ fn create_proof_cases(fixture: &Fixture) -> Vec<Case> {
         first: fixture.sign_statement(0, 2, first),
         second: fixture.sign_statement(0, 2, second),
     };
+    let [first, second] = [block, sibling].map(|block| {
+        fixture.sign_statement(
+            0,
+            3,
+            CommitStatement { block: BlockRef { view: RECOVERY_VIEW, ..block }, summary: None },
+        )
+    });
+    let recovery_commits = Proof::Commit { signer: to_replica(3), first, second };
     let conflict = Some("do not conflict");
     let cases = [
         ("conflicting prepares", pair_prepares(sibling), None),
@@ -45,6 +53,7 @@ fn create_proof_cases(fixture: &Fixture) -> Vec<Case> {
         ("prepares of different heights", pair_prepares(BlockRef { height: 26, ..sibling }), conflict),
         ("prepares of different epochs", pair_prepares(BlockRef { epoch: 1, ..sibling }), conflict),
         ("commits that differ only in the summary", pair_commits(block), conflict),
+        ("commits of two recoveries", recovery_commits, Some("belongs to recoveries")),
         (
             "batches of different sequences",
             pair_batches(batch, BatchStatement { sequence: 10, ..fork }),

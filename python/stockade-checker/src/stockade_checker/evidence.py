@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from .crypto import VerificationError
 from .epochs import EpochChain
-from .formats import FORMAT_VERSION, Member
+from .formats import FORMAT_VERSION, RECOVERY_VIEW, Member
 from .json_encoding import Json, decode_hex, encode_block_ref, encode_optional_digest
 
 CLASSES = ["provable", "blamable", "statistical", "service"]
@@ -54,6 +54,8 @@ def verify_equivocation(chain: EpochChain, proof: Json) -> Finding:
         if member.incarnation != statement["incarnation"]:
             raise VerificationError(f"replica {member.replica} never had incarnation {statement['incarnation']}")
     else:
+        if (view := statement["block"]["view"]) >= RECOVERY_VIEW:
+            raise VerificationError(f"view {view} belongs to recoveries, of which a correct member can sign several")
         epoch_number = statement["block"]["epoch"]
         member = chain.get_member(epoch_number, proof["signer"])
     for parts, signature in ((first, proof["first"][1]), (second, proof["second"][1])):
