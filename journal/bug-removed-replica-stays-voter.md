@@ -9,4 +9,6 @@ Found by a model tester of the operator's tools, on real processes without any f
 **Test.** `replica_that_does_not_know_of_its_removal_drains`.
 
 **Open.** The replica's own status says `no_quorum` until its group file is updated. An epoch proof is too large for the reply to a notice, and keeping links with removed keys was not attempted.
+Two more designs were rejected without being built. The members' APIs serve the proof, but with TLS a replica has neither their authority nor a client certificate. Notices could carry it in parts, but that is a new
+unauthenticated transfer with a buffer per member, and the only gain is the cause that an unready replica reports.
 `replica_learns_of_its_removal_without_an_updated_group_file` is expected to fail.

@@ -31,3 +31,6 @@ Of 3,000 random histories of such statements, 347 corrupted an index and 18 fail
 Cost: such a table has one more lookup per changed key, and a function call per deleted row. Overwriting a kept row is also refused if both rows have the same indexed values.
 Tests: `test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores_the_delete_of_a_replace`, `test_update_of_a_primary_key_is_refused_only_if_it_overwrites_a_kept_row`,
 `test_corrupting_update_in_the_block_of_its_trigger_rejects_only_its_message`, `test_corrupting_update_is_rejected_in_and_after_the_block_of_a_legacy_rename`.
+
+**Fifth find.** A model tester renamed the table or an indexed column and updated it in one block, on real processes. The check took the rewritten index for a dropped one, and no snapshot could be restored.
+Every block with a rename now checks the guarded tables. Test: `test_corrupting_update_is_rejected_in_the_block_of_a_rename`.

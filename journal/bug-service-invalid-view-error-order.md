@@ -11,4 +11,6 @@ Found by a model tester's fuzzer, before the release: a restored state gave anot
 **Test.** `test_error_of_a_rename_names_the_same_invalid_view_after_a_restore`.
 
 **Open.** A restore also creates the changed tables in the order of their names, which a query of `sqlite_schema` without `ORDER BY` shows. Sorting the live tables was rejected: a service that drops its first table would drop another one.
+Recording new tables in their order of creation passed the open test, but made upgraded and replayed services diverge after two blocks had each renamed an initial table, which is commoner
+(`test_upgraded_and_replayed_databases_agree_after_two_blocks_rename_initial_tables`). Recording every successor of a changed table would expose those tables to edits of `schema`, and was not tried.
 Expected failure: `test_restore_keeps_the_order_of_tables_in_the_schema_table`.

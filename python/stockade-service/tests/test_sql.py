@@ -1516,3 +1516,20 @@ def test_upgraded_and_replayed_databases_agree_after_two_blocks_rename_initial_t
     for height, rename in enumerate(renames, 2):
         apply_statements(replayed, height, rename)
     assert apply_statements(upgraded, 2).state_digest == apply_statements(replayed, 4).state_digest
+
+
+@pytest.mark.parametrize(
+    ("rename", "target"),
+    [
+        ("TO renamed", "renamed SET value"),
+        ("value TO renamed", "items SET renamed"),
+        ("TO renamed; ALTER TABLE renamed RENAME TO items", "items SET value"),
+    ],
+)
+def test_corrupting_update_is_rejected_in_the_block_of_a_rename(tmp_path, rename, target):
+    script = GUARDED_SCHEMA.replace(" UNIQUE", "").format("BEFORE", "SELECT RAISE(IGNORE)")
+    service = ScriptRunner(f"{script}; CREATE UNIQUE INDEX by_value ON items (value)")
+    state, update = State(service, tmp_path / "state"), f"UPDATE OR REPLACE {target} = 'a' WHERE key = 2"
+    result, refusal = apply_statements(state, 1, f"ALTER TABLE items RENAME {rename}", update).results
+    assert result == b"done" and refusal.startswith(REFUSAL_PREFIX)
+    check_copies(tmp_path, service, state, 1)

@@ -213,6 +213,49 @@ fn reset_service_answers_although_its_earlier_snapshot_stays_disputed() {
 }
 
 #[test]
+fn service_that_restarts_from_an_earlier_wrong_state_answers_no_query() {
+    for reports_digests in [false, true] {
+        let interval_blocks = if reports_digests { 1 << 32 } else { 256 };
+        let group = Group::create(4, |config| config.snapshots.interval_blocks = Some(interval_blocks));
+        let fixture = Fixture::start(group, |replica, state| {
+            (state.reports_digests, state.salt) = (reports_digests, u8::from(replica == 3));
+        });
+        fixture.write_until("the state is disputed", 3, |status| {
+            status["service_state"] == "diverged" || !status["disputed_snapshot_height"].is_null()
+        });
+        // No later comparison can show the divergence.
+        fixture.services[1..3].iter().for_each(|service| service.edit_state(|state| state.is_down = true));
+        let height = fixture.services[3].edit_state(|state| {
+            state.reports_digests = false;
+            std::mem::replace(&mut state.height, 1)
+        });
+        wait_until("the service has caught up", || {
+            fixture.services[3].edit_state(|state| state.height) > height + 1
+        });
+        assert_eq!(fixture.group.post_query(3, "", 0).0, 503, "reports_digests={reports_digests}");
+    }
+}
+
+#[test]
+fn service_that_converges_without_a_reset_returns_no_result_of_its_diverged_state() {
+    let fixture = Fixture::start(
+        Group::create(4, |config| config.snapshots.interval_blocks = Some(1 << 32)),
+        |replica, state| {
+            (state.reports_digests, state.salt) = (true, u8::from(replica == 3));
+        },
+    );
+    let index = &fixture.group.save_message(2, "diverging")["index"];
+    fixture.wait_for_state(3, "diverged");
+    fixture.wait_for_equal_heights();
+    let digest = fixture.services[0].edit_state(|state| state.digest);
+    fixture.services[3].edit_state(|state| (state.digest, state.salt) = (digest, 0));
+    fixture.wait_for_state(3, "current");
+    let (status, reply) = fixture.group.get(3, &format!("/v1/results/{index}"));
+    assert_eq!(status, 410, "{reply}");
+    assert_eq!(fixture.group.wait_for_result(3, &fixture.group.save_message(1, "later")["index"]), "1");
+}
+
+#[test]
 fn restarted_replica_remembers_that_its_service_has_diverged() {
     let mut fixture = Fixture::start(Group::create(4, |_| {}), |replica, state| {
         (state.reports_digests, state.salt) = (true, u8::from(replica == 3));

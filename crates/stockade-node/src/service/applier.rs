@@ -127,11 +127,17 @@ impl Applier {
         Ok(())
     }
 
+    /// Only `height` 0 ends a dispute, since the service may have stored any later state after it diverged.
     fn forget_state_above(&self, height: u64) {
         self.progress.results.send_modify(|results| results.truncate_above(height));
-        // The replica reports only changes, and may not have reported a stored finding yet.
-        lock(&self.progress.health).sync.diverged_height = None;
-        self.notifier.send_service_input(ServiceInput::ServiceReset);
+        if height == 0 {
+            let mut health = lock(&self.progress.health);
+            health.obsolete_snapshot_height = health.sync.disputed_snapshot_height;
+            // The replica reports only changes, and may not have reported a stored finding yet.
+            health.sync.diverged_height = None;
+            drop(health);
+            self.notifier.send_service_input(ServiceInput::ServiceReset);
+        }
     }
 
     /// Returns `Ok` once the thread should stop.

@@ -41,12 +41,7 @@ impl ServiceGateway {
         if let Some(outage) = self.0.find_outage().filter(|outage| !is_tolerated(outage.state)) {
             return Err(ServiceCallError::Unavailable(outage.message));
         }
-        let health = lock(&self.0.health);
-        let disputed_height = health
-            .sync
-            .disputed_snapshot_height
-            .filter(|&height| Some(height) != health.obsolete_snapshot_height);
-        health.sync.diverged_height.or(disputed_height).map_or(Ok(()), |height| {
+        lock(&self.0.health).get_disputed_height().map_or(Ok(()), |height| {
             let message = format!("f + 1 members dispute the service's state at height {height}");
             Err(ServiceCallError::Unavailable(message))
         })
@@ -74,11 +69,13 @@ impl ServiceGateway {
         let mut results = self.0.results.subscribe();
         let wait = async {
             loop {
-                let result = results.borrow_and_update().find_result(index);
+                let has_result = results.borrow_and_update().find_result(index).is_some();
                 // A stored result stays right when the service stops, but a missing one will not come soon.
                 self.check_state(|state| {
-                    state == ServiceState::Lagging || (result.is_some() && state != ServiceState::Foreign)
+                    state == ServiceState::Lagging || (has_result && state != ServiceState::Foreign)
                 })?;
+                // The end of a dispute may have dropped it meanwhile.
+                let result = results.borrow().find_result(index);
                 match result {
                     Some(result) => return result,
                     None => results.changed().await.expect("the gateway keeps the sender"),

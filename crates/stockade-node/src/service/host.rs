@@ -378,9 +378,7 @@ impl ServiceHost {
                         "the service has diverged from f + 1 members, and answers nothing until it is reset"
                     );
                 }
-                attachment
-                    .iter()
-                    .for_each(|attachment| lock(&attachment.progress.health).sync = status.clone());
+                attachment.iter().for_each(|attachment| attachment.progress.set_sync_status(status.clone()));
                 self.sync = status;
             }
             (output, _) => self.jobs.execute_output(output),

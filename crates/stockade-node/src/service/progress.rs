@@ -42,6 +42,14 @@ pub(super) struct Health {
     pub obsolete_snapshot_height: Option<u64>,
 }
 
+impl Health {
+    /// Returns a height at which `f + 1` members had another state than the one from which the service's state derives.
+    pub fn get_disputed_height(&self) -> Option<u64> {
+        let is_relevant = |height: &u64| Some(*height) != self.obsolete_snapshot_height;
+        self.sync.diverged_height.or(self.sync.disputed_snapshot_height.filter(is_relevant))
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Progress {
     max_lag_blocks: u64,
@@ -131,11 +139,16 @@ impl Progress {
     }
 
     pub fn set_applied_height(&self, height: u64) {
-        if self.applied_height.swap(height, Ordering::Relaxed) > height {
-            let mut health = lock(&self.health);
-            if health.sync.disputed_snapshot_height > Some(height) {
-                health.obsolete_snapshot_height = health.sync.disputed_snapshot_height;
-            }
+        self.applied_height.store(height, Ordering::Relaxed);
+    }
+
+    /// A state that agrees with the group's again has still produced wrong results, so the stored ones are dropped first.
+    pub fn set_sync_status(&self, status: SyncStatus) {
+        let mut health = lock(&self.health);
+        let was_disputed = health.get_disputed_height().is_some();
+        health.sync = status;
+        if was_disputed && health.get_disputed_height().is_none() {
+            self.results.send_modify(ResultLog::drop_results);
         }
     }
 

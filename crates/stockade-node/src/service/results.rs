@@ -94,6 +94,10 @@ impl ResultLog {
         self.blocks.push_back(chunk);
     }
 
+    pub fn drop_results(&mut self) {
+        *self = Self { end_index: self.end_index, ..Self::default() };
+    }
+
     /// The service will apply the blocks above `height` again.
     pub fn truncate_above(&mut self, height: u64) {
         while let Some(block) = self.blocks.pop_back_if(|block| block.height > height) {

@@ -18,7 +18,7 @@ pub struct StateSample {
 
 #[derive(Debug, Default)]
 pub(crate) struct DivergenceMonitor {
-    /// In ascending order of height.
+    /// Oldest first. Heights repeat after a service has restarted from an earlier state.
     own_samples: VecDeque<StateSample>,
     peer_samples: BTreeMap<ReplicaId, Vec<StateSample>>,
     /// The peers that lack the newest own sample.

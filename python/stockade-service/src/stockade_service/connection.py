@@ -318,7 +318,7 @@ class Connection(sqlite3.Connection):
             kind != "trigger" and RAISE_IGNORE_PATTERN.search(text) for kind, text in self._read_definitions()
         )
         if "rename" in statement.lower() and "rename" in normalize_statement(statement):
-            self._drop_guards_for_legacy_rename()
+            self._invalidate_unique_guards()
         try:
             method(*arguments)
         except sqlite3.Error as error:
@@ -335,13 +335,14 @@ class Connection(sqlite3.Connection):
                 self._mark_unlogged_tables()
                 self.unguarded_tables |= self._trigger_tables
 
-    def _drop_guards_for_legacy_rename(self) -> None:
-        """Such a rename would leave the old table name in their queries. The end of the block creates them again."""
+    def _invalidate_unique_guards(self) -> None:
+        """A rename rewrites the index statements that these guards match. The end of the block creates them again."""
         query = "SELECT name, tbl_name FROM temp.sqlite_schema WHERE type = 'trigger' AND (name GLOB ? OR name GLOB ?)"
-        if self.read_pragma("legacy_alter_table"):
-            patterns = f"{DIGEST_TRIGGER_PREFIX}* AFTER GUARD", f"{DIGEST_TRIGGER_PREFIX}* TRACKER"
-            for name, table in self._read_text_rows(query, *patterns):
-                self.unguarded_tables.add(table)
+        patterns = f"{DIGEST_TRIGGER_PREFIX}* AFTER GUARD", f"{DIGEST_TRIGGER_PREFIX}* TRACKER"
+        for name, table in self._read_text_rows(query, *patterns):
+            self.unguarded_tables.add(table)
+            # The rename would leave the old table name in the trigger's queries.
+            if self.read_pragma("legacy_alter_table"):
                 self.run_statement(f"DROP TRIGGER temp.{quote_name(name)}")
 
     def _has_fail_keyword(self, statement: str) -> bool:
