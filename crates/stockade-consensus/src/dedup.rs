@@ -153,11 +153,31 @@ impl DedupTable {
     /// Returns how many unordered messages `owner` may have. Part of its room is released only gradually: a table that
     /// filled at once would admit only as much as expires, which leaves the steady load no slack.
     pub fn count_admissible_messages(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
+        self.count_room(owner, shares, |room, growth| room.saturating_sub((room + growth) / RESERVE_DIVISOR))
+    }
+
+    /// The same for a load that the share of `owner` sustains, which may also use the room that is not yet released.
+    pub fn count_admissible_steady_messages(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
+        self.count_room(owner, shares, |room, _| room)
+    }
+
+    /// Returns how many entries admission lets `owner` reach, if the other members keep theirs.
+    pub fn get_share_count(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
+        let Occupancy { own_pooled_count, pooled_count, .. } = self.get_occupancy(owner, shares);
+        shares.reserved_count + shares.pool_count.saturating_sub(pooled_count - own_pooled_count) / 2
+    }
+
+    /// `count_released` maps a room, and the recent growth of the entries in it, to the part that admission may use.
+    fn count_room(
+        &self,
+        owner: ReplicaId,
+        shares: &TableShares,
+        count_released: impl Fn(u64, u64) -> u64,
+    ) -> u64 {
         let current = self.get_occupancy(owner, shares);
         let own_growth = self.counts[owner.to_index()]
             .saturating_sub(self.count_sums[owner.to_index()] / AVERAGED_BUCKETS);
         let total_growth = self.total_count.saturating_sub(self.total_sum / AVERAGED_BUCKETS);
-        let count_released = |room: u64, growth: u64| room.saturating_sub((room + growth) / RESERVE_DIVISOR);
         let reserved_room = count_released(current.free_reserved_count, own_growth);
         let pool_room = shares.pool_count.saturating_sub(current.pooled_count + current.own_pooled_count);
         let pool_room = count_released(pool_room, own_growth + total_growth);

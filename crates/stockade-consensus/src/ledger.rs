@@ -225,6 +225,16 @@ impl Ledger {
         self.dedup.count_admissible_messages(owner, &TableShares::from_epoch(epoch))
     }
 
+    /// The same for a load whose live messages stay within [`Self::get_share_count`].
+    pub fn count_admissible_steady_messages(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
+        self.dedup.count_admissible_steady_messages(owner, &TableShares::from_epoch(epoch))
+    }
+
+    /// Returns how many entries of the deduplication table admission lets `owner` reach in `epoch`.
+    pub fn get_share_count(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
+        self.dedup.get_share_count(owner, &TableShares::from_epoch(epoch))
+    }
+
     /// Returns whether delivery would accept another message of `owner` in `epoch`, under the current rules.
     pub fn has_delivery_room(&self, owner: ReplicaId, epoch: &Epoch) -> bool {
         self.dedup.has_room_for(owner, &TableShares::from_epoch(epoch))

@@ -68,6 +68,7 @@ mod space_limit;
 mod statements;
 mod status;
 mod status_sender;
+mod table_demand;
 mod tuning;
 pub mod wire;
 

@@ -27,6 +27,7 @@ use crate::{
     durability::Synced,
     overdue::{encode_chain, encode_forwarded_batch, get_chain_interval, select_chain},
     queue_delay::QueueDelay,
+    table_demand::TableDemand,
     tuning::*,
     wire::Gossip,
 };
@@ -58,6 +59,7 @@ pub(crate) struct OwnLanes {
     is_space_low: bool,
     /// Until when the share of the deduplication table is reported as full.
     table_full_until: Instant,
+    table_demand: TableDemand,
     /// The charges of the empty batches since the main lane's last message or record.
     trailing_empty_bytes: u64,
     /// Of the main lane and of the bulk lane.
@@ -297,10 +299,18 @@ impl OwnLanes {
             return Admission::Unavailable;
         }
         let final_tip = orderer.get_final_tip(LaneId::both_of(context.id)[usize::from(is_large)]);
+        let is_steady = self.table_demand.record_offer(
+            context.now.instant,
+            Duration::from_millis(ahead_ms),
+            ledger.get_share_count(context.id, &context.membership.epoch),
+        );
         // Either epoch may order the message.
         let fits_epoch = |epoch: &Epoch| {
-            ahead_ms <= get_max_ahead_ms(&epoch.parameters)
-                && writer.count_unordered_messages() < ledger.count_admissible_messages(context.id, epoch)
+            let max_count = match is_steady {
+                true => ledger.count_admissible_steady_messages(context.id, epoch),
+                false => ledger.count_admissible_messages(context.id, epoch),
+            };
+            ahead_ms <= get_max_ahead_ms(&epoch.parameters) && writer.count_unordered_messages() < max_count
         };
         if self.is_space_low
             || !writer.has_room_for_message(&message, final_tip, parameters)

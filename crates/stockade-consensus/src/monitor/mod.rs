@@ -20,7 +20,10 @@ use self::{
     succession::{Departure, Succession},
 };
 use crate::{
-    Context, Orderer, SuspicionKind, budget::get_min_budget_rate, timing::get_max_link_round_trip, tuning::*,
+    Context, Orderer, SuspicionKind,
+    budget::{get_min_budget_rate, get_min_spare_rate},
+    timing::get_max_link_round_trip,
+    tuning::*,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -285,17 +288,20 @@ impl LeaderMonitor {
     }
 
     /// Grows a timeout with the views that ended recently, slowly enough that `f` hostile leaders in a row are cheap.
-    fn scale_timeout(&self, context: &Context, timeout: Duration) -> Duration {
+    /// Beyond `max_timeout`, only the slack within `timeout` lengthens it.
+    fn scale_timeout(&self, context: &Context, timeout: Duration, max_timeout: Duration) -> Duration {
         let views_per_doubling = (context.membership.thresholds.one_honest as u32 / 2).max(2);
         let factor = 2u32.saturating_pow(self.failed_view_count / views_per_doubling);
-        timeout.saturating_mul(factor).min(MAX_TIMEOUT).max(timeout)
+        timeout.saturating_mul(factor).min(max_timeout).max(timeout)
     }
 
     /// Returns whether the leader was not heard for the silence timeout less `lead`, and else notes when to check again.
     fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
-        let timeout = self
-            .scale_timeout(context, get_silence_timeout(context) + self.succession.get_slack(context))
-            - lead;
+        let timeout = self.scale_timeout(
+            context,
+            get_silence_timeout(context) + self.succession.get_slack(context),
+            MAX_TIMEOUT,
+        ) - lead;
         let peer = &context.peers[leader];
         let is_heard = peer.is_linked
             && peer.get_last_activity().is_some_and(|active_at| context.now.instant - active_at < timeout)
@@ -318,6 +324,7 @@ impl LeaderMonitor {
         let progress_timeout = self.scale_timeout(
             context,
             PROGRESS_TIMEOUT + 2 * (allowed.delivery + context.timing.voter_round_trip),
+            get_max_progress_backoff(context, orderer),
         ) + 2 * orderer.get_paced_interval(context);
         if self.has_view_progress {
             let heard_at =
@@ -396,6 +403,15 @@ impl LeaderMonitor {
         };
         context.membership.members.iter().filter(is_persistent).collect()
     }
+}
+
+/// Returns the limit of the multiplied progress timeout: a leader's part of [`MAX_BACKOFF_TOTAL`], and the time to fetch
+/// the blocks that are not final on the slowest link.
+fn get_max_progress_backoff(context: &Context, orderer: &Orderer) -> Duration {
+    let fetch_s =
+        orderer.get_unfinalized_bytes() as f64 / get_min_spare_rate(context.get_parameters()).max(1) as f64;
+    let leader_share = MAX_BACKOFF_TOTAL / context.membership.thresholds.max_faulty.max(1) as u32;
+    Duration::from_secs_f64((leader_share.as_secs_f64() + fetch_s).min(MAX_TIMEOUT.as_secs_f64()))
 }
 
 /// Returns the silence timeout without slack.

@@ -431,6 +431,11 @@ impl Orderer {
         self.get_load_delay() > context.get_block_interval()
     }
 
+    /// Returns the total size of the blocks that are not final.
+    pub(crate) fn get_unfinalized_bytes(&self) -> u64 {
+        self.pipeline.get_stated_bytes()
+    }
+
     /// Returns the size of the largest block that is not final.
     pub(crate) fn get_largest_block_bytes(&self) -> u64 {
         self.pipeline.blocks.iter().map(|block| block.stated_bytes).max().unwrap_or(0)

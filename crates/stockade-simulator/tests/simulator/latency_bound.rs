@@ -53,21 +53,38 @@ fn admits_new_load_of_half_the_capacity_beside_filler() {
     assert_eq!(refused_count, 0, "honest messages were refused");
 }
 
-/// Entries stay until their messages expire. The later load alone would need half of the table.
-#[test]
-#[should_panic(expected = "messages were refused after the burst")]
-fn admits_normal_load_after_a_burst_has_filled_the_deduplication_table() {
+/// Offers twice the table's size within 4 s, and then 20 messages per second until `duration_s`.
+fn check_load_after_burst(lifetime: Duration, duration_s: usize) {
     let mut config = create_wide_area_config(4);
     config.parameters.max_live_messages = 4_000;
     let (mut simulation, mut refused_count) = (start_steady_group(config).unwrap(), 0);
-    for step in 0..100 {
+    for step in 0..5 * duration_s {
         for entry in (0..4).cycle().take(if step < 20 { 400 } else { 4 }) {
-            let is_refused = offer_payload(&mut simulation, entry, 0) != Admission::Admitted;
+            let message = simulation.create_message(0, lifetime);
+            let is_refused = simulation.offer_message(entry, message) != Admission::Admitted;
             refused_count += usize::from(is_refused && step >= 25);
         }
         simulation.run_for(Duration::from_millis(200)).unwrap();
     }
+    assert_eq!(simulation.get_dropped_count(), 0);
     assert_eq!(refused_count, 0, "messages were refused after the burst");
+}
+
+#[test]
+fn admits_normal_load_after_a_burst_has_filled_the_deduplication_table() {
+    check_load_after_burst(LIFETIME, 20);
+}
+
+#[test]
+fn admits_a_load_of_a_sixth_of_the_deduplication_table_until_a_burst_has_expired() {
+    check_load_after_burst(Duration::from_secs(30), 40);
+}
+
+/// Entries stay until their messages expire, and the burst and the later load together exceed the table.
+#[test]
+#[should_panic(expected = "messages were refused after the burst")]
+fn admits_a_load_of_half_of_the_deduplication_table_until_a_burst_has_expired() {
+    check_load_after_burst(LIFETIME, 110);
 }
 
 /// Without the votes of two nearby members, each certificate needs the two distant ones.
@@ -287,4 +304,49 @@ fn catch_up_after_a_heal_stays_within_the_bound() {
 #[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
 fn catch_up_on_the_core_of_a_voter_stays_within_the_bound() {
     check_latency_after_heal(&[3, 5]);
+}
+
+/// The `burst` scenario at a tenth of its bytes, on one machine that handles `bytes_per_s` of all members' frames.
+fn check_burst_on_shared_host(bytes_per_s: i64) {
+    let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
+    let (mut host, mut step) = (SlowHost::install(&mut simulation, &[0, 1, 2, 3], bytes_per_s), 0);
+    let p99 = measure_p99(&mut simulation, &[0, 1, 2, 3], Duration::from_secs(4), |simulation| {
+        host.pass_frames(simulation);
+        step += 1;
+        offer_payload(simulation, step % 4, if step < 4_000 / 7 { 14_000 } else { 1_400 });
+    })
+    .unwrap();
+    assert!(p99 <= Duration::from_millis(380), "p99 of the burst exceeds 380 ms: {p99:?}");
+}
+
+#[test]
+fn tenfold_burst_stays_within_its_limit_on_a_fast_host() {
+    check_burst_on_shared_host(100_000_000);
+}
+
+#[test]
+#[should_panic(expected = "p99 of the burst exceeds 380 ms")]
+fn tenfold_burst_stays_within_its_limit_on_a_host_that_it_saturates() {
+    check_burst_on_shared_host(12_000_000);
+}
+
+/// Saves a message of the largest size on one machine that handles `bytes_per_s` of all members' frames.
+fn check_large_message_on_shared_host(bytes_per_s: i64) {
+    let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
+    let mut host = SlowHost::install(&mut simulation, &[0, 1, 2, 3], bytes_per_s);
+    let request_index = submit_payload(&mut simulation, 1, MAX_PAYLOAD_BYTES);
+    host.run_for(&mut simulation, Duration::from_secs(4));
+    let latency = simulation.get_completion(request_index).unwrap().latency;
+    assert!(latency <= Duration::from_millis(900), "the large message exceeds 900 ms: {latency:?}");
+}
+
+#[test]
+fn large_message_stays_within_its_limit_on_a_fast_host() {
+    check_large_message_on_shared_host(100_000_000);
+}
+
+#[test]
+#[should_panic(expected = "the large message exceeds 900 ms")]
+fn large_message_stays_within_its_limit_on_a_host_that_it_saturates() {
+    check_large_message_on_shared_host(12_000_000);
 }

@@ -1,8 +1,17 @@
 //! How timeouts and the choice of leaders follow a run of failed views. All times are simulated.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    time::Duration,
+};
 
-use stockade_replica::wire::{Frame, Position};
+use stockade_consensus::Phase;
+use stockade_replica::{
+    Admission,
+    wire::{Control, Frame, Position},
+};
 use stockade_simulator::{Fault, FrameKind, HostId, Simulation, Violation};
 use stockade_types::{Change, ComplaintStatement, Reason, Record};
 
@@ -183,9 +192,72 @@ fn recovers_within_30_seconds_from_f_stalling_leaders() -> TestResult {
     check_recovery_after_failed_views(0)
 }
 
+#[test]
+fn recovers_within_30_seconds_from_f_stalling_leaders_after_failed_views() {
+    check_recovery_after_failed_views(5).unwrap();
+}
+
 /// Open, see `journal/bug-backoff-delays-recovery-after-heal.md`.
 #[test]
 #[should_panic(expected = "30s after the heal")]
-fn recovers_within_30_seconds_from_f_stalling_leaders_after_failed_views() {
-    check_recovery_after_failed_views(5).unwrap();
+fn recovers_within_30_seconds_from_f_stalling_leaders_after_the_slack_has_grown() {
+    check_recovery_after_failed_views(8).unwrap();
+}
+
+/// Crashes the leader, and delays the reports for each later view by `delay`, which no status measures. Returns the time
+/// until a block of a later view is final. `message_count` messages of 30 kB are not final at the crash.
+fn measure_slow_view_change(
+    member_count: usize,
+    delay: Duration,
+    message_count: usize,
+) -> Result<Duration, Violation> {
+    let mut simulation = start_steady_group(create_wide_area_config(member_count))?;
+    let sent_frames = Rc::new(RefCell::new(Vec::new()));
+    let filter_frames = sent_frames.clone();
+    simulation.set_frame_filter(move |envelope| {
+        let mut frame = Frame::decode(envelope.frame.clone()).unwrap();
+        if let Some(status) = get_status_mut(&mut frame).filter(|status| status.position.view == 0) {
+            status.votes.retain(|vote| vote.phase != Phase::Commit);
+        }
+        envelope.frame = frame.encode();
+        let is_delayed = matches!(frame, Frame::Control { body: Control::Report(_), .. });
+        if is_delayed {
+            filter_frames.borrow_mut().push((envelope.sender, envelope.receiver, envelope.frame.clone()));
+        }
+        !is_delayed
+    });
+    for entry in (1..member_count).cycle().take(message_count) {
+        assert_eq!(offer_payload(&mut simulation, entry, 30_000), Admission::Admitted);
+    }
+    simulation.run_for(Duration::from_millis(600))?;
+    simulation.apply_fault(Fault::Destroy(0))?;
+    let (crashed_at, mut delayed_frames) = (simulation.get_elapsed(), VecDeque::new());
+    while get_highest_view(&simulation) == 0 {
+        let elapsed = simulation.get_elapsed() - crashed_at;
+        assert!(elapsed < 10 * TIMEOUT, "no view started with member_count={member_count}, delay={delay:?}");
+        delayed_frames.extend(sent_frames.borrow_mut().drain(..).map(|frame| (elapsed + delay, frame)));
+        while let Some((_, (sender, receiver, frame))) =
+            delayed_frames.pop_front_if(|entry| entry.0 <= elapsed)
+        {
+            simulation.misattribute_frame(sender, receiver, frame);
+        }
+        simulation.run_for(Duration::from_millis(50))?;
+    }
+    Ok(simulation.get_elapsed() - crashed_at)
+}
+
+#[test]
+fn completes_a_view_change_that_takes_20_seconds_longer_than_measured() -> TestResult {
+    let delay = Duration::from_secs(20);
+    let duration = measure_slow_view_change(7, delay, 0)?;
+    assert!((delay..4 * delay).contains(&duration), "duration={duration:?}");
+    Ok(())
+}
+
+#[test]
+fn timeout_keeps_doubling_while_large_blocks_are_not_final() -> TestResult {
+    let delay = Duration::from_secs(8);
+    let duration = measure_slow_view_change(7, delay, 100)?;
+    assert!((delay..TIMEOUT).contains(&duration), "duration={duration:?}");
+    Ok(())
 }

@@ -277,3 +277,42 @@ fn withholding_that_meets_too_few_requests_is_invalid() {
     let outcome = simulate_run(&create_scenario(settings, strategy).unwrap(), RunKind::Attack).unwrap();
     assert_eq!(outcome.missing_strategies, [0], "{outcome:?}");
 }
+
+/// Simulates a committed scenario at 300 messages/s, and asserts its limit on the p99 ratio.
+fn check_p99_ratio(text: &str, overrides: &[&str]) {
+    let overrides: Vec<_> =
+        overrides.iter().chain(&["load.rate_per_s=300"]).map(ToString::to_string).collect();
+    let scenario = Scenario::from_toml(text, &overrides).unwrap();
+    let baseline = simulate_run(&scenario, RunKind::Baseline).unwrap();
+    let ratios = simulate_scenario(&scenario, text).compute_p99_ratios(&baseline);
+    assert!(
+        ratios.0.max(ratios.1) <= scenario.expect.max_p99_ratio,
+        "a p99 ratio exceeds its limit: {ratios:?}"
+    );
+}
+
+/// Open, see `journal/bug-cpu-cost-of-bursts.md`. The hostile members' large messages fill the links.
+#[test]
+#[should_panic(expected = "a p99 ratio exceeds its limit")]
+fn withholding_beside_large_messages_stays_within_the_bound() {
+    check_p99_ratio(
+        include_str!("../../../../scenarios/withholding.toml"),
+        &[
+            "replicas=7",
+            "hostile.stage=2",
+            "duration_s=12",
+            "network.bandwidth_mbit_per_s=100",
+            "parameters.capacity_bytes_per_s=4500000",
+        ],
+    );
+}
+
+/// Open, see the same file. A view change and three epoch changes delay more than 1% of the messages.
+#[test]
+#[should_panic(expected = "a p99 ratio exceeds its limit")]
+fn equivocation_stays_within_the_bound() {
+    check_p99_ratio(
+        include_str!("../../../../scenarios/equivocation.toml"),
+        &["replicas=13", "time_scale=0.4"],
+    );
+}
