@@ -7,14 +7,16 @@
 //! Memory: one rule per member.
 
 use std::{
+    hash::{BuildHasher, RandomState},
     io,
     net::{IpAddr, SocketAddr},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
 use nix::libc::{
-    BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MEM, BPF_RET,
-    BPF_RSH, BPF_ST, BPF_W, SKF_NET_OFF,
+    BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM,
+    BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_W, BPF_X, BPF_XOR, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
 use stockade_types::ReplicaId;
@@ -30,9 +32,15 @@ use crate::{
 /// A filter's offsets count from the UDP header.
 const UDP_HEADER_BYTES: usize = 8;
 const IP_HEADER_OFFSET: u32 = SKF_NET_OFF as u32;
-/// The scratch memory holds the source's IPv6 or IPv4-mapped address, its port, and the bytes at the tag's offset.
+/// The scratch memory holds the source's IPv6 or IPv4-mapped address, its port, the bytes at the tag's offset, and its hash.
 const PORT_INDEX: u32 = 4;
 const TAG_INDEX: u32 = 5;
+const HASH_INDEX: u32 = 7;
+/// Two odd factors per word of an address. They are random, so a stranger cannot choose an address with a member's hash.
+static HASH_FACTORS: LazyLock<[[u32; 2]; 5]> = LazyLock::new(|| {
+    let state = RandomState::new();
+    std::array::from_fn(|word| [0, 1].map(|round| state.hash_one((word, round)) as u32 | 1))
+});
 /// The kernel compiles a program for each change of the filter, so this bounds what a flooding source costs.
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 
@@ -95,8 +103,11 @@ impl ListenFilter {
         match &rules {
             None => SockRef::from(socket).detach_filter()?,
             Some(rules) => {
-                if let Err(error) = SockRef::from(socket).attach_filter(&compile_rules(rules)) {
-                    return self.apply_rules(socket, None).and(Err(error));
+                let program = compile_rules(rules);
+                if SockRef::from(socket).attach_filter(&program).is_err() {
+                    // During a replacement, both programs count toward `net.core.optmem_max`.
+                    self.apply_rules(socket, None)?;
+                    SockRef::from(socket).attach_filter(&program)?;
                 }
             }
         }
@@ -142,17 +153,58 @@ fn compile_stores<const N: usize>(first_index: u32, loads: [SockFilter; N]) -> V
     (first_index..).zip(loads).flat_map(|(index, load)| [load, create_statement(BPF_ST, index)]).collect()
 }
 
-/// Ends the program if the scratch memory has `words` from `first_index` on.
-fn compile_match(first_index: u32, words: &[u32], is_admitted: bool) -> Vec<SockFilter> {
-    let comparisons = words.iter().enumerate().flat_map(|(index, &word)| {
-        let load = create_statement(BPF_LD | BPF_MEM, first_index + index as u32);
-        [load, create_guard(BPF_JEQ, word, 2 * (words.len() - index) - 1)]
-    });
-    comparisons.chain([create_verdict(is_admitted)]).collect()
+/// Returns the value by which the filter compares a source address, so that each address takes one instruction.
+/// It has 31 bits, because the kernel needs a second instruction for a larger operand.
+pub(crate) fn hash_address(address: SocketAddr) -> u32 {
+    let ip = match address.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    };
+    let octets = ip.octets();
+    let words = octets.as_chunks().0.iter().copied().map(u32::from_be_bytes).chain([address.port().into()]);
+    let mix_word = |hash: u32, (word, factors): (u32, &[u32; 2])| {
+        factors.iter().fold(hash ^ word, |hash, &factor| {
+            let product = hash.wrapping_mul(factor);
+            product ^ (product >> 16)
+        })
+    };
+    words.zip(HASH_FACTORS.iter()).fold(0, mix_word) >> 1
 }
 
-fn split_words(bytes: &[u8]) -> Vec<u32> {
-    bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()
+/// Computes [`hash_address`] of the source in the scratch memory.
+fn compile_address_hash() -> Vec<SockFilter> {
+    let copy_to_x = || create_statement(BPF_MISC | BPF_TAX, 0);
+    let xor_with_x = || create_statement(BPF_ALU | BPF_XOR | BPF_X, 0);
+    let mut program = vec![create_statement(BPF_LD | BPF_IMM, 0)];
+    for (index, factors) in (0..).zip(HASH_FACTORS.iter()) {
+        program.extend([create_statement(BPF_LDX | BPF_MEM, index), xor_with_x()]);
+        for &factor in factors {
+            program.extend([create_statement(BPF_ALU | BPF_MUL, factor), copy_to_x()]);
+            program.extend([create_statement(BPF_ALU | BPF_RSH, 16), xor_with_x()]);
+        }
+    }
+    program.extend([create_statement(BPF_ALU | BPF_RSH, 1), create_statement(BPF_ST, HASH_INDEX)]);
+    program
+}
+
+/// Ends the program with the member's verdict if the source's address or tag matches, and else with `admits_others`.
+fn compile_member_rule(member: &MemberRule, admits_others: bool) -> Vec<SockFilter> {
+    let load_word = |index| create_statement(BPF_LD | BPF_MEM, index);
+    let tag = u64::from_be_bytes(member.tag.0);
+    let tag_check = [
+        load_word(TAG_INDEX),
+        create_guard(BPF_JEQ, (tag >> 32) as u32, 3),
+        load_word(TAG_INDEX + 1),
+        create_guard(BPF_JEQ, tag as u32, 1),
+    ];
+    let mut block = vec![load_word(HASH_INDEX)];
+    for (later_count, &address) in member.addresses.iter().enumerate().rev() {
+        let skipped_count = (later_count + tag_check.len()) as u8;
+        block.push(SockFilter::new((BPF_JMP | BPF_JEQ) as u16, skipped_count, 0, hash_address(address)));
+    }
+    block.extend(tag_check);
+    block.extend([member.is_admitted, admits_others].map(create_verdict));
+    block
 }
 
 fn compile_rules(rules: &FilterRules) -> Vec<SockFilter> {
@@ -166,6 +218,7 @@ fn compile_rules(rules: &FilterRules) -> Vec<SockFilter> {
         compile_stores(0, [8, 12, 16, 20].map(load_ip_word)),
     ));
     program.extend(compile_stores(PORT_INDEX, [create_load(BPF_H, 0)]));
+    program.extend(compile_address_hash());
     let tag_loads = [0, 4].map(|offset| create_payload_load(BPF_W, DIAL_TAG_OFFSET + offset));
     program.extend(compile_stores(TAG_INDEX, tag_loads));
     program.push(create_payload_load(BPF_B, 0));
@@ -176,17 +229,7 @@ fn compile_rules(rules: &FilterRules) -> Vec<SockFilter> {
         vec![create_payload_load(BPF_B, SHORT_HEADER_SENDER_OFFSET)],
     ));
     for member in rules.members.iter().filter(|member| member.is_admitted != rules.admits_others) {
-        let mut block = compile_match(TAG_INDEX, &split_words(&member.tag.0), member.is_admitted);
-        for address in &member.addresses {
-            let ip = match address.ip() {
-                IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-                IpAddr::V6(ip) => ip,
-            };
-            let mut words = split_words(&ip.octets());
-            words.push(address.port().into());
-            block.extend(compile_match(0, &words, member.is_admitted));
-        }
-        block.push(create_verdict(rules.admits_others));
+        let block = compile_member_rule(member, rules.admits_others);
         program.push(create_guard(BPF_JEQ, member.id.to_index() as u32, block.len()));
         program.extend(block);
     }
@@ -267,9 +310,7 @@ mod tests {
         }
     }
 
-    /// Three addresses per member exceed the kernel's instruction limit. One exceeds a `net.core.optmem_max` of 20480.
     #[test]
-    #[should_panic(expected = "the kernel refuses the filter")]
     fn attaches_the_filter_of_the_largest_group() {
         let socket = Socket::listen("127.0.0.1:0".parse().unwrap(), 1 << 17).unwrap();
         let addresses = vec![socket.get_local_address().unwrap(); 3];

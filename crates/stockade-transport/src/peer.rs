@@ -23,7 +23,7 @@ use crate::{
     cipher::is_datagram_packet,
     context::{Account, Context},
     link::{Link, LinkError},
-    listen_filter::{ListenQuota, MemberRule},
+    listen_filter::{ListenQuota, MemberRule, hash_address},
     quic::{PeerEndpoint, Session},
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     resolver::Resolver,
@@ -182,9 +182,7 @@ impl Peer {
     /// Returns whether [`Self::create_listen_rule`] covers a `packet` in this member's name.
     pub fn matches_listen_rule(&self, source: SocketAddr, packet: &[u8]) -> bool {
         self.endpoint.peer_tag.matches_packet(packet)
-            || self.list_listen_addresses().any(|address| {
-                (address.ip().to_canonical(), address.port()) == (source.ip().to_canonical(), source.port())
-            })
+            || self.list_listen_addresses().any(|address| hash_address(address) == hash_address(source))
     }
 
     pub fn create_listen_rule(&self) -> MemberRule {
