@@ -405,13 +405,13 @@ impl LeaderMonitor {
     }
 }
 
-/// Returns the limit of the multiplied progress timeout: a leader's part of [`MAX_BACKOFF_TOTAL`], and the time to fetch
-/// the blocks that are not final on the slowest link.
+/// Returns the limit of the multiplied progress timeout: a leader's part of [`MAX_BACKOFF_TOTAL`], or the time to fetch
+/// the blocks that are not final at the least spare rate, if that is longer.
 fn get_max_progress_backoff(context: &Context, orderer: &Orderer) -> Duration {
     let fetch_s =
         orderer.get_unfinalized_bytes() as f64 / get_min_spare_rate(context.get_parameters()).max(1) as f64;
     let leader_share = MAX_BACKOFF_TOTAL / context.membership.thresholds.max_faulty.max(1) as u32;
-    Duration::from_secs_f64((leader_share.as_secs_f64() + fetch_s).min(MAX_TIMEOUT.as_secs_f64()))
+    Duration::from_secs_f64(fetch_s.min(MAX_TIMEOUT.as_secs_f64())).max(leader_share)
 }
 
 /// Returns the silence timeout without slack.

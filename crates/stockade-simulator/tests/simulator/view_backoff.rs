@@ -257,7 +257,7 @@ fn completes_a_view_change_that_takes_20_seconds_longer_than_measured() -> TestR
 #[test]
 fn timeout_keeps_doubling_while_large_blocks_are_not_final() -> TestResult {
     let delay = Duration::from_secs(8);
-    let duration = measure_slow_view_change(7, delay, 100)?;
+    let duration = measure_slow_view_change(7, delay, 200)?;
     assert!((delay..TIMEOUT).contains(&duration), "duration={duration:?}");
     Ok(())
 }
