@@ -1,6 +1,6 @@
 # Timeouts that grew during a network fault delay the recovery from hostile leaders
 
-Open. Found by the simulator's sweep, at seed 11562: 8 members, round trips of 300 ms and 5% loss. A new member was ready 32 s after the heal, and the limit is 30 s.
+Found by the simulator's sweep, at seed 11562: 8 members, round trips of 300 ms and 5% loss. A new member was ready 32 s after the heal, and the limit is 30 s.
 
 | Time after the heal | Event |
 |---|---|
@@ -9,12 +9,31 @@ Open. Found by the simulator's sweep, at seed 11562: 8 members, round trips of 3
 | 22 s | A pending replacement of a member takes effect, three epochs later |
 | 32 s | The new member has restored a snapshot, caught up and fetched the retained blocks |
 
-**Cause.** `LeaderMonitor::scale_timeout` doubles the progress timeout with the failed views, up to `MAX_TIMEOUT` (30 s), and only progress lowers it.
-A replica cannot observe a heal, so each hostile leader that sends statuses but no proposals gets the whole timeout.
-The directed test also fails on `c165b09`, where the seed passes with another schedule.
+**Cause.** Two backoffs multiplied each other. `LeaderMonitor::scale_timeout` doubled the progress timeout with the failed views, up to 30 s, and that timeout contains four times the slack,
+which doubles too. A replica cannot observe a heal, so each hostile leader that sends statuses but no proposals got the whole product.
 
-**No fix was attempted.** A lower `MAX_TIMEOUT`, or a decay without progress, can halt a group whose view change takes longer than the timeout.
-Skipping a leader that only `f` members accuse would let `f` hostile members replace any leader.
+**Fix.** The multiplier stops at `15 s / f`, or at the time to fetch the blocks that are not final at the least spare rate, if that is longer. Beyond that only the slack lengthens the timeout,
+so it still reaches 30 s. No timeout is shorter than that of a first view, and the number of members that replace a leader is unchanged.
+The seed recovers in 29.1 s. The directed test passes after up to six failed views instead of three.
+Seven real processes resumed with syncs of 1.2 s and a killed leader, as before. After 20 s without blocks, they passed two leaders with stalled disks within 16 s.
 
-**Tests.** `recovers_within_30_seconds_from_f_stalling_leaders_after_failed_views` is an expected failure.
-Its control, `recovers_within_30_seconds_from_f_stalling_leaders`, has no failed views and recovers in 1.7 s.
+**Cost.** A view change that is slow for a reason that no status measures needs more attempts. Simulated seconds from a leader's crash to a final block, before and after, with delayed reports and an idle log:
+
+| Delay | 4 members | 7 | 13 | 22 |
+|---|---|---|---|---|
+| 2 s | 4, 4 | 4, 4 | 4, 4 | 7, 7 |
+| 8 s | 18, 18 | 16, 39 | 27, 43 | 31, 49 |
+| 20 s | 46, 76 | 54, 65 | 59, 69 | 111, 74 |
+
+**Tests.** `recovers_within_30_seconds_from_f_stalling_leaders_after_failed_views`, `completes_a_view_change_that_takes_20_seconds_longer_than_measured` and
+`timeout_keeps_doubling_while_large_blocks_are_not_final`.
+
+## Open: a longer fault
+
+After seven failed views with seven members, the slack alone gives two hostile leaders over 30 s. Several MB of blocks that are not final also restore the long timeouts.
+`recovers_within_30_seconds_from_f_stalling_leaders_after_the_slack_has_grown` is expected to fail.
+
+No rule on the existing frames bounds the recovery after faults of every length and also stays live when view changes take 30 s. In execution A, statuses are timely, and the other frames of each view take 30 s.
+To be live, the honest members must at some time T begin to wait 30 s for one leader. Execution B equals A until T, when the network heals and that leader, which is hostile, delays its own frames by 30 s.
+To tell B from A, the members would have to exchange frames as large as blocks among themselves, which would load the links that are already too slow in A. That was not built.
+Without such probes, a slower growth only exchanges the length of the fault that B needs for the length of the halt in A.

@@ -15,8 +15,13 @@ All are within their limits, with no repair request. The excess thus comes from 
 In new real runs, the hostile lanes raised the cores per replica from 0.11 to 0.16, and `withholding` from 0.11 to 0.14 at a ratio of 1.27. Both send valid messages that are
 charged to their lanes. No uncharged work was found, but no profile was taken, and no rule was changed.
 
-**Test.** `simultaneous_hostile_bursts_stay_within_the_bound` is expected to fail: on links of 100 Mbit/s the bytes alone cost 1.29. `burst`, `large_messages` and
-`equivocation` have no deterministic test that fails.
+**Test.** `simultaneous_hostile_bursts_stay_within_the_bound` is expected to fail: on links of 100 Mbit/s the bytes alone cost 1.29. So are these:
+
+| Test | What it models |
+|---|---|
+| `withholding_beside_large_messages_stays_within_the_bound` | Stage 2 with 7 members on links of 100 Mbit/s: 1.25, 1.28 |
+| `equivocation_stays_within_the_bound` | The scenario with 13 members and 300 messages/s, in 40% of its time: 1.22, 1.39. At its full length that load gives 1.09, 1.31, so the view change and the epoch changes miss the bound without any processing time. [leader-changes.md](leader-changes.md) has the attempts to shorten them |
+| `tenfold_burst_stays_within_its_limit_on_a_host_that_it_saturates`, `large_message_stays_within_its_limit_on_a_host_that_it_saturates` | Four members on one machine that handles 12 MB/s of frames. Both pass at 100 MB/s. That rate is chosen to saturate, and is not calibrated against real CPU use |
 
 ## After a heal
 

@@ -15,7 +15,7 @@ honest, and host 3 is hostile and pretends to be slow. Then refusing half breaks
 **`admits_new_load_of_half_the_capacity_beside_filler`.** Let hosts 1, 5 and 6 each begin to offer 2.3 MB/s at a capacity of 4.5. Any one of them can be the honest one, and
 one of them gets at most 1.5, which is 65%. The test's fillers offer more, so serving the lowest demand first might pass it, but they need only offer as much as host 1.
 The argument does not cover the whole loss: host 1 gets 28%, because the controller also protects the latency of established load.
-A trace shows no wrong rule behind that. The three lanes get equal bytes, and the controller settles where the other members' p99 is just within its bound of 169 ms.
+A trace shows no wrong rule behind that, and without the fillers none of its messages is refused. The three lanes get equal bytes, and the controller settles where the other members' p99 is just within its bound of 169 ms.
 With the spare fraction fixed, from 3 to 12 s after the onset:
 
 | Spare fraction | Admitted at host 1 | p99 of small messages at other members |
@@ -49,16 +49,16 @@ A second model tried to refute these four, and could not for the executions that
 
 From 3 s after the onset, p99 is 161 ms as it is.
 
-**`admits_normal_load_after_a_burst_has_filled_the_deduplication_table`.** Entries stay until they expire, so whatever a burst is given is missing later. The replies are `busy`, as promised for an overload.
+**`admits_a_load_of_half_of_the_deduplication_table_until_a_burst_has_expired`.** The figures predate the [fix for the first 15 s](bug-withheld-table-room-refuses-steady-load.md). Entries stay until they expire, so whatever a burst is given is missing later. The replies are `busy`, as promised for an overload.
 
-| Room that admission holds back | Burst admitted | Refused in the test's 15 s | Refused in the next 80 s |
+| Room that admission holds back | Burst admitted | Refused in the first 15 s | Refused in the next 80 s |
 |---|---|---|---|
 | A quarter, as now | 2,664 | 38 | 1,044 |
 | A third | 2,379 | 3 | 863 |
 | Half | 1,579 | 0 | 360 |
 
-Half passes the test, but refuses more messages in total and does not remove the later refusals.
-Releasing the quarter at a constant rate, one table per lifetime, leaves 2 refusals in the test and none in the next 20 s. It then refuses everything for 40 s, and 1,034 messages in all against 1,106. It was not kept.
+Half refuses nothing in those 15 s, but refuses more messages in total and does not remove the later refusals.
+Releasing the quarter at a constant rate, one table per lifetime, leaves 2 refusals in those 15 s and none in the next 20 s. It then refuses everything for 40 s, and 1,034 messages in all against 1,106. It was not kept.
 No schedule of releases helps: the burst's 2,664 entries and the later load's 1,900 per lifetime exceed the table of 4,000.
 
 **The two tests of a starving leader.** Its large messages switch recoding off, and p99 is 663 ms, or 1,109 with distant colluders, against a bound of 315. Requiring measured queues
