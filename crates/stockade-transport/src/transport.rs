@@ -263,6 +263,11 @@ impl Transport {
         self.notices.set_dial_notice(notice);
     }
 
+    /// Sends `notice`, of at most 256 bytes, to each of `addresses` now, and then at intervals that grow to 30 s.
+    pub fn set_prompt(&mut self, notice: Vec<u8>, addresses: &[&str]) {
+        self.notices.set_prompt(notice, addresses, Instant::now());
+    }
+
     /// Passes each notice of the last [`wait`](Self::wait) to `create_reply`. Anyone may have sent it, so a reply that is
     /// larger than the notice is dropped.
     pub fn answer_notices(&mut self, create_reply: impl FnMut(&[u8]) -> Option<Vec<u8>>) {
@@ -277,6 +282,7 @@ impl Transport {
             self.connect_link_sockets(now);
         }
         self.start_dials(now);
+        self.notices.send_due_prompts(&self.context.listen_socket, self.local_address, now);
         // The filter must admit the replies to this flush.
         let filter_expiry = self.update_listen_filter(now);
         let has_queued_frames = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
