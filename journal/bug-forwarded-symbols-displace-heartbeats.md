@@ -20,6 +20,8 @@ Overdue batches take at most half of their own signature quota. Large symbols re
 
 **What remains.** After the view change, relays still send the symbols that they have queued, at most 3.4 MB per link. With 13 members, invalid symbols of 900 B and `uplink_bytes_per_s` lowered to
 12 and 5 MB/s, that stalled the group once, for about 3 and 7 s. Each colluding leader can repeat it. `resumes_within_2_seconds_after_a_leader_has_filled_the_send_queues_of_its_relays` is expected to fail.
+A prototype limited each relay to 1 MB/s of the leader's symbols, with a burst of 500 kB, which the test's uplink carries. It passes the test. But an honest leader may send more within the same capacity: the simulated
+`large_messages` with 7 honest members then had a p99 of 2,059 ms instead of 278, and replaced its leader. It was not kept.
 Discarding the queued symbols at a view change was not tried: it needs a new output to the transport, and would also discard the last bodies of an honest leader.
 
 **Cost.** A relay that resumes after a pause of over a second omits some small symbols. Any one such symbol restores its body. A burst of stream frames has 750 frames of credit instead of 1,000.

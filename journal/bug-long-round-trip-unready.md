@@ -26,4 +26,5 @@ The tests are `link_starts_at_a_round_trip_of_five_seconds` and `link_lasts_at_a
 
 **Cost.** During a one-way partition, the packets of one side's dials are up to 4.8 s apart instead of 2.4 s. In the added range a message takes longer than the API's default timeout.
 
-**Open.** The limit is now 9.6 s: `link_starts_at_a_round_trip_of_ten_seconds`. A higher one would lengthen the stalled handshakes that delay a heal.
+**Open.** The limit is now 9.6 s: `link_starts_at_a_round_trip_of_ten_seconds`. A prototype doubled both limits, to 19.2 s for an unanswered dial and 24 s for a handshake. It had no link within the test's 30 s: by calculation, the timeout
+takes 28 s to grow that far. It was not kept, because a stalled handshake could then delay a heal by 24 s on any path.

@@ -21,4 +21,4 @@ The send rate was a wrong guess. One thread helps, but lets hostile members stop
 **Not built.** Pausing the whole thread after each read would let costly reads take an honest peer's share. A lower scheduling priority would
 starve catch-up on a saturated host, while the thread holds storage locks.
 
-**Test.** Only the timed scenario shows it.
+**Test.** Only the timed scenario shows it. The simulator has no history threads, and gives 1.05, and 1.18 at the worst entry replica, with 13 members on links of 100 Mbit/s.

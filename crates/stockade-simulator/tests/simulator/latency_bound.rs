@@ -4,7 +4,7 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use stockade_replica::Admission;
+use stockade_replica::{Admission, wire::Frame};
 use stockade_simulator::{Fault, HostId, Simulation};
 use stockade_types::{Channel, MAX_PAYLOAD_BYTES};
 
@@ -349,4 +349,19 @@ fn large_message_stays_within_its_limit_on_a_fast_host() {
 #[should_panic(expected = "the large message exceeds 900 ms")]
 fn large_message_stays_within_its_limit_on_a_host_that_it_saturates() {
     check_large_message_on_shared_host(12_000_000);
+}
+
+#[test]
+fn false_starvation_claims_stay_within_the_bound() {
+    let mut simulation = start_sized_group();
+    let add_load = |simulation: &mut Simulation| _ = offer_payload(simulation, 1, 3_500);
+    let baseline = measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, add_load).unwrap();
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+        let status = get_status_mut(frame).filter(|_| FILLERS.contains(&sender));
+        status.into_iter().for_each(|status| status.position.is_starved = true);
+        true
+    });
+    let p99 = measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, add_load).unwrap();
+    assert!(frames.has_frame(|_, frame| matches!(frame, Frame::Symbol(symbol) if symbol.body.is_recoded)));
+    assert_within_bound(p99, baseline);
 }
