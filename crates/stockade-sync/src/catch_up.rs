@@ -670,7 +670,8 @@ impl CatchUp {
         if now >= self.history_until {
             self.history = None;
         }
-        if now >= self.history_until || self.state_sync.is_replacing_log(now) {
+        let holders = self.state_sync.is_replacing_log(now).then(|| self.state_sync.get_replay_holders());
+        if now >= self.history_until || holders == Some(MemberSet::EMPTY) {
             return Vec::new();
         }
         // Any number of former members may lie, so their claims end at a height that a proof shows to be final.
@@ -682,6 +683,7 @@ impl CatchUp {
                 .iter()
                 .map(|peer| (peer, self.peers[peer.to_index()].height.min(closing_height))),
         );
+        claims.retain(|&(peer, _)| holders.is_none_or(|holders| holders.contains(peer)));
         self.history.get_or_insert_default().get_needs(&context.position, &claims)
     }
 

@@ -6,7 +6,7 @@
 //! if damage or a false record at the peers that it has just copied them from ends its first replay.
 //! A replay that makes progress is suspended for its rate only below twice the group's block rate, so any other ends
 //! within the time in which its lag arose. It resumes if that download fails, or lacks the state of the replica's service.
-//! After a failed download, it is suspended only if its lag does not shrink.
+//! After a failed download, it is suspended only if its lag does not shrink. A stalled replay continues beside its download.
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
@@ -41,6 +41,8 @@ pub(crate) struct StateSync {
     is_replay_slow: bool,
     /// Whether only `is_replay_slow` caused the current `blocker`.
     is_replay_suspended: bool,
+    /// The peers that are asked for the next block during a download: its undamaged holders, if a stall caused the download.
+    replay_holders: MemberSet,
     /// Whether a snapshot has lacked the service's state since the next block was first pruned.
     is_service_state_missing: bool,
     /// Set once nobody has supplied that block in time.
@@ -121,7 +123,12 @@ impl StateSync {
         self.blocker
     }
 
-    /// History requests pause while the log waits for a download, since each refusal lowers a correct holder's rank.
+    pub fn get_replay_holders(&self) -> MemberSet {
+        self.replay_holders
+    }
+
+    /// While the log waits for a download, history requests go only to [`Self::get_replay_holders`], since each refusal
+    /// lowers a correct holder's rank.
     pub fn is_replacing_log(&self, now: Instant) -> bool {
         self.blocker.is_some() && self.is_downloading(now)
     }
@@ -205,9 +212,15 @@ impl StateSync {
         let previous_blocker = self.blocker.take();
         let lacks_space = (backfill.get_stored_history())
             .is_some_and(|stored| needs_snapshot_to_prune(stored, height, certifier, threshold));
-        if previous_blocker.is_none() {
-            self.is_replay_suspended = prefers_snapshot && !is_stalled && !lacks_space;
-        }
+        self.is_replay_suspended &= previous_blocker.is_some();
+        self.is_replay_suspended |= prefers_snapshot && !is_stalled && !lacks_space;
+        self.replay_holders = match self.is_replay_suspended || lacks_space || lost_height > height {
+            true => MemberSet::EMPTY,
+            false => {
+                certifier.get_availability(height + 1).get_all_holders()
+                    - certifier.get_damaged_peers(height + 1)
+            }
+        };
         let min_height = if !is_stalled && !prefers_snapshot && !lacks_space {
             self.service_height
         } else if self.has_retention
@@ -548,6 +561,47 @@ mod tests {
         // The download gets no chunk from step 50, and times out at step 100.
         run_replay(&mut state_sync, &certifier, &mut height, 0..400, 9);
         assert_eq!((height, state_sync.get_blocker()), (351, None));
+    }
+
+    /// Returns a replica with a service whose replay from the archive, peer 1, has stalled at height 5.
+    fn create_stalled_replay(group: &TestGroup, certifier: &Certifier) -> StateSync {
+        let mut state_sync = StateSync { has_retention: true, has_service: true, ..StateSync::default() };
+        for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
+            state_sync.select_snapshot(&create_context(group, now, 5), certifier, &Backfill::default());
+        }
+        state_sync
+    }
+
+    #[test]
+    fn asks_a_paused_archive_during_the_download_and_resumes_the_replay_with_its_next_block() {
+        let (group, certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
+        let mut state_sync = create_stalled_replay(&group, &certifier);
+        assert_eq!(state_sync.get_blocker(), Some(SyncBlocker::Download(200)));
+        assert_eq!(state_sync.get_replay_holders(), MemberSet::EMPTY.with(ReplicaId::from_index(1)));
+        let context = create_context(&group, Instant(0) + 2 * HISTORY_TIMEOUT, 6);
+        state_sync.select_snapshot(&context, &certifier, &Backfill::default());
+        assert_eq!(state_sync.get_blocker(), None);
+    }
+
+    /// Open, see `journal/bug-paused-archive-ends-replay.md`.
+    #[test]
+    #[should_panic(expected = "the replica replaces the log that its service needs")]
+    fn keeps_the_replay_from_a_paused_archive_if_the_snapshot_lacks_the_state_of_the_service() {
+        let (group, certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
+        let mut state_sync = create_stalled_replay(&group, &certifier);
+        let manifest = crate::SnapshotManifest {
+            format_version: 1,
+            height: 200,
+            epoch: 0,
+            replica_bytes: 1,
+            service_bytes: None,
+            chunk_digests: vec![Digest::ZERO],
+        };
+        state_sync.download.as_mut().unwrap().manifest = Some(manifest.into());
+        let context = create_context(&group, Instant(0) + 2 * HISTORY_TIMEOUT, 5);
+        state_sync.select_snapshot(&context, &certifier, &Backfill::default());
+        let restored = state_sync.finish_download(&context, Digest::ZERO, Bytes::new());
+        assert!(restored.is_none(), "the replica replaces the log that its service needs");
     }
 
     #[test]
