@@ -23,3 +23,7 @@ On real processes, four members without snapshots, each with every fourth messag
 Tests: `repairs_a_log_that_started_from_height_zero_so_that_the_next_start_continues_it`, `keeps_the_blocks_that_a_pruned_log_has_fetched_from_height_one`.
 
 The restart is still manual. A replica that stopped itself after the repair would also stop in the commoner case, in which a peer's snapshot arrives a second later.
+
+**Why the start cannot continue at the last intact block.** In the test's execution, the log starts at height 112, block 118 is damaged, and every remaining checkpoint needs it. To deliver block 118 again, the replica needs the ids of all
+messages that are live at height 117. Those that were delivered in pruned blocks and expire before the checkpoint are in no stored record, so two histories that differ in such an id leave it the same usable data, and decide differently whether a message of block 118 is a duplicate.
+Only a peer can supply the missing block, so what remains fixable is the manual restart after that repair.

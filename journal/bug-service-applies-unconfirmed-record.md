@@ -6,6 +6,6 @@ Found by a model that reviewed the transfer from one holder, and shown in a unit
 
 **Fix.** It refuses every unconfirmed record, and continues once the record is confirmed or from a certified snapshot. The API reads only headers, summaries, messages and certificates, which the transfer verifies.
 
-**Cost.** A service that needs such a block waits 3 s and then restores a snapshot, so it lacks the results of the skipped blocks. Without a snapshot of its state, it stays `restoring` until `f + 1` holders run.
+**Cost.** A service that needs such a block waits 3 s and then restores a snapshot, so it lacks the results of the skipped blocks. Without a snapshot of its state or a log from height 1, it stays `restoring` until `f + 1` holders run.
 
 **Test.** `refuses_an_unconfirmed_record_at_the_start_of_the_log`.

@@ -177,7 +177,7 @@ pub fn run_wrapped_service<P: Protocol>(
     }
     let mut limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
     limits.total_queue_bytes = memory.total_queue_bytes;
-    let service = ServiceHost::start(config, epochs.get_newest(), service, reader.clone(), &notifier)?;
+    let service = ServiceHost::start(config, &epochs, service, reader.clone(), &notifier)?;
     crate::setup::record_embedded_service(
         &config.data_directory,
         has_service && config.service.socket_path.is_none(),

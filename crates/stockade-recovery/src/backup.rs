@@ -120,6 +120,14 @@ fn read_description(directory: &Path) -> Result<Description, RecoveryError> {
     }
 }
 
+pub(crate) fn read_intact_batches(reader: &Reader, block: &FinalBlock) -> Vec<Arc<Batch>> {
+    let read_batch = |index| {
+        let encoding = reader.read_batches(block.header.height, index..index + 1)?.pop()?;
+        Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)
+    };
+    (0..block.batches.len()).filter_map(read_batch).collect()
+}
+
 impl Backup {
     /// Opens a backup of the group of `known_epochs`. It fails if they show that a recovery abandoned its log.
     pub fn open(directory: &Path, known_epochs: &EpochChain) -> Result<Self, RecoveryError> {
@@ -229,11 +237,7 @@ impl Backup {
             return Ok(rebuilt.clone());
         }
         let block = self.read_block(height)?;
-        let read_batch = |index| {
-            let encoding = self.reader.read_batches(height, index..index + 1)?.pop()?;
-            Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)
-        };
-        let mut batches: Vec<_> = (0..block.batches.len()).filter_map(read_batch).collect();
+        let mut batches = read_intact_batches(&self.reader, &block);
         if let Some(executed) = self.report.get().and_then(|report| report.executed_blocks.get(&height)) {
             batches.retain(|batch| executed.batches.contains(&batch.to_tip()));
             return Ok((executed.clone(), batches));

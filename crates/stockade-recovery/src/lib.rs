@@ -13,6 +13,7 @@ mod backup;
 mod chain_state;
 mod document;
 mod error;
+mod executor;
 mod import;
 mod locked_disk;
 mod member;
@@ -30,6 +31,7 @@ mod verification;
 
 pub use backup::{Backup, create_backup};
 pub use error::RecoveryError;
+pub use executor::LogExecutor;
 pub use import::{restore_backup, restore_trusted_backup};
 pub use member::{ApplyOutcome, LocalMember, adopt_key, apply_plan, sign_plan};
 pub use merge::merge_backups;

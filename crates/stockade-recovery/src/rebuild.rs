@@ -28,24 +28,27 @@ fn rebuild_block(
     Some((state.ledger.finalize_block(certificate, next_epoch)?.block, batches))
 }
 
+/// Executes the stored block after `state`, and makes it final. Only the header and the batches of its record
+/// determine the result. Returns `None` if a batch is missing or the summary differs.
+pub(crate) fn execute_block(
+    state: &mut ChainState,
+    candidates: &mut Candidates,
+    (stored, batches): WholeBlock,
+) -> Option<WholeBlock> {
+    candidates.add_batches(&batches);
+    rebuild_block(state, candidates, &stored.header, stored.certificate.clone(), stored.next_epoch.clone())
+        .filter(|(block, _)| block.summary == stored.summary)
+}
+
 impl Backup {
-    /// Executes the stored block after `state`, and makes it final. Only the header and the batches of its record
-    /// determine the result. Returns `None` if a batch is missing or the summary differs.
+    /// Reads the block after `state` for [`execute_block`].
     pub(crate) fn execute_stored_block(
         &self,
         state: &mut ChainState,
         candidates: &mut Candidates,
     ) -> Option<WholeBlock> {
-        let (stored, batches) = self.read_intact_parts(state.ledger.get_head().height + 1).ok()?;
-        candidates.add_batches(&batches);
-        rebuild_block(
-            state,
-            candidates,
-            &stored.header,
-            stored.certificate.clone(),
-            stored.next_epoch.clone(),
-        )
-        .filter(|(block, _)| block.summary == stored.summary)
+        let stored = self.read_intact_parts(state.ledger.get_head().height + 1).ok()?;
+        execute_block(state, candidates, stored)
     }
 
     /// Returns the digest of the damaged block at `height`, from the next readable block and the headers in between.

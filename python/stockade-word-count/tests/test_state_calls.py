@@ -124,7 +124,6 @@ class ReplayTimeoutError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=ReplayTimeoutError, reason="records from a single holder stay unconfirmed")
 def test_added_service_replays_the_log_that_its_replica_fetched_from_the_only_archive(group):  # noqa: F811
     config_texts = [group.get_path(replica, "config.toml").read_text() for replica in range(4)]
     service_key, retention_key, first_archive = "socket_path", "retention_s", 3

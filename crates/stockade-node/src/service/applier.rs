@@ -2,11 +2,12 @@
 //!
 //! Invariants:
 //! - The service gets exactly the block after the height that it last reported or applied, or a certified snapshot
-//!   above that height if the block is pruned or stays damaged or unconfirmed.
+//!   above that height if the block is pruned or stays damaged or unconfirmed. Without such a snapshot, the unconfirmed
+//!   records of a log that starts at height 1 are derived by execution.
 //! - A service whose state is of another group, or above the log, gets nothing.
 //! - While the log ends with a recovery, the service passes the height of a required snapshot only once that is stored.
 //!
-//! Memory: one block.
+//! Memory: one block, and one [`LogExecutor`] during that execution.
 
 use std::{
     sync::Arc,
@@ -14,9 +15,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use stockade_recovery::LogExecutor;
 use stockade_replica::{ServiceInput, StateSample};
 use stockade_storage::{ReadError, Reader};
-use stockade_types::{Digest, MemberSet};
+use stockade_types::{Digest, FinalBlock, MemberSet};
 
 use super::{
     Application, MAX_QUERY_RESULT_BYTES, QueryError, ServiceAnswer, ServiceBlock, ServiceCallError,
@@ -53,11 +55,16 @@ pub(super) struct Applier {
     pub notifier: Notifier,
     /// The next block's height, and since when it has been unreadable.
     pub unreadable_since: Option<(u64, Instant)>,
+    pub executor: LogExecutor,
 }
 
 /// Also returns the block's epoch.
 fn read_service_block(reader: &Reader, height: u64) -> Result<(ServiceBlock, u64), ReadError> {
-    let block = reader.read_block(height)?;
+    build_service_block(reader, &*reader.read_block(height)?)
+}
+
+fn build_service_block(reader: &Reader, block: &FinalBlock) -> Result<(ServiceBlock, u64), ReadError> {
+    let height = block.header.height;
     // The holder that supplied the record can have falsified `entry_replicas`.
     if block.is_unconfirmed() {
         return Err(ReadError::Damaged { height });
@@ -161,7 +168,7 @@ impl Applier {
             if !self.reader.wait_for_height(height, STORAGE_TIMEOUT) {
                 continue;
             }
-            parent_timestamp_ms = match read_service_block(&self.reader, height) {
+            parent_timestamp_ms = match self.read_next_block(height) {
                 Ok((block, epoch)) => {
                     self.apply_block(&block, epoch, parent_timestamp_ms).map(|()| Some(block.timestamp_ms))?
                 }
@@ -173,6 +180,25 @@ impl Applier {
             lock(&self.progress.health).outage = None;
         }
         Ok(())
+    }
+
+    fn read_next_block(&mut self, height: u64) -> Result<(ServiceBlock, u64), ReadError> {
+        let (first_height, unconfirmed_count, _) = self.reader.get_log_start();
+        if first_height > 1 || height > unconfirmed_count || self.has_service_snapshot(height) {
+            self.executor.discard_state();
+        } else if let Some(block) =
+            self.executor.derive_record(&self.reader, height, || self.progress.is_running())
+        {
+            return build_service_block(&self.reader, &block);
+        }
+        read_service_block(&self.reader, height)
+    }
+
+    /// Returns whether a certified snapshot at `min_height` or above has the state of a service.
+    fn has_service_snapshot(&self, min_height: u64) -> bool {
+        let ids = lock(&self.progress.health).sync.certified_snapshots.clone();
+        (ids.into_iter().filter_map(|id| self.store.get_manifest(id)))
+            .any(|manifest| manifest.height >= min_height && manifest.service_bytes.is_some())
     }
 
     fn apply_block(
@@ -449,6 +475,9 @@ pub(super) mod tests {
             progress,
             notifier,
             unreadable_since: None,
+            executor: LogExecutor::new(
+                stockade_types::testing::TestGroup::new(4).epochs.get_genesis().clone(),
+            ),
         };
         applier.attach_service().and_then(|()| applier.apply_blocks()).unwrap();
         lock(&service.snapshot_heights).clone()

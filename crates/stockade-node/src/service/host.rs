@@ -9,9 +9,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use stockade_recovery::LogExecutor;
 use stockade_replica::{Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncStatus};
 use stockade_storage::{Reader, Writer};
-use stockade_types::{Digest, FinalBlock, HistoryReader, Membership, Now};
+use stockade_types::{Digest, EpochChain, FinalBlock, HistoryReader, Now};
 
 use super::{
     Application, ArtifactEvent, Message, ServiceGateway, ServiceHandle, ServiceSetupError, ServiceState,
@@ -128,7 +129,7 @@ impl ServiceHost {
     /// Attaches `embedded`, or else the service at `service.socket_path`, if there is one.
     pub fn start(
         config: &NodeConfig,
-        membership: &Membership,
+        epochs: &EpochChain,
         embedded: Option<(Arc<dyn Application>, ServiceHandle)>,
         reader: Reader,
         notifier: &Notifier,
@@ -199,7 +200,8 @@ impl ServiceHost {
             ));
             // The protocol's first step may require snapshots of stored blocks, which the service must not pass before.
             progress.set_paused(true);
-            handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, membership))?;
+            handle
+                .limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, epochs.get_newest()))?;
             handle.connect_event_loop(notifier.clone());
             let attachment = host.attachment.insert(Attachment {
                 handle,
@@ -223,6 +225,7 @@ impl ServiceHost {
                 progress,
                 notifier,
                 unreadable_since: None,
+                executor: LogExecutor::new(epochs.get_genesis().clone()),
             };
             let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
             attachment.joined_thread = is_embedded.then_some(thread);

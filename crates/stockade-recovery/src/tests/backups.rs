@@ -447,6 +447,23 @@ fn names_the_remedy_if_the_disk_of_a_signer_is_unreadable() {
 }
 
 #[test]
+fn derives_the_true_records_of_a_single_holder_up_to_a_block_without_its_batches() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a"), (1, "b"), (0, "c")]);
+    let mut stored = fixture.build_message_chain(&[(0, "a"), (1, "b"), (0, "c")]);
+    stored.iter_mut().for_each(|model| model.block = model.block.to_unconfirmed().into());
+    Arc::make_mut(&mut stored[1].block).messages[0].batch_index += 1;
+    Arc::make_mut(&mut stored[2].block).batches.clear();
+    let backup = fixture.write_disk(0, list_records(&stored, &[]), None);
+    let mut executor = LogExecutor::new(fixture.group.epochs.get_genesis().clone());
+    assert_eq!(executor.derive_record(&backup.reader, 1, || false), None);
+    for height in [2, 2, 1, 3, 2] {
+        let expected = (height < 3).then(|| chain[height as usize - 1].block.clone());
+        assert_eq!(executor.derive_record(&backup.reader, height, || true), expected, "height={height}");
+    }
+}
+
+#[test]
 fn checks_the_checkpoint_by_executing_unconfirmed_blocks() {
     for replay_from_height in [2, 4] {
         let fixture = Fixture::new();
