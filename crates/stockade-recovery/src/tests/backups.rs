@@ -454,7 +454,9 @@ fn derives_the_true_records_of_a_single_holder_up_to_a_block_without_its_batches
     stored.iter_mut().for_each(|model| model.block = model.block.to_unconfirmed().into());
     Arc::make_mut(&mut stored[1].block).messages[0].batch_index += 1;
     Arc::make_mut(&mut stored[2].block).batches.clear();
-    let backup = fixture.write_disk(0, list_records(&stored, &[]), None);
+    let checkpoint = Checkpoint { replay_from_height: 4, ..fixture.create_checkpoint(&chain) };
+    let records = [list_records(&stored, &[]), vec![LogRecord::Checkpoint(checkpoint.into())]].concat();
+    let backup = fixture.write_disk(0, records, None);
     let mut executor = LogExecutor::new(fixture.group.epochs.get_genesis().clone());
     assert_eq!(executor.derive_record(&backup.reader, 1, || false), None);
     for height in [2, 2, 1, 3, 2] {
