@@ -563,6 +563,18 @@ mod tests {
         assert_eq!((height, state_sync.get_blocker()), (351, None));
     }
 
+    /// Open, see `journal/bug-slow-holder-of-pruned-blocks.md`. The lag of 9,500 blocks shrinks by one per second.
+    #[test]
+    #[should_panic(expected = "no second download starts within an hour")]
+    fn repeats_a_failed_download_if_the_only_holder_serves_just_above_the_block_rate() {
+        let certifier = create_certifier([1, 90_000, 90_000], [90_000, 90_100]);
+        let (mut state_sync, mut height) = (StateSync { has_retention: true, ..StateSync::default() }, 0);
+        run_replay(&mut state_sync, &certifier, &mut height, 0..400, 9);
+        assert_eq!(height, 351, "the first download suspends the replay for 49 steps");
+        run_replay(&mut state_sync, &certifier, &mut height, 400..36_400, 9);
+        assert!(height < 351 + 36_000, "no second download starts within an hour");
+    }
+
     /// Returns a replica with a service whose replay from the archive, peer 1, has stalled at height 5.
     fn create_stalled_replay(group: &TestGroup, certifier: &Certifier) -> StateSync {
         let mut state_sync = StateSync { has_retention: true, has_service: true, ..StateSync::default() };

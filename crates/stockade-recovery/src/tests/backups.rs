@@ -558,5 +558,5 @@ fn refuses_a_checkpoint_that_was_edited_together_with_an_unsigned_snapshot() {
     Arc::make_mut(&mut chain[0].block).messages[0].expires_at_ms = 1_000;
     fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 2).get_directory(), &chain[..2]);
     let result = restore_backup(&fixture.open_backup(0), &fixture.get_member(1).storage);
-    assert!(result.is_err(), "the edited checkpoint is restored");
+    assert!(matches!(result, Err(RecoveryError::UnverifiedState { .. })), "{result:?}");
 }

@@ -607,17 +607,23 @@ fn start_group_with_old_backup() -> (Group, Value) {
     (group, lost)
 }
 
-/// Recovers replicas 0 to 2 from the backup `old`. The process at index 3 keeps running.
-fn recover_three_replicas(group: &mut Group, options: &str) {
+/// Deletes the data of replicas 0 to 2, which then sign a plan for the backup `old`.
+fn sign_recovery_of_three_replicas(group: &mut Group, options: &str) {
     for replica in 0..3 {
         group.stop_replica(replica, Signal::SIGKILL);
         delete_data(group, replica);
     }
     run_command(group.get_path(), &format!("recovery plan --group group.toml {PLAN_OPTIONS} old {options}"));
-    for step in ["sign", "sign", "apply"] {
-        for replica in 0..3 {
-            run_command(group.get_path(), &format_step(step, replica, "old"));
-        }
+    for replica in [0, 1, 2, 0, 1, 2] {
+        run_command(group.get_path(), &format_step("sign", replica, "old"));
+    }
+}
+
+/// Recovers replicas 0 to 2 from the backup `old`. The process at index 3 keeps running.
+fn recover_three_replicas(group: &mut Group, options: &str) {
+    sign_recovery_of_three_replicas(group, options);
+    for replica in 0..3 {
+        run_command(group.get_path(), &format_step("apply", replica, "old"));
     }
     (0..3).for_each(|replica| group.start_replica(replica));
     wait_until("three replicas are ready", || (0..3).all(|replica| group.get(replica, "/readyz").0 == 200));
@@ -721,6 +727,23 @@ fn replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_m
     recover_at_new_addresses(&mut group);
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
     wait_until("replica 3 stops", || group.get_path().join("replica-3/data/abandoned").exists());
+}
+
+/// Open, see `journal/bug-nonmember-serves-abandoned-messages.md`. Only member 0 keeps its key, and replica 3 reaches it.
+#[test]
+#[should_panic(expected = "the replaced member serves an abandoned message")]
+fn replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys() {
+    let (mut group, lost) = start_group_with_old_backup();
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    let options =
+        [1, 2, 3].map(|replica| format!("--replace {}", create_member(&group, replica, reserve_base_port())));
+    sign_recovery_of_three_replicas(&mut group, &options.join(" "));
+    run_command(group.get_path(), &format_step("apply", 0, "old"));
+    group.start_replica(0);
+    wait_until("replica 0 is in the recovered epoch", || group.get(0, "/v1/status").1["epoch"] == 1);
+    // Replica 3 dials about once per second.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
 /// No packet passes between replica 3 and the members. See `journal/bug-nonmember-serves-abandoned-messages.md`.
