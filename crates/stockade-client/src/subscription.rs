@@ -30,11 +30,13 @@ use crate::{
 
 /// Also the greatest age of a recent block.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The limit of the timeout on a link that is too slow for a page.
+/// The limit of the timeout while members do not open the stream, as during an outage.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
+/// The limit while they open it, but no page arrives. It suffices for the largest message at 11 kB/s.
+const MAX_TRANSFER_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(8);
 /// How long a member that fails is retried for history that others have pruned. It may be an archive that restarts.
 const ARCHIVE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(3);
-/// The messages per page after each round of the longest timeouts. 0 selects full pages.
+/// The messages per page after each round of timeouts of at least `MAX_STALL_TIMEOUT`. 0 selects full pages.
 const PAGE_LIMITS: [u32; 6] = [0, 256, 64, 16, 4, 1];
 /// A stream that delivers this many pages per timeout returns to the previous limit.
 const GROWTH_PAGE_COUNT: u32 = 16;
@@ -179,6 +181,8 @@ pub struct Subscription {
     limit_index: usize,
     /// The replicas in a row that have timed out without a page.
     silent_members: MemberSet,
+    /// The replicas in a row that have opened the stream, and have timed out without a page.
+    slow_members: MemberSet,
     outage: Option<ClientError>,
 }
 
@@ -205,6 +209,7 @@ impl Client {
             stall_timeout: STALL_TIMEOUT,
             limit_index: 0,
             silent_members: MemberSet::EMPTY,
+            slow_members: MemberSet::EMPTY,
             outage: None,
         }
     }
@@ -320,7 +325,7 @@ impl Subscription {
     fn record_page(&mut self, message_count: usize, position: Option<LogPosition>) {
         let timestamp_ms = position.map_or(0, |position| position.summary.timestamp_ms);
         self.has_reached_group = true;
-        self.silent_members = MemberSet::EMPTY;
+        (self.silent_members, self.slow_members) = (MemberSet::EMPTY, MemberSet::EMPTY);
         self.next_index += message_count as u64;
         let get_end_index =
             |position: Option<LogPosition>| position.map_or(0, |position| position.summary.get_end_index());
@@ -367,8 +372,8 @@ impl Subscription {
         tracing::debug!(%failure, "subscription fails over");
         let source = self.source.take();
         let has_sent_page = source.as_ref().is_some_and(|source| source.has_sent_page);
-        self.has_reached_group |= failure.is_answer()
-            || source.is_some_and(|source| source.progress.is_open.load(Ordering::Relaxed));
+        let is_open = source.is_some_and(|source| source.progress.is_open.load(Ordering::Relaxed));
+        self.has_reached_group |= failure.is_answer() || is_open;
         if matches!(failure.kind, FailureKind::Timeout | FailureKind::Unproven) && !has_sent_page {
             self.silent_members.insert(failure.replica);
             // The member may have moved or been replaced.
@@ -376,17 +381,29 @@ impl Subscription {
         }
         if self.silent_members.len() >= self.membership.thresholds.one_honest {
             // A correct replica has timed out too, so the link may be too slow for a page.
-            if failure.kind == FailureKind::Timeout && self.stall_timeout == MAX_STALL_TIMEOUT {
+            if failure.kind == FailureKind::Timeout && self.stall_timeout >= MAX_STALL_TIMEOUT {
                 self.limit_index = (self.limit_index + 1).min(PAGE_LIMITS.len() - 1);
             }
-            self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
+            self.double_timeout(MAX_STALL_TIMEOUT);
             self.silent_members = MemberSet::EMPTY;
+        }
+        if failure.kind == FailureKind::Timeout && is_open && !has_sent_page {
+            self.slow_members.insert(failure.replica);
+        }
+        if self.slow_members.len() >= self.membership.thresholds.one_honest {
+            // During an outage, a correct replica ends an open stream.
+            self.double_timeout(MAX_TRANSFER_TIMEOUT);
+            self.slow_members = MemberSet::EMPTY;
         }
         self.failures.record_failure(failure);
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
         if failing_since.elapsed() >= STALL_TIMEOUT || self.has_every_member_failed() {
             self.outage = Some(ClientError::Unavailable(self.failures.clone()));
         }
+    }
+
+    fn double_timeout(&mut self, limit: Duration) {
+        self.stall_timeout = (2 * self.stall_timeout).min(limit).max(self.stall_timeout);
     }
 
     fn has_every_member_failed(&self) -> bool {
@@ -426,7 +443,8 @@ impl Subscription {
                 error = Some(ClientError::Unavailable(self.failures.clone()));
             } else {
                 // An archive may be behind a slow link.
-                (self.stall_timeout, self.limit_index) = (MAX_STALL_TIMEOUT, PAGE_LIMITS.len() - 1);
+                self.stall_timeout = self.stall_timeout.max(MAX_STALL_TIMEOUT);
+                self.limit_index = PAGE_LIMITS.len() - 1;
                 error = self.check_archive_deadline(self.failures.clone()).err();
             }
         }

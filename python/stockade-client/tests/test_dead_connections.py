@@ -104,6 +104,20 @@ def test_subscription_delivers_small_messages_if_a_full_page_exceeds_the_longest
         assert subscription.next_index >= index + 200
 
 
+def test_subscription_receives_a_message_whose_transfer_takes_ten_stall_timeouts(create_mocked_client):
+    def delay_first_page(forward, request, context):
+        context.send_initial_metadata(())
+        end_time = time.monotonic() + 10 * stall_timeout_s
+        while context.is_active() and time.monotonic() < end_time:
+            time.sleep(0.02)
+        yield from forward(request)
+
+    stall_timeout_s = 0.5
+    client = create_mocked_client({"Subscribe": delay_first_page}, range(4), stall_timeout_s=stall_timeout_s)
+    with client.subscribe() as subscription:
+        assert subscription.receive_messages(60)
+
+
 @pytest.mark.parametrize(
     ("growth_page_count", "clock_offset_s", "is_idle"),
     [(GROWTH_PAGE_COUNT, 0, True), (10**9, 0, False), (0.01, 3600, False)],

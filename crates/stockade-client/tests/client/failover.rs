@@ -240,7 +240,6 @@ async fn subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(
 
 /// Each connection receives 40 kB/s, as on a shared downlink, so the page takes 30 s.
 #[tokio::test]
-#[should_panic(expected = "every attempt discards the partial page")]
 async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     let mut group = MockGroup::start(&[]);
     for address in group.api_addresses.values_mut() {

@@ -77,6 +77,7 @@ class LogPosition(NamedTuple):
 class StreamCall(Protocol):
     def __iter__(self) -> Iterator[Any]: ...
     def cancel(self) -> bool: ...
+    def initial_metadata(self) -> object: ...
 
 
 class Stream:
@@ -86,6 +87,8 @@ class Stream:
         self.replica = replica
         # When the newest response arrived. The next one replaces it only after `acknowledge_response`.
         self.received_at = 0.0
+        # Whether the response headers have arrived, or the call has ended.
+        self.is_open = False
         self._call = call
         self._credit = threading.Semaphore(1)
         self._is_cancelled = False
@@ -93,6 +96,8 @@ class Stream:
 
     def _forward_responses(self, events: Queue[tuple["Stream", Any]]) -> None:
         try:
+            self._call.initial_metadata()
+            self.is_open = True
             for response in self._call:
                 self._credit.acquire()
                 if self._is_cancelled:

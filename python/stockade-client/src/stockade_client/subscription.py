@@ -20,10 +20,13 @@ from .messages import LogMessage
 from .queries import is_refusal_established
 from .reads import ArchiveUnavailableError, confirm_block, get_end_index, verify_page
 
+# The limit of the timeout while members do not open the stream, as during an outage.
 MAX_STALL_TIMEOUT_FACTOR = 8
+# The limit while they open it, but no page arrives. By default it suffices for the largest message at 11 kB/s.
+MAX_TRANSFER_TIMEOUT_FACTOR = 8 * MAX_STALL_TIMEOUT_FACTOR
 # A member that fails is retried for this multiple of `stall_timeout_s` for history that others have pruned.
 ARCHIVE_TIMEOUT_FACTOR = 3 * MAX_STALL_TIMEOUT_FACTOR
-# The messages per page after each round of the longest timeouts. 0 selects full pages.
+# The messages per page after each round of timeouts of at least MAX_STALL_TIMEOUT_FACTOR. 0 selects full pages.
 PAGE_LIMITS = (0, 256, 64, 16, 4, 1)
 # A stream that delivers this many pages per timeout returns to the previous limit.
 GROWTH_PAGE_COUNT = 16
@@ -64,6 +67,8 @@ class Subscription:
         self._has_received_page = False
         # The replicas in a row that have timed out without a page.
         self._silent_replicas: set[int] = set()
+        # The replicas in a row that have opened the stream, and have timed out without a page.
+        self._slow_replicas: set[int] = set()
         # When the stream was opened, or last proved a recent block.
         self._current_at = 0.0
         # A block that holds the message before `_stream_index`, or follows it.
@@ -130,11 +135,12 @@ class Subscription:
         try:
             return self._receive_page(replica, deadline)
         except REPLICA_ERRORS as error:
+            is_open = self._stream is not None and self._stream.is_open
             if self._stream:
                 self._stream.cancel_call()
             self._stream = None
             if not self._is_closed:
-                self._record_failure(replica, convert_error(error))
+                self._record_failure(replica, convert_error(error), is_open)
             return []
 
     def _has_unchecked_recovery(self) -> bool:
@@ -172,7 +178,7 @@ class Subscription:
         if time.monotonic() >= self._archive_deadline:
             raise error
 
-    def _record_failure(self, replica: int, error: ReplicaError) -> None:
+    def _record_failure(self, replica: int, error: ReplicaError, is_open: bool) -> None:
         connections, now = self._connections, time.monotonic()
         connections.record_failure(replica, error)
         self._failures[replica] = error
@@ -182,16 +188,25 @@ class Subscription:
             self._checker.refresh_epoch()
         if connections.includes_honest_member(self._silent_replicas):
             # An honest replica timed out as well, so the link may be too slow for a page.
-            if self._timeout_factor == MAX_STALL_TIMEOUT_FACTOR:
+            if self._timeout_factor >= MAX_STALL_TIMEOUT_FACTOR:
                 self._limit_index = min(self._limit_index + 1, len(PAGE_LIMITS) - 1)
-            self._timeout_factor = min(2 * self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
+            self._double_timeout(MAX_STALL_TIMEOUT_FACTOR)
             self._silent_replicas.clear()
+        if error.code == "stalled" and is_open and not self._has_received_page:
+            self._slow_replicas.add(replica)
+        if connections.includes_honest_member(self._slow_replicas):
+            # During an outage, a correct replica ends an open stream.
+            self._double_timeout(MAX_TRANSFER_TIMEOUT_FACTOR)
+            self._slow_replicas.clear()
         if connections.is_misconfigured(self._failures):
             raise connections.describe_misconfiguration("subscription", self._failures)
         if self._failing_since is None:
             self._failing_since = now
         if now - self._failing_since >= connections.options.stall_timeout_s or self._has_every_member_failed():
             self._outage = UnavailableError(f"no replica serves the subscription: {describe_failures(self._failures)}")
+
+    def _double_timeout(self, max_factor: int) -> None:
+        self._timeout_factor = max(min(2 * self._timeout_factor, max_factor), self._timeout_factor)
 
     def _has_every_member_failed(self) -> bool:
         return all(member.replica in self._failures for member in self._epoch.members)
@@ -211,7 +226,8 @@ class Subscription:
                     raise UnavailableError(description)
                 self._check_archive_deadline(UnavailableError(description))
                 # An archive may be behind a slow link.
-                self._timeout_factor, self._limit_index = MAX_STALL_TIMEOUT_FACTOR, len(PAGE_LIMITS) - 1
+                self._timeout_factor = max(self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
+                self._limit_index = len(PAGE_LIMITS) - 1
         else:
             self._checker.refresh_epoch()
         time.sleep(RETRY_DELAY_S)
@@ -270,6 +286,7 @@ class Subscription:
         messages, position = verify_page(self._connections, replica, response, self._stream_index)
         self._has_received_page = True
         self._silent_replicas.clear()
+        self._slow_replicas.clear()
         # Verifying the page may have revealed a recovery.
         if self._has_unchecked_recovery():
             return []
