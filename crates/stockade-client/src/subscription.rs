@@ -393,6 +393,9 @@ impl Subscription {
         if self.slow_members.len() >= self.membership.thresholds.one_honest {
             // During an outage, a correct replica ends an open stream.
             self.double_timeout(MAX_TRANSFER_TIMEOUT);
+            if self.stall_timeout > MAX_STALL_TIMEOUT {
+                self.limit_index = self.limit_index.max(1);
+            }
             self.slow_members = MemberSet::EMPTY;
         }
         self.failures.record_failure(failure);

@@ -197,6 +197,8 @@ class Subscription:
         if connections.includes_honest_member(self._slow_replicas):
             # During an outage, a correct replica ends an open stream.
             self._double_timeout(MAX_TRANSFER_TIMEOUT_FACTOR)
+            if self._timeout_factor > MAX_STALL_TIMEOUT_FACTOR:
+                self._limit_index = max(self._limit_index, 1)
             self._slow_replicas.clear()
         if connections.is_misconfigured(self._failures):
             raise connections.describe_misconfiguration("subscription", self._failures)
