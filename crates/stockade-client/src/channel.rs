@@ -16,6 +16,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A ping waits behind up to one receive window of an upload, which is 1 MiB, on an uplink that hedges share.
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The maximum of HTTP/2, so that paused subscriptions do not block other calls. The stream windows bound the memory.
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 /// Only a whole frame postpones the next ping, whose answer can wait behind a page.
 const MAX_FRAME_BYTES: u32 = 64 << 10;
 /// The API never sends this header, and tonic panics if its value is not base64.
@@ -35,7 +37,7 @@ pub(crate) fn create_channel(address: &str, tls: Option<&ClientTlsConfig>) -> Re
         .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
         .initial_stream_window_size(4 << 20)
-        .initial_connection_window_size(64 << 20)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES);
     Ok(MapResponse::new(endpoint.connect_lazy(), remove_status_details))
 }

@@ -381,6 +381,19 @@ def test_resubmission_waits_for_the_archive_without_repeating_refused_uploads(
     assert len(uploads) <= 3
 
 
+def test_refused_large_message_is_uploaded_again_only_after_a_pause(create_mocked_client):
+    handlers, uploads = create_refusing_handler(pb.ERROR_CODE_INVALID), []
+
+    def record_upload(forward, requests, context):
+        uploads.append(requests)
+        return handlers["SubmitStream"](forward, requests, context)
+
+    overrides = {"SubmitStream": record_upload, 0: dict.fromkeys(handlers, withhold_response)}
+    with pytest.raises(OutcomeUnknownError):
+        create_mocked_client(handlers | overrides, range(4), timeout_s=8).submit_message(bytes(500_000), entry=0)
+    assert len(uploads) <= 3 * 4
+
+
 def test_subscription_retries_an_archive_that_timed_out(create_mocked_client):
     def serve_limited_pages(forward, request, context):
         return forward(request) if request.limit else withhold_response(forward, request, context)

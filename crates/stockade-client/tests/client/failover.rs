@@ -266,3 +266,25 @@ async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     let result = timeout(Duration::from_secs(90), client.subscribe(0).receive_messages()).await;
     assert_eq!(result.expect("every attempt discards the partial page").unwrap()[0].message, expected);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn paused_subscriptions_do_not_block_other_calls_on_their_connection() {
+    let refusal = Behavior::Refuse(ErrorCode::Unavailable);
+    let group = MockGroup::start(&[Behavior::ShortPages, refusal, refusal, refusal]);
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(60), ..Default::default() });
+    for _ in 0..10 {
+        group.lock_log().append_block(0, &[client.create_message(&vec![0; 1 << 20]).unwrap()]);
+    }
+    let mut subscriptions = Vec::new();
+    for _ in 0..24 {
+        let mut subscription = client.subscribe(0).with_preferred_replica(FIRST_REPLICA);
+        let result = timeout(Duration::from_secs(60), subscription.receive_messages()).await;
+        result.expect("paused subscriptions use the whole connection window").unwrap();
+        subscriptions.push(subscription);
+        // The paused streams fill their windows meanwhile.
+        for _ in 0..3 {
+            client.read_messages(9, 1).await.expect("paused subscriptions use the whole connection window");
+        }
+    }
+}

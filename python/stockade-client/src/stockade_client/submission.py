@@ -83,6 +83,8 @@ class ChunkSubmission:
         self._resume_time = 0.0
         self._busy_tags: set[int] = set()
         self._busy_reply_count = 0
+        # The payload bytes of the newest streamed attempt.
+        self._upload_bytes = 0
 
     def collect_results(self) -> list[Receipt | StockadeError]:
         deadline = time.monotonic() + self._options.timeout_s
@@ -167,7 +169,7 @@ class ChunkSubmission:
             return self._retry_times[replica]
         self._retry_times[replica] = now + RETRY_DELAY_S
         tags = self._pending - {tag for tag, claimants in excluded.items() if replica in claimants}
-        byte_count = sum(len(self._messages[tag].payload) for tag in tags)
+        byte_count = self._upload_bytes = sum(len(self._messages[tag].payload) for tag in tags)
         timeout_s = ATTEMPT_TIMEOUT_S + byte_count * ATTEMPT_TIMEOUT_S_PER_BYTE
         try:
             call = self._connections.start_submission(replica, self._encode_batches(tags), timeout_s)
@@ -212,6 +214,9 @@ class ChunkSubmission:
     def _record_failure(self, replica: int, error: ReplicaError, retry_after_s: float = RETRY_DELAY_S) -> None:
         self._failures[replica] = error
         self._busy_reply_count += error.code == "busy"
+        if error.code in FINAL_ERRORS:
+            # The member probably repeats this refusal, so the pause is as long as a slow upload.
+            retry_after_s = max(retry_after_s, self._upload_bytes * FIRST_TRANSFER_S_PER_BYTE)
         self._retry_times[replica] = time.monotonic() + min(max(retry_after_s, 0.01), MAX_RETRY_AFTER_S)
         self._connections.record_failure(replica, error)
 
