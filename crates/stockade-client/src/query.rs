@@ -289,6 +289,13 @@ pub(crate) async fn run_query<Q: Query>(
                         && matches!(error, ClientError::Pruned(_))
                         && failures.count_refusals(ErrorCode::Pruned) + claims.len()
                             < thresholds.member_count;
+                    if may_be_retained
+                        && failures.count_refusals(ErrorCode::Busy) > 0
+                        && started_at.elapsed() < timeout
+                    {
+                        tokio::time::sleep(ROUND_DELAY).await;
+                        continue;
+                    }
                     Err(if may_be_retained { ClientError::Unavailable(failures) } else { error })
                 } else if is_limited && count_timeouts(&failures) >= thresholds.one_honest {
                     // Small answers distinguish a slow link from an outage.

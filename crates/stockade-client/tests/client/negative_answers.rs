@@ -265,6 +265,18 @@ async fn history_is_not_pruned_while_the_archive_is_busy_or_unavailable() {
     }
 }
 
+#[tokio::test]
+async fn read_retries_a_busy_archive() {
+    let (group, expected) = start_with_message(&[Behavior::Refuse(ErrorCode::Busy), PRUNED, PRUNED, PRUNED]);
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(60), ..Default::default() });
+    let end_overload = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        group.lock_log().behaviors[0] = Behavior::Honest;
+    };
+    assert_eq!(tokio::join!(client.read_messages(0, 1), end_overload).0.unwrap()[0].message, expected);
+}
+
 /// A keep-alive timeout also ends a call without an error code.
 #[tokio::test]
 async fn subscription_retries_an_archive_whose_call_ends_without_an_error_code() {

@@ -208,6 +208,7 @@ class QueryRun(Generic[T, Claim]):
                     return Established(UnavailableError(self._describe_outcome("served without sufficient proof")))
                 answer_count = len(list_claimants(failures, code)) + negative_count
                 if code == "pruned" and query.HAS_PROOFS and answer_count < len(epoch.members):
-                    return Established(UnavailableError(self._describe_outcome("a possible archive has failed")))
+                    error = UnavailableError(self._describe_outcome("a possible archive has failed"))
+                    return None if list_claimants(failures, "busy") else Established(error)
                 return Established(error_type(self._describe_outcome(code)))
         return None
