@@ -14,3 +14,5 @@ A client does not know which members are archives. Python used 36 s of CPU time 
 
 **Test.** `history_is_not_pruned_while_the_archive_refuses_connections`, `history_is_not_pruned_while_the_archive_is_busy_or_unavailable`, `subscription_retries_an_archive_whose_call_ends_without_an_error_code`
 and `test_history_is_not_pruned_while_the_archive_fails`. They replace the cases that expected `pruned` beside a failed member. On real processes, no call of either client says `pruned` while the archive is stopped.
+
+A model tester of the connectors got `pruned` from 12 concurrent reads at a busy archive. Reads now retry a busy member until their timeout: `read_retries_a_busy_archive`, in both clients.

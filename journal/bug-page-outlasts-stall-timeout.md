@@ -5,6 +5,16 @@ Without page eviction they received 42 MB; at 1.15 MB/s the figures were 146 MB 
 
 **Cause.** The client sees only whole pages, and discards a stream after `MAX_STALL_TIMEOUT`. A page of one message cannot be shortened.
 
-**Open.** No fix was attempted. A longer timeout also lengthens the delay that a hostile replica can cause.
+**Fix.** Each time that `f + 1` members have opened the stream and timed out without a page, both clients double the timeout once more, up to 192 s. An outage does not cause that, since a correct replica then ends the stream or is unreachable.
+Rust limits HTTP/2 frames to 64 KiB, because a ping that was sent during a longer frame timed out behind the page.
 
-**Test.** `subscription_receives_a_message_whose_transfer_takes_30_seconds`, an expected failure. It passes with a message of 200 kB.
+| Real processes, 200 s, one run each | Before | After |
+|---|---|---|
+| 24 Rust subscribers, 1 MB/s, messages of 2 MB | 38 MB | 100 MB |
+| 24 Python subscribers, 0.8 MB/s, messages of 2 MB | 0 MB | 76 MB |
+
+That alone delayed the first small message at 15 kB/s from 114 s to 149 s, so a timeout above 24 s also limits a page to 256 messages. It now arrives after 51 s.
+
+**Cost.** On such a link a hostile replica can use the longer timeout too, until the subscription has caught up. The only archive of pruned history still gets 24 s per message, and the subscription then fails as `unavailable`.
+
+**Test.** `subscription_receives_a_message_whose_transfer_takes_30_seconds` and `test_subscription_receives_a_message_whose_transfer_takes_ten_stall_timeouts`.

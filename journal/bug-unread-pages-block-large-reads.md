@@ -13,3 +13,4 @@ Evicting the page instead would have needed a repeatable encoding of every unary
 
 **Open.** Four clients that read slowly, or request the page again, still hold that room. A replica cannot tell them from correct clients on slow links, so it would have to send a message without holding it in memory.
 Expected failure: `client_reads_a_large_message_beside_slowly_read_pages_of_other_clients`.
+A model tester of the connectors measured 254 s beside four readers at 10 kB/s. Under 66b9789 the socket buffers took those pages. A minimum rate was not built, since five slow readers would then close each other's connections without end.

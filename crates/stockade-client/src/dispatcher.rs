@@ -32,6 +32,8 @@ use crate::{
 
 /// Pause of a message whose refusal cannot be returned yet.
 const RECHECK_DELAY: Duration = Duration::from_secs(1);
+/// An attempt of this age is hedged beyond the budget's number of hedges, if the group has saved a message meanwhile.
+const OVERDUE_ATTEMPT_AGE: Duration = MAX_HEDGE_DELAY.saturating_mul(2);
 /// Messages that arrive together share an entry replica, because a packet costs as much as about twenty messages.
 const MAX_SHARED_ENTRY_MESSAGES: usize = 64;
 const MAX_COMMANDS_PER_STEP: usize = 1024;
@@ -82,6 +84,8 @@ pub(crate) struct Dispatcher {
     has_reached_group: bool,
     /// When the most recently submitted message that has a receipt was sent.
     newest_saved_sent_at: Instant,
+    /// When the newest receipt of any attempt arrived.
+    newest_receipt_at: Instant,
     /// When receipts last resumed after all pending ones were overdue.
     resumed_at: Instant,
     hedge_budget: HedgeBudget,
@@ -164,6 +168,7 @@ impl Dispatcher {
             busy_failures: Failures::default(),
             has_reached_group: false,
             newest_saved_sent_at: now,
+            newest_receipt_at: now,
             resumed_at: now,
             hedge_budget: HedgeBudget::new(now),
             has_lacked_room: false,
@@ -473,8 +478,14 @@ impl Dispatcher {
             if is_overtaken && is_small && self.selector.record_suspicion(self.now, replica) {
                 self.update_candidates();
             }
-            if !self.hedge_budget.try_consume(pending.submission.message.get_encoding().len(), !is_overtaken)
-            {
+            let size_bytes = pending.submission.message.get_encoding().len();
+            let is_overdue = self.now - sent_at >= OVERDUE_ATTEMPT_AGE && self.newest_receipt_at > sent_at;
+            let may_hedge = if is_overdue {
+                self.hedge_budget.try_consume_bytes(size_bytes)
+            } else {
+                self.hedge_budget.try_consume(size_bytes, !is_overtaken)
+            };
+            if !may_hedge {
                 return self.wait_for_timer(pending, ((self.now - sent_at) / 2).min(2 * hedge_delay));
             }
             if pending.outstanding.len() >= self.membership.thresholds.one_honest {
@@ -514,6 +525,7 @@ impl Dispatcher {
                 self.windows[replica.to_index()].release_attempts(messages.len());
                 self.windows[replica.to_index()].record_receipts(messages.len());
                 self.hedge_budget.refill_balance(self.now, messages.len());
+                self.newest_receipt_at = self.now;
                 self.selector.record_receipts(self.now, replica, newest_sent_at);
                 if let Some(latency) = latency {
                     self.selector.record_latency(self.now, replica, latency);

@@ -165,10 +165,17 @@ impl HedgeBudget {
     pub fn try_consume(&mut self, size_bytes: usize, is_blind: bool) -> bool {
         let (cost, reserve) =
             if is_blind { (Self::BLIND_COST, self.get_refill_per_s() * Self::RESERVE_S) } else { (1.0, 0.0) };
-        let is_available =
-            self.balance >= cost + reserve && self.large_balance_bytes >= get_large_bytes(size_bytes);
+        let is_available = self.balance >= cost + reserve && self.try_consume_bytes(size_bytes);
         if is_available {
             self.balance -= cost;
+        }
+        is_available
+    }
+
+    /// For a hedge that does not count against the number of hedges.
+    pub fn try_consume_bytes(&mut self, size_bytes: usize) -> bool {
+        let is_available = self.large_balance_bytes >= get_large_bytes(size_bytes);
+        if is_available {
             self.large_balance_bytes -= get_large_bytes(size_bytes);
         }
         is_available

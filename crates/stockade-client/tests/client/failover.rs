@@ -288,3 +288,14 @@ async fn paused_subscriptions_do_not_block_other_calls_on_their_connection() {
         }
     }
 }
+
+/// No later message overtakes the burst, which exceeds the budget for hedges.
+#[tokio::test]
+async fn burst_at_a_silent_replica_is_saved_through_the_others() {
+    let group = MockGroup::start(&[Behavior::Stall]);
+    let client = group.create_client(ClientConfig::default());
+    let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+    let submit_message = |_| client.submit_message(client.create_message(b"payload").unwrap(), options);
+    let results: tokio::task::JoinSet<_> = (0..1000).map(submit_message).collect();
+    assert_eq!(results.join_all().await.iter().filter(|result| result.is_ok()).count(), 1000);
+}
