@@ -3,13 +3,14 @@
 //!
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
 //! deletes the stored blocks, so a replica without retention does it only while it stores none, or
-//! if damage at the peers that it has just copied them from ends its first replay.
-//! A replay that makes progress is suspended for its rate only if its lag does not shrink. It resumes if that download
-//! fails, or lacks the state of the replica's service.
+//! if damage or a false record at the peers that it has just copied them from ends its first replay.
+//! A replay that makes progress is suspended for its rate only below twice the group's block rate, so any other ends
+//! within the time in which its lag arose. It resumes if that download fails, or lacks the state of the replica's service.
+//! After a failed download, it is suspended only if its lag does not shrink.
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
-use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant};
+use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant, MemberSet};
 
 use crate::tuning::state_sync::{DOWNLOAD_TIMEOUT, HISTORY_TIMEOUT, REPLAY_WINDOW};
 use crate::{
@@ -26,13 +27,17 @@ pub(crate) struct StateSync {
     group_height: u64,
     /// Whether the replica started without blocks and has not caught up since. `None` until the driver reports its disk.
     is_initial_sync: Option<bool>,
+    /// The peers that have not failed a request for the batches of the next block.
+    untried_peers: MemberSet,
     /// Verified chunks that the driver has not written yet.
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
     pruned_since: Option<(u64, Instant)>,
-    /// The lag in blocks and the time at the start of the current [`REPLAY_WINDOW`], while the next block is pruned.
-    replay_window_start: Option<(u64, Instant)>,
-    /// Whether the lag did not shrink in the previous window.
+    /// The lag in blocks, `group_height` and the time at the start of the current [`REPLAY_WINDOW`], while the next block is pruned.
+    replay_window_start: Option<(u64, u64, Instant)>,
+    /// Whether a suspended replay has resumed since the next block was first pruned.
+    has_replay_resumed: bool,
+    /// Whether the lag shrank too little in the previous window.
     is_replay_slow: bool,
     /// Whether only `is_replay_slow` caused the current `blocker`.
     is_replay_suspended: bool,
@@ -77,16 +82,34 @@ impl StateSync {
         self.has_retention
     }
 
-    pub fn finish_initial_sync(&mut self) {
-        self.is_initial_sync = Some(false);
+    pub fn set_initial_sync(&mut self, is_initial_sync: bool) {
+        self.is_initial_sync = Some(is_initial_sync);
     }
 
-    /// Returns whether a first replay that stalls after `height` has only damaged holders, one of which claims block 1.
-    fn can_discard_replay(&self, height: u64, certifier: &Certifier) -> bool {
-        let damaged_peers = certifier.get_damaged_peers(height + 1);
+    pub fn is_initial_sync(&self) -> bool {
         self.is_initial_sync == Some(true)
-            && (certifier.get_availability(height + 1).holders - damaged_peers).is_empty()
-            && !(certifier.get_availability(1).get_all_holders() & damaged_peers).is_empty()
+    }
+
+    pub fn set_untried_peers(&mut self, untried_peers: MemberSet) {
+        self.untried_peers = untried_peers;
+    }
+
+    /// Returns whether a first replay that stalls after `height` began at a snapshot below `lost_height`, or has only holders
+    /// that are damaged or whose unconfirmed record is unusable, one of which claims block 1.
+    fn can_discard_replay(
+        &self,
+        height: u64,
+        lost_height: u64,
+        certifier: &Certifier,
+        backfill: &Backfill,
+    ) -> bool {
+        let availability = certifier.get_availability(height + 1);
+        let unusable_peers = certifier.get_damaged_peers(height + 1)
+            | (availability.non_holders - availability.pruners - self.untried_peers);
+        let can_fetch_again = (availability.holders - unusable_peers).is_empty()
+            && !(certifier.get_availability(1).get_all_holders() & unusable_peers).is_empty();
+        self.is_initial_sync()
+            && (can_fetch_again || (lost_height > height && backfill.has_restored_snapshot()))
     }
 
     pub fn set_service_height(&mut self, height: Option<u64>) {
@@ -132,15 +155,19 @@ impl StateSync {
     fn measure_replay(&mut self, context: &SyncContext, is_pruned: bool) {
         let (now, lag_blocks) = (context.now, self.group_height.saturating_sub(context.position.height));
         self.is_service_state_missing &= is_pruned;
+        self.has_replay_resumed &= is_pruned;
         if !is_pruned || lag_blocks == 0 || self.is_service_state_missing {
             (self.replay_window_start, self.is_replay_slow) = (None, false);
             return;
         }
-        let (start_lag_blocks, started_at) = *self.replay_window_start.get_or_insert((lag_blocks, now));
+        let (start_lag_blocks, start_group_height, started_at) =
+            *self.replay_window_start.get_or_insert((lag_blocks, self.group_height, now));
         if now - started_at >= REPLAY_WINDOW {
-            self.is_replay_slow =
-                lag_blocks >= start_lag_blocks || (self.is_replay_slow && self.is_replacing_log(now));
-            self.replay_window_start = Some((lag_blocks, now));
+            let new_block_count = self.group_height.saturating_sub(start_group_height);
+            let min_gain_blocks = if self.has_replay_resumed { 1 } else { new_block_count.max(1) };
+            self.is_replay_slow = start_lag_blocks.saturating_sub(lag_blocks) < min_gain_blocks
+                || (self.is_replay_slow && self.is_replacing_log(now));
+            self.replay_window_start = Some((lag_blocks, self.group_height, now));
         }
     }
 
@@ -148,7 +175,7 @@ impl StateSync {
     fn resume_replay(&mut self) {
         let service_height = self.service_height;
         self.cancel_download();
-        self.service_height = service_height;
+        (self.service_height, self.has_replay_resumed) = (service_height, true);
     }
 
     /// Starts, replaces, cancels or completes the download.
@@ -185,12 +212,13 @@ impl StateSync {
             self.service_height
         } else if self.has_retention
             || !backfill.has_stored_blocks(height)
-            || self.can_discard_replay(height, certifier)
+            || self.can_discard_replay(height, lost_height, certifier, backfill)
         {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
-            // The group may need this replica's vote to reach a snapshot at `lost_height`. With retention, the
-            // replica can restore that one later, if no peer supplies the record.
-            let accepts_earlier_snapshot = self.has_retention
+            // The group may need this replica's vote to reach a snapshot at `lost_height`. With retention or in its
+            // first replay, the replica can restore that one later, if no peer supplies the record.
+            let is_empty = self.is_initial_sync != Some(false) && !backfill.has_stored_blocks(height);
+            let accepts_earlier_snapshot = (self.has_retention || is_empty)
                 && (is_next_block_pruned || lacks_space)
                 && certifier.list_certified_offers(threshold).all(|id| id.height < lost_height);
             Some(if accepts_earlier_snapshot { height + 1 } else { lost_height.max(height + 1) })
@@ -336,11 +364,12 @@ mod tests {
     /// The replay of an archive stalls at height 5, and the only other archive states `inventory`.
     fn find_blocker_of_stalled_replay(
         stored_height_at_start: u64,
+        mut state_sync: StateSync,
         inventory: Inventory,
     ) -> Option<SyncBlocker> {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
         certifier.handle_inventory(ReplicaId::from_index(1), inventory);
-        let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
+        let mut backfill = Backfill::default();
         for (step, height) in (0..).zip([stored_height_at_start, 5, 5]) {
             backfill.set_stored_history(StoredHistory {
                 first_height: 1,
@@ -357,32 +386,61 @@ mod tests {
         state_sync.get_blocker()
     }
 
-    /// Open, see `journal/bug-lost-record-blocks-sync.md`.
     #[test]
-    #[should_panic(expected = "the restarted archive refuses the snapshot")]
     fn archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot() {
         let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
-        let expected = Some(SyncBlocker::Download(200));
-        assert_eq!(find_blocker_of_stalled_replay(0, inventory.clone()), expected);
-        assert_eq!(
-            find_blocker_of_stalled_replay(5, inventory),
-            expected,
-            "the restarted archive refuses the snapshot"
-        );
+        for case @ (stored_height, is_initial_sync, expected) in [
+            (0, None, SyncBlocker::Download(200)),
+            (5, Some(true), SyncBlocker::Download(200)),
+            (5, None, SyncBlocker::CompleteHistory(5)),
+        ] {
+            let state_sync = StateSync { is_initial_sync, ..StateSync::default() };
+            let blocker = find_blocker_of_stalled_replay(stored_height, state_sync, inventory.clone());
+            assert_eq!(blocker, Some(expected), "case={case:?}");
+        }
     }
 
-    /// Open, see `journal/bug-holder-repeats-batches.md`.
     #[test]
-    #[should_panic(expected = "the new archive refuses the snapshot")]
     fn archive_restores_a_snapshot_if_its_first_replay_stalls_at_an_unconfirmed_record() {
         let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
-        let blocker = find_blocker_of_stalled_replay(0, inventory);
+        let blocker = find_blocker_of_stalled_replay(0, StateSync::default(), inventory);
         assert_eq!(blocker, Some(SyncBlocker::Download(200)), "the new archive refuses the snapshot");
     }
 
-    /// Open, see `journal/bug-reported-damage-blocks-snapshot.md`. Two peers state a damaged record at height 202.
     #[test]
-    #[should_panic(expected = "the empty archive refuses the snapshot")]
+    fn archive_keeps_its_first_replay_while_the_holder_of_unconfirmed_records_has_not_responded() {
+        let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
+        let untried_peers = MemberSet::EMPTY.with(ReplicaId::from_index(1));
+        let state_sync = StateSync { untried_peers, ..StateSync::default() };
+        assert_eq!(
+            find_blocker_of_stalled_replay(0, state_sync, inventory),
+            Some(SyncBlocker::CompleteHistory(5))
+        );
+    }
+
+    #[test]
+    fn new_archive_replaces_a_snapshot_below_a_lost_record_by_a_later_one() {
+        let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [200, 300]));
+        for peer in [1, 2].map(ReplicaId::from_index) {
+            let inventory =
+                Inventory { first_height: 90, last_damaged_record_height: 202, ..Inventory::default() };
+            certifier.handle_inventory(peer, inventory);
+        }
+        let mut backfill = Backfill::default();
+        backfill.record_restore(200);
+        for (is_initial_sync, expected) in
+            [(true, SyncBlocker::Download(300)), (false, SyncBlocker::CompleteHistory(201))]
+        {
+            let mut state_sync = StateSync { is_initial_sync: Some(is_initial_sync), ..StateSync::default() };
+            for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
+                state_sync.select_snapshot(&create_context(&group, now, 201), &certifier, &backfill);
+            }
+            assert_eq!(state_sync.get_blocker(), Some(expected));
+        }
+    }
+
+    /// Two peers state a damaged record at height 202.
+    #[test]
     fn empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists() {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [100, 200]));
         for peer in [1, 2].map(ReplicaId::from_index) {
@@ -473,15 +531,23 @@ mod tests {
         assert_eq!((height, state_sync.get_blocker()), (200, None));
     }
 
-    /// Open, see `journal/bug-slow-holder-of-pruned-blocks.md`. The lag of 9,500 blocks shrinks by one per second.
+    /// The lag of 9,500 blocks shrinks by one per second.
     #[test]
-    #[should_panic(expected = "the replica keeps a replay that needs hours")]
     fn downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate() {
         let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
         let mut state_sync = StateSync { has_retention: true, ..StateSync::default() };
         run_replay(&mut state_sync, &certifier, &mut 0, 0..80, 9);
         let expected = Some(SyncBlocker::Download(9_100));
         assert_eq!(state_sync.get_blocker(), expected, "the replica keeps a replay that needs hours");
+    }
+
+    #[test]
+    fn keeps_a_replay_whose_lag_shrinks_after_a_failed_download() {
+        let certifier = create_certifier([1, 9_000, 9_000], [9_000, 9_100]);
+        let (mut state_sync, mut height) = (StateSync { has_retention: true, ..StateSync::default() }, 0);
+        // The download gets no chunk from step 50, and times out at step 100.
+        run_replay(&mut state_sync, &certifier, &mut height, 0..400, 9);
+        assert_eq!((height, state_sync.get_blocker()), (351, None));
     }
 
     #[test]
