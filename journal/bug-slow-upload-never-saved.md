@@ -23,3 +23,5 @@ A crashed replica would still cost 8 s and that call's timeout, and only a hosti
 A third model examined that design, and did not build it. A hostile entry replica answers the small call, or reads at 120 kB/s, which is the execution of the test. Any client that passes the test therefore
 gives a hostile entry over 17 s. With the initial hedge delay, attempts for 2 MiB would start at 0, 22, 25 and 28 s of the message's 30 s, instead of 0, 9, 12, 16 and 22 s. With a third of the members hostile, a third of such
 messages would take 22 s and more would expire, on links of any speed. The call would also need a connection of its own, since it waits behind the upload. Only measuring the uplink at other members separates the two cases.
+
+A fourth model considered a limit of two concurrent uploads, and did not build it. By calculation the first then ends after 26 s at 120 kB/s, but two silent entries in a row would hold the message as long on any link.
