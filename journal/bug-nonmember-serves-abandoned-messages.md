@@ -44,4 +44,12 @@ the peer port can ask for the height and digest of a replica's newest block.
 
 Take a replica that receives no packet from time `t` on. In one execution the other members are merely stopped or partitioned from it. In the other, they recover from an older backup.
 Its inputs are equal in both, so it serves its log in both or in neither. Serving in neither ends the reads of saved messages in every outage of the quorum, and on a removed archive.
-The same holds if at most `f` of the keys that it knows remain, since `f` hostile members could send those packets. `replaced_member_serves_no_abandoned_message_while_it_is_cut_off` is expected to fail.
+`replaced_member_serves_no_abandoned_message_while_it_is_cut_off` is expected to fail.
+
+A second model could not refute this. A lease on reads that the recovery awaits is the case in which it serves in neither, after a delay.
+
+## Open: at most `f` members keep their keys
+
+The argument first included this case, because `f` hostile members could send the same replies. The second model refuted that: they cannot forge the recovery's epoch proof, which a quorum of the
+former keys has signed. One reachable member could send it, and the replica could then verify the new keys' replies. The proof exceeds a notice's 256 bytes, so this needs the unauthenticated transfer
+in parts that [another fix](bug-removed-replica-stays-voter.md) rejected. It was not built. `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys` is expected to fail.

@@ -19,3 +19,7 @@ Found by a model tester of the operator's tools. Two of four members had no `ret
 There it must become ready, since one hostile member could otherwise keep every archive that has ever restored a snapshot from admitting messages, after each restart. It does so after a finite time, and a correct archive can be silent for longer.
 A learner can wait, because it is not yet a member and the operator has named the departing one. Waiting only while the claimant supplies blocks would let a hostile archive set the duration by its rate.
 No block is deleted here: the backfill continues after the replica is ready, and `drain` and `member propose` name the only complete archive.
+
+**Review.** A second model could not refute this for a silent claimant. Admitting messages while unready does not help, because `drain` and `member propose` count only members with the retained history.
+Waiting until `snapshots.lost_members` lists the claimant would let a false claim require an operator's action.
+The argument does not cover a claimant that supplies blocks: they are verified and finite, so a minimum rate would bound that wait. That was not built, because the archive would admit no message for the hours of an ordinary transfer.
