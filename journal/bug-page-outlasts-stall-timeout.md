@@ -15,6 +15,9 @@ Rust limits HTTP/2 frames to 64 KiB, because a ping that was sent during a longe
 
 That alone delayed the first small message at 15 kB/s from 114 s to 149 s, so a timeout above 24 s also limits a page to 256 messages. It now arrives after 51 s.
 
-**Cost.** On such a link a hostile replica can use the longer timeout too, until the subscription has caught up. The only archive of pruned history still gets 24 s per message, and the subscription then fails as `unavailable`.
+**Cost.** On such a link a hostile replica can use the longer timeout too, until the subscription has caught up.
 
 **Test.** `subscription_receives_a_message_whose_transfer_takes_30_seconds` and `test_subscription_receives_a_message_whose_transfer_takes_ten_stall_timeouts`.
+
+**Open.** The only archive of pruned history still gets 24 s per message, and the subscription then fails as `unavailable`.
+Expected failure: `subscription_receives_a_message_whose_transfer_from_the_only_archive_takes_30_seconds`.

@@ -344,17 +344,21 @@ def report_unavailable(forward, request, context):
     abort_call(context, "unavailable", "catching up")
 
 
+def report_busy(forward, request, context):
+    abort_call(context, "busy", "max_unsent_bytes is reached")
+
+
 def test_read_retries_a_busy_archive(create_mocked_client):
     def refuse_first_calls(forward, request, context):
         requests.append(request)
-        return forward(request) if len(requests) > 2 else abort_call(context, "busy", "max_unsent_bytes is reached")
+        return forward(request) if len(requests) > 2 else report_busy(forward, request, context)
 
     requests = []
     client = create_mocked_client({"Read": report_pruned, 3: {"Read": refuse_first_calls}}, range(4))
     assert len(client.read_messages(0, 5)) == 5
 
 
-@pytest.mark.parametrize("fail_call", [abort_without_error_code, report_unavailable])
+@pytest.mark.parametrize("fail_call", [abort_without_error_code, report_unavailable, report_busy])
 def test_history_is_not_pruned_while_the_archive_fails(create_mocked_client, fail_call):
     def handle_archive_call(forward, request, context):
         return fail_call(forward, request, context) if is_failing else forward(request)

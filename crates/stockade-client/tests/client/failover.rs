@@ -239,9 +239,8 @@ async fn subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(
 }
 
 /// Each connection receives 40 kB/s, as on a shared downlink, so the page takes 30 s.
-#[tokio::test]
-async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
-    let mut group = MockGroup::start(&[]);
+async fn check_slow_transfer(behaviors: &[Behavior]) {
+    let mut group = MockGroup::start(behaviors);
     for address in group.api_addresses.values_mut() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
@@ -264,7 +263,20 @@ async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     let expected = client.create_message(&vec![0; 1_200_000]).unwrap();
     group.lock_log().append_block(0, std::slice::from_ref(&expected));
     let result = timeout(Duration::from_secs(90), client.subscribe(0).receive_messages()).await;
-    assert_eq!(result.expect("every attempt discards the partial page").unwrap()[0].message, expected);
+    let Ok(Ok(messages)) = result else { panic!("every attempt discards the partial page: {result:?}") };
+    assert_eq!(messages[0].message, expected);
+}
+
+#[tokio::test]
+async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
+    check_slow_transfer(&[]).await;
+}
+
+/// Open, see `journal/bug-page-outlasts-stall-timeout.md`.
+#[tokio::test]
+#[should_panic(expected = "every attempt discards the partial page")]
+async fn subscription_receives_a_message_whose_transfer_from_the_only_archive_takes_30_seconds() {
+    check_slow_transfer(&[Behavior::Refuse(ErrorCode::Pruned); 3]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
