@@ -195,3 +195,31 @@ fn replica_learns_of_its_removal_without_an_updated_group_file() {
     wait_until("the group makes blocks", || fetch_status_number(&group, 0, "height") >= height + 5);
     assert_eq!(fetch_status_number(&group, 3, "epoch"), 1, "the removed replica stays in epoch 0");
 }
+
+#[test]
+fn member_that_takes_no_snapshots_downloads_one_for_its_pruned_log() {
+    let mut group = Group::start(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    let path = group.get_path().to_owned();
+    wait_until("every member has pruned", || {
+        post_large_message(&group);
+        (0..4).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
+    });
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    // A restore omits the snapshots of an earlier release.
+    fs::remove_dir_all(path.join("replica-3/data/snapshots")).unwrap();
+    let config_path = path.join("replica-3/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, config.replace("retention_s = 0", "").replace("interval_blocks = 16", ""))
+        .unwrap();
+    group.start_replica(3);
+    wait_until("replica 3 has a certified snapshot of a stored block", || {
+        let status = group.get(3, "/v1/status").1;
+        let height = status["certified_snapshot_height"].as_u64();
+        height.is_some_and(|height| status["certified_height"].as_u64() > Some(height + 1))
+    });
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    let report =
+        run_json_command(&path, "backup create --config replica-3/config.toml --output-directory backup");
+    assert_eq!(report["is_state_verified"], true);
+    assert_eq!(report["snapshot_heights"].as_array().unwrap().len(), 1, "{report}");
+}
