@@ -91,6 +91,8 @@ pub struct CatchUp {
     lost_members: MemberSet,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
+    /// See [`Self::request_covering_snapshot`].
+    has_download_failed: bool,
     certifier: Certifier,
     group_space: GroupSpace,
     state_sync: StateSync,
@@ -127,6 +129,7 @@ impl CatchUp {
             departing_members: MemberSet::EMPTY,
             lost_members: MemberSet::EMPTY,
             recovery_snapshots: Vec::new(),
+            has_download_failed: false,
             certifier: Certifier::default(),
             group_space: GroupSpace::Sufficient,
             state_sync: StateSync::default(),
@@ -166,6 +169,17 @@ impl CatchUp {
             self.events.extend(
                 sources.map(|source| SyncEvent::Service(ServiceOutput::CreateSnapshot(source.into()))),
             );
+        }
+    }
+
+    /// No backup of a pruned log can be verified without a snapshot, so a replica that takes none downloads one. Such a replica
+    /// has no service. It does not repeat a download that its disk has failed to store.
+    fn request_covering_snapshot(&mut self) {
+        if self.snapshot_interval_blocks.is_none() {
+            let height = self.backfill.get_first_height().saturating_sub(1);
+            let is_needed =
+                height > 0 && !self.has_download_failed && !self.certifier.has_snapshot_from(height);
+            self.state_sync.set_service_height(is_needed.then_some(height));
         }
     }
 
@@ -390,7 +404,10 @@ impl CatchUp {
                     self.events.extend(outputs.into_iter().map(SyncEvent::Service));
                 }
             }
-            ServiceInput::DownloadFailed => self.state_sync.cancel_download(),
+            ServiceInput::DownloadFailed => {
+                self.has_download_failed = true;
+                self.state_sync.cancel_download();
+            }
             ServiceInput::RegisterKinds(kinds) => self.artifacts.register_kinds(kinds),
             ServiceInput::Publish { kind, slot, body } => self.artifacts.publish_artifact(kind, slot, body),
             ServiceInput::Verdict { slot, digest, verdict } => {
@@ -559,6 +576,7 @@ impl CatchUp {
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
         self.state_sync.set_group_height(self.vouched_claim);
+        self.request_covering_snapshot();
         let output = self.state_sync.select_snapshot(context, &self.certifier, &self.backfill);
         self.group_space = self.certifier.update_group_space(newest, self.replica);
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));

@@ -126,6 +126,10 @@ impl Certifier {
         self.held.keys().any(|id| id.height == height)
     }
 
+    pub fn has_snapshot_from(&self, min_height: u64) -> bool {
+        self.held.keys().any(|id| id.height >= min_height)
+    }
+
     pub fn set_recovery_height(&mut self, recovery_height: Option<u64>) {
         self.recovery_height = recovery_height;
     }
