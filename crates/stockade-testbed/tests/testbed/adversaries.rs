@@ -316,3 +316,18 @@ fn equivocation_stays_within_the_bound() {
         &["replicas=13", "time_scale=0.4"],
     );
 }
+
+/// Open, see the same file. The reference is the control, so the cost of the geography itself is excluded.
+#[test]
+#[should_panic(expected = "the attack costs more than silence")]
+fn flooders_on_uneven_geography_stay_within_the_bound_of_silent_members() {
+    let text = include_str!("../../../../scenarios/flooders_in_turn.toml");
+    let scenario =
+        Scenario::from_toml(text, &["load.rate_per_s=300", "time_scale=0.4"].map(String::from)).unwrap();
+    let control = simulate_run(&scenario, RunKind::Control).unwrap();
+    let ratios = simulate_scenario(&scenario, text).compute_p99_ratios(&control);
+    assert!(
+        ratios.0.max(ratios.1) <= scenario.expect.max_p99_ratio,
+        "the attack costs more than silence: {ratios:?}"
+    );
+}
