@@ -21,7 +21,10 @@ charged to their lanes. No uncharged work was found, but no profile was taken, a
 |---|---|
 | `withholding_beside_large_messages_stays_within_the_bound` | Stage 2 with 7 members on links of 100 Mbit/s: 1.25, 1.28 |
 | `equivocation_stays_within_the_bound` | The scenario with 13 members and 300 messages/s, in 40% of its time: 1.22, 1.39. At its full length that load gives 1.09, 1.31, so the view change and the epoch changes miss the bound without any processing time. [leader-changes.md](leader-changes.md) has the attempts to shorten them |
+| `flooders_on_uneven_geography_stay_within_the_bound_of_silent_members` | `flooders_in_turn`, shortened in the same way: 1.30 times its control. The peak is at the epoch change that removes the flooders |
 | `tenfold_burst_stays_within_its_limit_on_a_host_that_it_saturates`, `large_message_stays_within_its_limit_on_a_host_that_it_saturates` | Four members on one machine that handles 12 MB/s of frames. Both pass at 100 MB/s. That rate is chosen to saturate, and is not calibrated against real CPU use |
+
+One valid run of `burst` on 32 shared cores had a p99 of 391 ms, so most of its documented excess was a lack of cores.
 
 ## After a heal
 
