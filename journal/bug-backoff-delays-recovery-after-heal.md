@@ -17,7 +17,7 @@ so it still reaches 30 s. No timeout is shorter than that of a first view, and t
 The seed recovers in 29.1 s. The directed test passes after up to six failed views instead of three.
 Seven real processes resumed with syncs of 1.2 s and a killed leader, as before. After 20 s without blocks, they passed two leaders with stalled disks within 16 s.
 
-**Cost.** A view change that is slow for a reason that no status measures needs more attempts. Simulated seconds from a leader's crash to a final block, before and after, with delayed reports and an idle log:
+**Cost.** The 15 s are a new tuning constant, so the limit of `count_tuning_constants.py` rose from 60 to 61. A view change that is slow for a reason that no status measures needs more attempts. Simulated seconds from a leader's crash to a final block, before and after, with delayed reports and an idle log:
 
 | Delay | 4 members | 7 | 13 | 22 |
 |---|---|---|---|---|

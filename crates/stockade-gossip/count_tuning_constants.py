@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-MAX_COUNT = 60
+MAX_COUNT = 61
 CRATES = Path(__file__).resolve().parent.parent
 
 # Outside the scope: block validity, the proposal budget and admission, the clock, recovery and accountability.

@@ -91,8 +91,8 @@ pub(crate) const SILENCE_TIMEOUT: Duration = from_ms(170);
 pub(crate) const PROGRESS_TIMEOUT: Duration = from_ms(500);
 /// Covers fetching the largest chain that is not final from one holder.
 pub(crate) const MAX_TIMEOUT: Duration = from_ms(30_000);
-/// The sum of the multiplied timeouts of `f` hostile leaders: half of the time in which a fault is forgotten.
-pub(crate) const MAX_BACKOFF_TOTAL: Duration = FAILURE_MEMORY.checked_div(2).unwrap();
+/// The sum of the multiplied timeouts of `f` hostile leaders: half of the promised recovery time.
+pub(crate) const MAX_BACKOFF_TOTAL: Duration = from_ms(15_000);
 /// No suspicion is raised for this long after a start, while the group's links come up.
 pub(crate) const STARTUP_GRACE: Duration = from_ms(1_000);
 /// An accusation counts once it has lasted this long.
