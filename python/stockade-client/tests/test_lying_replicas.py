@@ -344,11 +344,17 @@ def report_unavailable(forward, request, context):
     abort_call(context, "unavailable", "catching up")
 
 
-def report_busy(forward, request, context):
-    abort_call(context, "busy", "max_unsent_bytes is reached")
+def test_read_retries_a_busy_archive(create_mocked_client):
+    def refuse_first_calls(forward, request, context):
+        requests.append(request)
+        return forward(request) if len(requests) > 2 else abort_call(context, "busy", "max_unsent_bytes is reached")
+
+    requests = []
+    client = create_mocked_client({"Read": report_pruned, 3: {"Read": refuse_first_calls}}, range(4))
+    assert len(client.read_messages(0, 5)) == 5
 
 
-@pytest.mark.parametrize("fail_call", [abort_without_error_code, report_unavailable, report_busy])
+@pytest.mark.parametrize("fail_call", [abort_without_error_code, report_unavailable])
 def test_history_is_not_pruned_while_the_archive_fails(create_mocked_client, fail_call):
     def handle_archive_call(forward, request, context):
         return fail_call(forward, request, context) if is_failing else forward(request)
@@ -379,6 +385,19 @@ def test_resubmission_waits_for_the_archive_without_repeating_refused_uploads(
     with pytest.raises(OutcomeUnknownError):
         create_mocked_client(handlers | overrides, range(4), timeout_s=5).submit_message(b"pruned")
     assert len(uploads) <= 3
+
+
+def test_refused_large_message_is_uploaded_again_only_after_a_pause(create_mocked_client):
+    handlers, uploads = create_refusing_handler(pb.ERROR_CODE_INVALID), []
+
+    def record_upload(forward, requests, context):
+        uploads.append(requests)
+        return handlers["SubmitStream"](forward, requests, context)
+
+    overrides = {"SubmitStream": record_upload, 0: dict.fromkeys(handlers, withhold_response)}
+    with pytest.raises(OutcomeUnknownError):
+        create_mocked_client(handlers | overrides, range(4), timeout_s=8).submit_message(bytes(500_000), entry=0)
+    assert len(uploads) <= 3 * 4
 
 
 def test_subscription_retries_an_archive_that_timed_out(create_mocked_client):

@@ -240,7 +240,6 @@ async fn subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(
 
 /// Each connection receives 40 kB/s, as on a shared downlink, so the page takes 30 s.
 #[tokio::test]
-#[should_panic(expected = "every attempt discards the partial page")]
 async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     let mut group = MockGroup::start(&[]);
     for address in group.api_addresses.values_mut() {
@@ -266,4 +265,37 @@ async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     group.lock_log().append_block(0, std::slice::from_ref(&expected));
     let result = timeout(Duration::from_secs(90), client.subscribe(0).receive_messages()).await;
     assert_eq!(result.expect("every attempt discards the partial page").unwrap()[0].message, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn paused_subscriptions_do_not_block_other_calls_on_their_connection() {
+    let refusal = Behavior::Refuse(ErrorCode::Unavailable);
+    let group = MockGroup::start(&[Behavior::ShortPages, refusal, refusal, refusal]);
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(60), ..Default::default() });
+    for _ in 0..10 {
+        group.lock_log().append_block(0, &[client.create_message(&vec![0; 1 << 20]).unwrap()]);
+    }
+    let mut subscriptions = Vec::new();
+    for _ in 0..24 {
+        let mut subscription = client.subscribe(0).with_preferred_replica(FIRST_REPLICA);
+        let result = timeout(Duration::from_secs(60), subscription.receive_messages()).await;
+        result.expect("paused subscriptions use the whole connection window").unwrap();
+        subscriptions.push(subscription);
+        // The paused streams fill their windows meanwhile.
+        for _ in 0..3 {
+            client.read_messages(9, 1).await.expect("paused subscriptions use the whole connection window");
+        }
+    }
+}
+
+/// No later message overtakes the burst, which exceeds the budget for hedges.
+#[tokio::test]
+async fn burst_at_a_silent_replica_is_saved_through_the_others() {
+    let group = MockGroup::start(&[Behavior::Stall]);
+    let client = group.create_client(ClientConfig::default());
+    let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+    let submit_message = |_| client.submit_message(client.create_message(b"payload").unwrap(), options);
+    let results: tokio::task::JoinSet<_> = (0..1000).map(submit_message).collect();
+    assert_eq!(results.join_all().await.iter().filter(|result| result.is_ok()).count(), 1000);
 }
