@@ -364,7 +364,7 @@ def test_history_is_not_pruned_while_the_archive_fails(create_mocked_client, fai
         return fail_call(forward, request, context) if is_failing else forward(request)
 
     is_failing, handlers = True, dict.fromkeys(["Read", "Lookup", "Subscribe"], report_pruned)
-    client = create_mocked_client(handlers | {3: dict.fromkeys(handlers, handle_archive_call)}, range(4))
+    client = create_mocked_client(handlers | {3: dict.fromkeys(handlers, handle_archive_call)}, range(4), timeout_s=10)
     with pytest.raises(UnavailableError):
         client.read_messages()
     with pytest.raises(UnavailableError):

@@ -98,7 +98,7 @@ async fn stall_until_page_limit(group: &MockGroup, subscription: &mut Subscripti
         tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages()).await.unwrap_err();
     }
     group.lock_log().behaviors.fill(Behavior::Honest);
-    tokio::time::advance(Duration::from_secs(192)).await;
+    tokio::time::advance(Duration::from_secs(24)).await;
     tokio::time::resume();
 }
 
