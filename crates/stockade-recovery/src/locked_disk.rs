@@ -42,7 +42,6 @@ impl LockedDisk {
         })
         .map_err(add_remedy)?;
         storage.writer.disable_retries();
-        stockade_storage::store_initial_sync(&config.directory, false)?;
         let has_bad_sector = match storage.reader.check_reads() {
             // An import refuses such a log, so `apply_plan` would fail after the member has signed.
             Err(error) if needs_snapshot || storage.reader.get_stored_height() == 0 => {

@@ -143,7 +143,6 @@ impl LogImport {
     /// replaced files are moved to `replaced-log-N`.
     pub fn install_log(self) -> Result<(), StorageError> {
         let directory = &self.directory;
-        crate::store_initial_sync(directory, false)?;
         let archive = match self.stored_height {
             0 => self.staging.directory.join(DISCARD_DIRECTORY),
             _ => list_archive_paths(directory).find(|path| !path.exists()).expect("the range is unbounded"),

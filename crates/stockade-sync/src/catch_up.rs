@@ -75,8 +75,6 @@ pub struct CatchUp {
     history_until: Instant,
     /// `None` while no history is requested, which frees the buffers.
     history: Option<HistorySync>,
-    /// The height of a next block, and the peers that have responded to a request for its batches without usable ones.
-    failed_holders: (u64, MemberSet),
     repair: BlockRepair,
     single_holder_repair: SingleHolderRepair,
     /// The newest list, until a tick has passed it to `single_holder_repair`.
@@ -119,7 +117,6 @@ impl CatchUp {
             is_catching_up: false,
             history_until: Instant::default(),
             history: None,
-            failed_holders: (0, MemberSet::EMPTY),
             repair: BlockRepair::default(),
             single_holder_repair: SingleHolderRepair::default(),
             new_damaged_blocks: None,
@@ -374,10 +371,6 @@ impl CatchUp {
                 self.create_recovery_snapshots(context);
             }
             ServiceInput::LostMembers(members) => self.lost_members = members,
-            ServiceInput::InitialSyncResumed => {
-                self.state_sync.set_initial_sync(true);
-                self.status.is_initial_sync = true;
-            }
             ServiceInput::ServiceConfigured => self.state_sync.record_service(),
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
@@ -476,23 +469,6 @@ impl CatchUp {
         }
     }
 
-    /// Call it for each response, also for one without a body.
-    pub fn record_outcome(
-        &mut self,
-        final_height: u64,
-        peer: ReplicaId,
-        request: SyncRequest,
-        outcome: Outcome,
-    ) {
-        if let SyncRequest::History(HistoryRequest::Batches { height, .. }) = request
-            && (height, outcome) == (final_height + 1, Outcome::Missing)
-        {
-            let holders =
-                if self.failed_holders.0 == height { self.failed_holders.1 } else { MemberSet::EMPTY };
-            self.failed_holders = (height, holders.with(peer));
-        }
-    }
-
     fn accept_epoch_proof(
         &mut self,
         context: &SyncContext,
@@ -540,21 +516,8 @@ impl CatchUp {
         heights.sort_unstable_by_key(|&height| std::cmp::Reverse(height));
         self.highest_claim = heights.first().copied().unwrap_or(0);
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
-        let (height, lost_height) =
-            (context.position.height, self.certifier.find_lost_record_height(newest.thresholds.quorum));
-        if self.vouched_claim > 0
-            && height + MAX_CAUGHT_UP_LAG_BLOCKS >= self.vouched_claim
-            && height >= lost_height.max(1)
-        {
-            self.state_sync.set_initial_sync(false);
-        }
-        let (failed_height, failed_holders) = self.failed_holders;
-        self.state_sync.set_untried_peers(if failed_height == height + 1 {
-            self.linked - failed_holders
-        } else {
-            self.linked
-        });
-        let lost_height = lost_height.min(self.certifier.get_last_damaged_record_height());
+        let lost_height = (self.certifier.find_lost_record_height(newest.thresholds.quorum))
+            .min(self.certifier.get_last_damaged_record_height());
         // Unlike `context.peers`, this includes the learners.
         let linked = self.linked - context.former_members;
         self.is_snapshot_demanded =
@@ -618,7 +581,6 @@ impl CatchUp {
                 .or(self.find_unlinked_departing_member().map(SyncBlocker::UnlinkedDepartingMember)),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
             is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(context),
-            is_initial_sync: self.state_sync.is_initial_sync() && !self.state_sync.has_retention(),
             certified_snapshots: self.certifier.list_restorable(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),
@@ -701,7 +663,9 @@ impl CatchUp {
                 .iter()
                 .map(|peer| (peer, self.peers[peer.to_index()].height.min(closing_height))),
         );
-        claims.retain(|&(peer, _)| holders.is_none_or(|holders| holders.contains(peer)));
+        let excluded_peers =
+            self.state_sync.select_excluded_peers(context, since.1, &self.certifier, &self.backfill);
+        claims.retain(|&(peer, _)| (holders.unwrap_or(self.linked) - excluded_peers).contains(peer));
         self.history.get_or_insert_default().get_needs(&context.position, &claims)
     }
 

@@ -2,8 +2,8 @@
 //! a replay of their blocks has filled its disk.
 //!
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
-//! deletes the stored blocks, so a replica without retention does it only while it stores none, or
-//! if damage or a false record at the peers that it has just copied them from ends its first replay.
+//! deletes the stored blocks, so a replica without retention does it only while it stores none. Even a block that it
+//! has just copied can be the only copy.
 //! A replay that makes progress is suspended for its rate only below twice the group's block rate, so any other ends
 //! within the time in which its lag arose. It resumes if that download fails, or lacks the state of the replica's service.
 //! After a failed download, it is suspended only if its lag does not shrink. A stalled replay continues beside its download.
@@ -25,10 +25,6 @@ pub(crate) struct StateSync {
     has_service: bool,
     /// The greatest height that `f + 1` peers claim, or 0.
     group_height: u64,
-    /// Whether the replica started without blocks and has not caught up since. `None` until the driver reports its disk.
-    is_initial_sync: Option<bool>,
-    /// The peers that have not failed a request for the batches of the next block.
-    untried_peers: MemberSet,
     /// Verified chunks that the driver has not written yet.
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
@@ -84,34 +80,19 @@ impl StateSync {
         self.has_retention
     }
 
-    pub fn set_initial_sync(&mut self, is_initial_sync: bool) {
-        self.is_initial_sync = Some(is_initial_sync);
-    }
-
-    pub fn is_initial_sync(&self) -> bool {
-        self.is_initial_sync == Some(true)
-    }
-
-    pub fn set_untried_peers(&mut self, untried_peers: MemberSet) {
-        self.untried_peers = untried_peers;
-    }
-
-    /// Returns whether a first replay that stalls after `height` began at a snapshot below `lost_height`, or has only holders
-    /// that are damaged or whose unconfirmed record is unusable, one of which claims block 1.
-    fn can_discard_replay(
+    /// Returns the peers from which no replay may start. An archive's first block rules out a snapshot, so it takes none from
+    /// a damaged peer while a snapshot is due, nor within [`HISTORY_TIMEOUT`] of `behind_since`, in which inventories arrive.
+    pub fn select_excluded_peers(
         &self,
-        height: u64,
-        lost_height: u64,
+        context: &SyncContext,
+        behind_since: Instant,
         certifier: &Certifier,
         backfill: &Backfill,
-    ) -> bool {
-        let availability = certifier.get_availability(height + 1);
-        let unusable_peers = certifier.get_damaged_peers(height + 1)
-            | (availability.non_holders - availability.pruners - self.untried_peers);
-        let can_fetch_again = (availability.holders - unusable_peers).is_empty()
-            && !(certifier.get_availability(1).get_all_holders() & unusable_peers).is_empty();
-        self.is_initial_sync()
-            && (can_fetch_again || (lost_height > height && backfill.has_restored_snapshot()))
+    ) -> MemberSet {
+        let height = context.position.height;
+        let is_empty_archive = !self.has_retention && height == 0 && !backfill.has_stored_blocks(height);
+        let awaits_snapshot = self.pruned_since.is_some() || context.now - behind_since < HISTORY_TIMEOUT;
+        if is_empty_archive && awaits_snapshot { certifier.get_damaged_peers(1) } else { MemberSet::EMPTY }
     }
 
     pub fn set_service_height(&mut self, height: Option<u64>) {
@@ -196,7 +177,6 @@ impl StateSync {
             (context.now, context.position.height, context.position.epochs.get_newest());
         let threshold = newest.thresholds.one_honest;
         let stored = backfill.get_stored_history();
-        self.is_initial_sync = self.is_initial_sync.or(stored.map(|stored| stored.stored_height == 0));
         let lost_height = certifier.find_lost_record_height(newest.thresholds.quorum);
         let is_next_block_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold;
         // No replay passes a lost record, and the headers of a closed epoch below it cannot be verified.
@@ -223,15 +203,13 @@ impl StateSync {
         };
         let min_height = if !is_stalled && !prefers_snapshot && !lacks_space {
             self.service_height
-        } else if self.has_retention
-            || !backfill.has_stored_blocks(height)
-            || self.can_discard_replay(height, lost_height, certifier, backfill)
-        {
+        } else if self.has_retention || !backfill.has_stored_blocks(height) {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
-            // The group may need this replica's vote to reach a snapshot at `lost_height`. With retention or in its
-            // first replay, the replica can restore that one later, if no peer supplies the record.
-            let is_empty = self.is_initial_sync != Some(false) && !backfill.has_stored_blocks(height);
-            let accepts_earlier_snapshot = (self.has_retention || is_empty)
+            // The group may need this replica's vote to reach a snapshot at `lost_height`. Only with retention can the replica
+            // restore that one later, so an archive needs a peer that claims the record.
+            let has_record_holder =
+                !certifier.get_record_availability(lost_height).get_all_holders().is_empty();
+            let accepts_earlier_snapshot = (self.has_retention || has_record_holder)
                 && (is_next_block_pruned || lacks_space)
                 && certifier.list_certified_offers(threshold).all(|id| id.height < lost_height);
             Some(if accepts_earlier_snapshot { height + 1 } else { lost_height.max(height + 1) })
@@ -374,82 +352,82 @@ mod tests {
         }
     }
 
-    /// The replay of an archive stalls at height 5, and the only other archive states `inventory`.
-    fn find_blocker_of_stalled_replay(
-        stored_height_at_start: u64,
-        mut state_sync: StateSync,
-        inventory: Inventory,
-    ) -> Option<SyncBlocker> {
-        let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
-        certifier.handle_inventory(ReplicaId::from_index(1), inventory);
-        let mut backfill = Backfill::default();
-        for (step, height) in (0..).zip([stored_height_at_start, 5, 5]) {
-            backfill.set_stored_history(StoredHistory {
-                first_height: 1,
-                unconfirmed_count: 0,
-                parent_summary: None,
-                final_height: height,
-                stored_height: height,
-                expired_height: 0,
-                is_space_low: false,
-            });
-            let context = create_context(&group, Instant(0) + HISTORY_TIMEOUT * step, height);
-            state_sync.select_snapshot(&context, &certifier, &backfill);
-        }
-        state_sync.get_blocker()
-    }
-
+    /// The replay starts on an empty disk and stalls at height 5. Peer 1 is the only other archive.
     #[test]
-    fn archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot() {
-        let inventory = Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() };
-        for case @ (stored_height, is_initial_sync, expected) in [
-            (0, None, SyncBlocker::Download(200)),
-            (5, Some(true), SyncBlocker::Download(200)),
-            (5, None, SyncBlocker::CompleteHistory(5)),
+    fn archive_keeps_its_first_replay_whatever_the_other_archive_states() {
+        for inventory in [
+            Inventory { first_height: 1, last_damaged_height: 6, ..Inventory::default() },
+            Inventory { first_height: 1, last_damaged_height: 80, ..Inventory::default() },
+            Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() },
         ] {
-            let state_sync = StateSync { is_initial_sync, ..StateSync::default() };
-            let blocker = find_blocker_of_stalled_replay(stored_height, state_sync, inventory.clone());
-            assert_eq!(blocker, Some(expected), "case={case:?}");
+            let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
+            certifier.handle_inventory(ReplicaId::from_index(1), inventory.clone());
+            let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
+            for (step, height) in (0..).zip([0, 5, 5]) {
+                backfill.set_stored_history(StoredHistory {
+                    first_height: 1,
+                    unconfirmed_count: 0,
+                    parent_summary: None,
+                    final_height: height,
+                    stored_height: height,
+                    expired_height: 0,
+                    is_space_low: false,
+                });
+                let context = create_context(&group, Instant(0) + HISTORY_TIMEOUT * step, height);
+                state_sync.select_snapshot(&context, &certifier, &backfill);
+            }
+            assert_eq!(
+                state_sync.get_blocker(),
+                Some(SyncBlocker::CompleteHistory(5)),
+                "inventory={inventory:?}"
+            );
         }
     }
 
     #[test]
-    fn archive_restores_a_snapshot_if_its_first_replay_stalls_at_an_unconfirmed_record() {
-        let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
-        let blocker = find_blocker_of_stalled_replay(0, StateSync::default(), inventory);
-        assert_eq!(blocker, Some(SyncBlocker::Download(200)), "the new archive refuses the snapshot");
+    fn empty_archive_starts_no_replay_from_a_damaged_peer_while_a_snapshot_is_due() {
+        let (group, peer) = (TestGroup::new(4), ReplicaId::from_index(1));
+        for case @ (has_retention, height, first_heights, timeout_count, expected) in [
+            (false, 0, [1, 90, 90], 9, true),
+            (false, 0, [1, 1, 90], 0, true),
+            (false, 0, [1, 1, 90], 1, false),
+            (false, 5, [1, 90, 90], 0, false),
+            (true, 0, [1, 90, 90], 0, false),
+        ] {
+            let (mut certifier, backfill) =
+                (create_certifier(first_heights, [100, 200]), Backfill::default());
+            certifier.handle_inventory(
+                peer,
+                Inventory { first_height: 1, last_damaged_height: 80, ..Inventory::default() },
+            );
+            let mut state_sync = StateSync { has_retention, ..StateSync::default() };
+            let context = create_context(&group, Instant(0) + HISTORY_TIMEOUT * timeout_count, height);
+            state_sync.select_snapshot(&context, &certifier, &backfill);
+            let excluded_peers =
+                state_sync.select_excluded_peers(&context, Instant(0), &certifier, &backfill);
+            assert_eq!(excluded_peers, expected.then_some(peer).into_iter().collect(), "case={case:?}");
+        }
     }
 
     #[test]
-    fn archive_keeps_its_first_replay_while_the_holder_of_unconfirmed_records_has_not_responded() {
-        let inventory = Inventory { first_height: 90, unconfirmed_count: 89, ..Inventory::default() };
-        let untried_peers = MemberSet::EMPTY.with(ReplicaId::from_index(1));
-        let state_sync = StateSync { untried_peers, ..StateSync::default() };
-        assert_eq!(
-            find_blocker_of_stalled_replay(0, state_sync, inventory),
-            Some(SyncBlocker::CompleteHistory(5))
-        );
-    }
-
-    #[test]
-    fn new_archive_replaces_a_snapshot_below_a_lost_record_by_a_later_one() {
-        let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [200, 300]));
-        for peer in [1, 2].map(ReplicaId::from_index) {
-            let inventory =
-                Inventory { first_height: 90, last_damaged_record_height: 202, ..Inventory::default() };
+    fn empty_archive_waits_for_a_snapshot_above_a_record_that_no_peer_claims() {
+        let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [100, 200]));
+        for peer in [1, 2, 3].map(ReplicaId::from_index) {
+            let id = SnapshotId { height: 200, digest: Digest::ZERO };
+            let offers = vec![SnapshotOffer { id, signatures: Vec::new() }];
+            let inventory = Inventory {
+                first_height: 90,
+                last_damaged_record_height: 202,
+                offers,
+                ..Inventory::default()
+            };
             certifier.handle_inventory(peer, inventory);
         }
-        let mut backfill = Backfill::default();
-        backfill.record_restore(200);
-        for (is_initial_sync, expected) in
-            [(true, SyncBlocker::Download(300)), (false, SyncBlocker::CompleteHistory(201))]
-        {
-            let mut state_sync = StateSync { is_initial_sync: Some(is_initial_sync), ..StateSync::default() };
-            for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
-                state_sync.select_snapshot(&create_context(&group, now, 201), &certifier, &backfill);
-            }
-            assert_eq!(state_sync.get_blocker(), Some(expected));
+        let mut state_sync = StateSync::default();
+        for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
+            state_sync.select_snapshot(&create_context(&group, now, 0), &certifier, &Backfill::default());
         }
+        assert_eq!(state_sync.get_blocker(), Some(SyncBlocker::NoSnapshot(0)));
     }
 
     /// Two peers state a damaged record at height 202.

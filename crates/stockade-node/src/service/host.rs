@@ -119,9 +119,6 @@ pub(crate) struct ServiceHost {
     jobs: SnapshotJobs,
     retention: Option<Retention>,
     sync: SyncStatus,
-    data_directory: PathBuf,
-    /// The value of [`SyncStatus::is_initial_sync`] in `data_directory`.
-    is_initial_sync_stored: bool,
     attachment: Option<Attachment>,
 }
 
@@ -171,20 +168,7 @@ impl ServiceHost {
         ));
         stored_snapshots.into_iter().for_each(|input| notifier.send_service_input(input));
 
-        let is_initial_sync = stockade_storage::is_initial_sync(&config.data_directory);
-        if is_initial_sync {
-            notifier.send_service_input(ServiceInput::InitialSyncResumed);
-        }
-        let mut host = Self {
-            reader,
-            store,
-            jobs,
-            retention,
-            sync: SyncStatus { is_initial_sync, ..SyncStatus::default() },
-            data_directory: config.data_directory.clone(),
-            is_initial_sync_stored: is_initial_sync,
-            attachment: None,
-        };
+        let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
         notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
         if let Some((application, handle)) = service {
             let findings_path = config.data_directory.join(FINDINGS_FILE);
@@ -254,12 +238,6 @@ impl ServiceHost {
 
     /// Also tells the replica which blocks are stored, and which members the service has reported.
     pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
-        // A failed write is repeated at the next call.
-        if self.sync.is_initial_sync != self.is_initial_sync_stored
-            && stockade_storage::store_initial_sync(&self.data_directory, self.sync.is_initial_sync).is_ok()
-        {
-            self.is_initial_sync_stored = self.sync.is_initial_sync;
-        }
         let history = self.describe_history();
         protocol.handle_input(now, Input::Service(ServiceInput::StoredHistory(history)));
         let status = ServiceStatus {

@@ -99,8 +99,6 @@ pub struct SyncStatus {
     pub missing_retained_block_count: u64,
     /// Whether the replica has no retention, and no undamaged linked peer claims its first block and all later pruned ones.
     pub is_only_archive: bool,
-    /// Whether the replica has no retention, started without blocks, and has not caught up since. The driver stores it.
-    pub is_initial_sync: bool,
     /// The stored snapshots that a service may restore, best first.
     pub certified_snapshots: Vec<SnapshotId>,
     /// A height at which `f + 1` members signed another snapshot than this replica, with no agreement since.
@@ -120,8 +118,6 @@ pub enum ServiceInput {
     },
     /// The members whose disks the operator has declared lost. A learner that replaces one does not wait for its link.
     LostMembers(MemberSet),
-    /// Sent at start: an earlier process ended with [`SyncStatus::is_initial_sync`], so each stored block is a peer's copy.
-    InitialSyncResumed,
     /// The replica has a service, which may be down.
     ServiceConfigured,
     /// Sent at start, and soon after each change other than a new block.
