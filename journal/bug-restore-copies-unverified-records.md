@@ -1,13 +1,14 @@
 # A restore copied records that verification had not checked
 
-A model's review suspected the first case, and a model developer reproduced all four with edited backups. Each passed `backup restore` or `verify`.
+A model's review suspected the first case, and a model developer reproduced the first four with edited backups. A model tester of the operator's tools showed the last three on real processes. Each passed `backup restore` or `verify`.
 
 | Edit | Effect |
 |---|---|
 | An older checkpoint without live messages | After damage to a later block, the replica started from it |
 | A forged, uncertified block below a damaged record | The replica could serve its messages |
-| A forged record with a damaged batch | The replica stored its message ids |
+| A forged record with a damaged batch | The replica served its messages |
 | The log's `first_index` | The replica reported retained messages as pruned |
+| A second, forged record of a height, which the backup's index omits | Every recovered member served its messages |
 
 **Cause.** The import copied the segments of a backup without unfinalized records, although verification reads one checkpoint and one record per height. Verification listed a block as damaged
 without checking what was readable of it, and the import kept that part.

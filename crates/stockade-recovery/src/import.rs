@@ -61,7 +61,18 @@ pub(crate) fn stage_blocks(
             read_copies().find(|(block, _)| !block.is_unconfirmed()).or_else(|| read_copies().next());
         let block =
             whole_block.or_else(|| sources.iter().find_map(|source| source.read_intact_parts(height).ok()));
-        Some(list_block_records(block?).collect())
+        let (mut block, batches) = block?;
+        if block.certificate.is_none() {
+            let copies = sources.iter().filter_map(|source| {
+                source.read_block(height).ok().filter(|_| height <= source.certified_height)
+            });
+            if let Some(certificate) =
+                copies.filter(|copy| copy.summary == block.summary).find_map(|copy| copy.certificate.clone())
+            {
+                Arc::make_mut(&mut block).certificate = Some(certificate);
+            }
+        }
+        Some(list_block_records((block, batches)).collect())
     };
     let read_records = |height| {
         let block = (height >= first_height).then(|| read_block(height));

@@ -51,7 +51,9 @@ pub fn merge_backups(
     }
     let first_height = reports.iter().map(|report| report.first_height).fold(u64::MAX, u64::min);
     let has_omission = reports.iter().any(|report| {
-        reports[0].count_omitted_blocks(report) > 0 || reports[0].lacks_confirmed_record(report)
+        reports[0].count_omitted_blocks(report) > 0
+            || reports[0].lacks_confirmed_record(report)
+            || report.unsyncable_block_count < reports[0].unsyncable_block_count
     });
     let is_confirmed = |snapshot: &UsableSnapshot| longest.is_snapshot_confirmed(snapshot, &reports);
     let has_confirmed_state = |report: &BackupReport| {

@@ -79,6 +79,7 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
                 !report.is_state_replayed,
                 report.lacks_snapshot,
                 missing_count,
+                report.unsyncable_block_count,
                 backup.find_unappliable_height()?.is_some(),
                 backup.keeps_unconfirmed_snapshot(backups)?,
                 Reverse(report.find_service_snapshot_height()),

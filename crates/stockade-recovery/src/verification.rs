@@ -5,18 +5,19 @@
 //! Memory: one block with its batches, and the height of each unconfirmed or unproven record.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use serde::Serialize;
-use stockade_sync::SnapshotId;
-use stockade_types::{BlockProof, DeliverySummary, FinalBlock};
+use stockade_sync::{MAX_HEADERS_PER_RESPONSE, SnapshotId};
+use stockade_types::{Batch, BlockProof, DeliverySummary, FinalBlock, LaneId};
 
 use crate::{
     Backup, RecoveryError,
+    backup::WholeBlock,
     snapshots::{IntactSnapshot, copy_snapshots, verify_snapshots},
     state_check::{ExecutedBlocks, StateCheck},
 };
@@ -49,6 +50,8 @@ pub struct BackupReport {
     pub epoch: u64,
     /// The blocks that are unreadable, or whose certificate is.
     pub damaged_heights: Vec<RangeInclusive<u64>>,
+    /// The number of blocks that are too far below the next certificate for a replica to sync them.
+    pub unsyncable_block_count: u64,
     /// Whether the source had an unreadable sector that may hold blocks below `first_height`.
     pub is_start_unread: bool,
     /// Whether the source's signing state or last records were unreadable, so that it may have later blocks or votes.
@@ -127,10 +130,61 @@ impl BackupReport {
     }
 }
 
+/// Returns whether `block` lists one range per tip of its cut, in which each of `intact_batches` follows its parent. A range
+/// must start after its lane's entry in `previous_sequences`, if there is one.
+fn has_valid_ranges(
+    block: &FinalBlock,
+    intact_batches: &[Arc<Batch>],
+    previous_sequences: &BTreeMap<LaneId, u64>,
+) -> bool {
+    let mut ranges = block.batches.chunk_by(|left, right| left.lane == right.lane);
+    let mut tips = block.batches.iter().enumerate();
+    let is_listed = |batch: &Arc<Batch>| {
+        tips.find(|(_, tip)| **tip == batch.to_tip()).is_some_and(|(index, tip)| {
+            (block.batches[..index].last())
+                .is_none_or(|parent| parent.lane != tip.lane || parent.digest == batch.header.parent)
+        })
+    };
+    ranges.clone().filter_map(<[_]>::last).eq(&block.header.cut)
+        && intact_batches.iter().all(is_listed)
+        && ranges.all(|range| {
+            previous_sequences
+                .get(&range[0].lane)
+                .is_none_or(|&sequence| range[0].sequence.checked_sub(1) == Some(sequence))
+        })
+}
+
 impl Backup {
+    /// Checks the lane ranges of the block at `height`, and advances `sequences`, which are those of the newest known tips.
+    /// The replay checks only the blocks above its start.
+    fn verify_ranges(
+        &self,
+        height: u64,
+        (block, batches): &WholeBlock,
+        sequences: &mut BTreeMap<LaneId, u64>,
+    ) -> Result<(), RecoveryError> {
+        if !block.is_unconfirmed() && !has_valid_ranges(block, batches, sequences) {
+            return Err(self.report_invalid(height, "the lane ranges differ from those of the headers"));
+        }
+        sequences.extend(block.header.cut.iter().map(|tip| (tip.lane, tip.sequence)));
+        Ok(())
+    }
+
     /// Returns the block at `height`, or `None` if part of it is unreadable.
-    fn read_checked_block(&self, height: u64) -> Result<Option<Arc<FinalBlock>>, RecoveryError> {
-        let Ok((block, batches)) = self.read_whole_block(height) else { return Ok(None) };
+    fn read_checked_block(
+        &self,
+        height: u64,
+        sequences: &mut BTreeMap<LaneId, u64>,
+    ) -> Result<Option<Arc<FinalBlock>>, RecoveryError> {
+        let Ok(parts) = self.read_intact_parts(height) else {
+            sequences.clear();
+            return Ok(None);
+        };
+        self.verify_ranges(height, &parts, sequences)?;
+        let (block, batches) = parts;
+        if batches.len() != block.batches.len() {
+            return Ok(None);
+        }
         block
             .verify_content(&batches, self.epochs.get_group_id())
             .map_err(|cause| self.report_invalid(height, cause))?;
@@ -277,8 +331,9 @@ impl Backup {
         };
         let (mut summaries, mut damaged_height) = (Vec::new(), 0);
         let (mut unconfirmed_heights, mut first_confirmed_height) = (BTreeSet::new(), u64::MAX);
+        let (mut sequences, mut unsyncable_block_count) = (BTreeMap::new(), 0);
         for height in first_height..=certified_height {
-            let Some(block) = self.read_checked_block(height)? else {
+            let Some(block) = self.read_checked_block(height, &mut sequences)? else {
                 add_damage(height - std::mem::take(&mut summaries).len() as u64..=height);
                 damaged_height = height;
                 continue;
@@ -289,6 +344,7 @@ impl Backup {
                 first_confirmed_height = first_confirmed_height.min(height);
             }
             summaries.push(block.summary);
+            unsyncable_block_count += u64::from(summaries.len() as u64 > MAX_HEADERS_PER_RESPONSE);
             if let Some(certificate) = block.certificate.as_deref().cloned() {
                 let proof = BlockProof { summaries: std::mem::take(&mut summaries), certificate };
                 proof.verify(&self.epochs).map_err(|error| self.report_invalid(height, error))?;
@@ -348,6 +404,7 @@ impl Backup {
             timestamp_ms: head.timestamp_ms,
             epoch: self.epochs.get_newest().epoch.number,
             damaged_heights,
+            unsyncable_block_count,
             is_start_unread: self.unread_ends.is_start_unread,
             is_end_unread: self.unread_ends.is_end_unread,
             snapshot_heights,

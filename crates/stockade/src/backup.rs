@@ -157,8 +157,12 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
             report.certified_height
         )
     });
+    let certificates = (report.unsyncable_block_count > 0).then(|| {
+        format!("the certificates of {} blocks (no replica can sync them)", report.unsyncable_block_count)
+    });
     Some(
         ranges
+            .chain(certificates)
             .chain(start)
             .chain(end)
             .chain(rebuilt)

@@ -391,3 +391,45 @@ fn starts_from_no_checkpoint_whose_edit_has_expired_at_the_end_of_the_backup() {
         assert!(checkpoint != Some(edited), "the start uses the edited checkpoint");
     }
 }
+
+#[test]
+fn refuses_false_lane_ranges_below_the_snapshot_of_a_pruned_backup() {
+    for case in ["extended range", "forged batch beside a missing one"] {
+        let fixture = Fixture::new();
+        let mut chain = fixture.build_expiring_chain(8);
+        let (earlier_batch, own_batch) = (chain[2].batches[0].clone(), chain[3].batches[0].clone());
+        let mut tips = vec![earlier_batch.to_tip(), own_batch.to_tip()];
+        if case == "extended range" {
+            chain[3].batches.insert(0, earlier_batch);
+        } else {
+            chain[3].batches = fixture.build_message_chain(&[(0, "forged"); 4]).remove(3).batches;
+            tips = vec![chain[3].batches[0].to_tip(), LaneTip { lane: LaneId(2), ..tips[1] }];
+        }
+        Arc::make_mut(&mut chain[3].block).messages[0].batch_index = 1;
+        Arc::make_mut(&mut chain[3].block).batches = tips;
+        let result = fixture.write_pruned_disk(0, &chain, 2).verify();
+        assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 4, .. })), "{case}: {result:?}");
+    }
+}
+
+#[test]
+fn reports_removed_certificates_and_takes_them_from_another_backup() {
+    let fixture = Fixture::new();
+    let mut chain = fixture.build_uncertified_chain((0..1_026).map(|_| (0, None)).collect());
+    let mut write_backup = |index, height: usize| {
+        let uncertified = chain[height - 1].block.clone();
+        let (summary, block) = (uncertified.summary, Arc::make_mut(&mut chain[height - 1].block));
+        let reference = BlockRef { epoch: 0, view: 0, height: summary.height, digest: summary.block };
+        block.certificate =
+            Some(fixture.group.create_certificate(reference, summary.compute_digest()).into());
+        let backup = fixture.write_disk(index, list_records(&chain[..height], &[]), None);
+        chain[height - 1].block = uncertified;
+        backup
+    };
+    let mut backups = vec![write_backup(0, 1_026), write_backup(1, 1_024)];
+    let count_blocks = |backup: &Backup| backup.verify().unwrap().unsyncable_block_count;
+    assert_eq!(Vec::from_iter(backups.iter().map(count_blocks)), [2, 0]);
+    backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
+    let backup = fixture.plan_recovery(&backups, 0).1;
+    assert_eq!((backup.get_certified_height(), count_blocks(backup)), (1_026, 0));
+}

@@ -23,7 +23,11 @@ use super::encoding::{
     BLOCKS_PER_CERTIFICATE, DAMAGED_ENTRY_BODY, MAX_CHUNK_BYTES, MAX_RECORD_DIGESTS,
     RETAINED_BLOCKS_PER_CHUNK, RecordDigests, RetainedItem, get_chunk_heights,
 };
-use super::{record_parts::RecordAssembler, single_holder::SingleHolderBackfill};
+use super::{
+    record_parts::{RecordAssembler, decode_part},
+    repair::is_consistent,
+    single_holder::SingleHolderBackfill,
+};
 use crate::tuning::backfill::{
     DIGEST_TIMEOUT, EXPECTED_DIGEST_BYTES, MAX_BUFFERED_BYTES, MAX_CHUNKS, MAX_UNSTORED_BYTES,
     MIN_BLOCK_CHARGE_BYTES, PROGRESS_TIMEOUT,
@@ -307,12 +311,22 @@ impl Transfer {
             .filter(|block| heights.contains(&block.height))
             .map(|block| (block.height, block))
             .collect();
+        let mut agreed_height = None;
         for RetainedItem { height, index, encoding } in items {
             if let Some(block) = blocks.get_mut(&height).filter(|block| block.count_items() == index) {
                 stored_bytes += encoding.len() as u64;
-                // Blamable: a record is a function of the log, so every correct member stores the agreed one, with
-                // the batches that it lists, and storage verifies their checksums when it reads them.
-                let Some(()) = block.append_item(encoding) else { return Outcome::Invalid };
+                if block.append_item(encoding.clone()).is_none() {
+                    // A correct member can have restored another record from a backup, since no certificate covers all
+                    // of it. Blamable: an item of a record whose digest or first part came from the same sender,
+                    // and a record that no verification of a backup accepts.
+                    let is_blamable = self.allows_unconfirmed
+                        || agreed_height == Some(height)
+                        || (index == 0 && !is_valid_first_part(&encoding));
+                    return if is_blamable { Outcome::Invalid } else { Outcome::Missing };
+                }
+                if index == 0 {
+                    agreed_height = Some(height);
+                }
             }
         }
         let is_useful =
@@ -333,6 +347,12 @@ impl Transfer {
         let batches = block.batches.into_iter().flatten().collect();
         Some(RepairedBlock { block: Arc::new(FinalBlock { certificate, ..record }), batches })
     }
+}
+
+fn is_valid_first_part(part: &[u8]) -> bool {
+    decode_part(part).is_ok_and(|(next_digest, content)| {
+        next_digest.is_some() || borsh::from_slice(&content).is_ok_and(|block| is_consistent(&block))
+    })
 }
 
 fn create_spec(holders: MemberSet, expected_bytes: u64) -> FetchSpec {

@@ -45,6 +45,7 @@ use self::{
     repair::Job,
 };
 pub use self::{
+    encoding::MAX_HEADERS_PER_RESPONSE,
     repair::{BlockRepair, DamagedBlock, RepairedBlock},
     serving::build_history_response,
 };

@@ -62,6 +62,11 @@ pub(super) struct RecordAssembler {
     encoding: Vec<u8>,
 }
 
+/// Returns the digest of the next part, and the content.
+pub(super) fn decode_part(part: &[u8]) -> Result<(Option<Digest>, Vec<u8>), InvalidPart> {
+    borsh::from_slice(part).map_err(|_| InvalidPart)
+}
+
 impl RecordAssembler {
     pub fn new(record_digest: Digest) -> Self {
         Self { next_digest: Some(record_digest), part_count: 0, encoding: Vec::new() }
@@ -81,7 +86,7 @@ impl RecordAssembler {
         if self.next_digest != Some(compute_part_digest(part)) {
             return Err(InvalidPart);
         }
-        let (next_digest, content): (_, Vec<u8>) = borsh::from_slice(part).map_err(|_| InvalidPart)?;
+        let (next_digest, content) = decode_part(part)?;
         self.next_digest = next_digest;
         self.part_count += 1;
         self.encoding.extend(content);

@@ -19,7 +19,7 @@ use stockade_types::{
 
 use super::{
     encoding::{DAMAGED_ENTRY_BODY, MAX_CHUNK_BYTES, split_batch, split_entry_prefix},
-    record_parts::{RecordAssembler, compute_record_digest, decode_final_block},
+    record_parts::{RecordAssembler, compute_record_digest, decode_final_block, decode_part},
 };
 use crate::tuning::repair::{EXPECTED_RECORD_BYTES, JOB_TIMEOUT, MAX_FETCHED_BYTES, MAX_JOBS};
 
@@ -177,8 +177,10 @@ impl Job {
             self.block.is_none() && assembler.get_part_count() == part_index
         };
         let Some(assembler) = self.assembler.as_mut().filter(is_next) else { return Outcome::Missing };
-        // Blamable: every correct member stores the agreed record.
-        let Ok(block) = assembler.append_part(body) else { return Outcome::Invalid };
+        let Ok(block) = assembler.append_part(body) else {
+            // A correct member can have restored another record from a backup. Only a malformed part is blamable.
+            return if decode_part(body).is_ok() { Outcome::Missing } else { Outcome::Invalid };
+        };
         self.block = block;
         Outcome::Delivered
     }

@@ -210,6 +210,29 @@ fn blames_only_the_holders_that_corrupt_retained_blocks() {
 }
 
 #[test]
+fn blames_no_holder_whose_restored_records_differ_from_the_agreed_ones() {
+    let blamed = fetch_with_hostile_peers(|request, body| {
+        let SyncRequest::RetainedBlocks { .. } = request else { return Some(body) };
+        let mut items: Vec<crate::history::encoding::RetainedItem> = borsh::from_slice(&body).unwrap();
+        for item in &mut items {
+            // An additional batch changes the record, and the index of each other batch.
+            match item.index {
+                0 => {
+                    let (next_digest, content): (Option<Digest>, Vec<u8>) =
+                        borsh::from_slice(&item.encoding).unwrap();
+                    let mut block: FinalBlock = borsh::from_slice(&content).unwrap();
+                    block.batches.splice(..0, block.batches.first().copied());
+                    item.encoding = encode(&(next_digest, encode(&block))).into();
+                }
+                _ => item.index += 1,
+            }
+        }
+        Some(encode(&items).into())
+    });
+    assert!(blamed.is_empty(), "blamed={blamed:?}");
+}
+
+#[test]
 fn omits_a_retained_batch_only_if_it_is_damaged_at_a_quorum_without_the_replica() {
     for (holder_count, expected) in [(3, vec![]), (4, vec![(2, 2), (1, 4)])] {
         let mut history = History::new(7);

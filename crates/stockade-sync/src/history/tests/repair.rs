@@ -169,6 +169,24 @@ fn repairs_a_record_that_exceeds_a_frame_and_blames_each_corrupt_part() {
 }
 
 #[test]
+fn blames_no_holder_for_a_part_of_another_record() {
+    let mut fixture = Fixture::new(2);
+    let append_record = |fixture: &mut Fixture| {
+        let record = (ReplicaId::from_index(1), Bytes::from(vec![7; MAX_FRAME_BYTES]));
+        std::sync::Arc::make_mut(&mut fixture.history.blocks[1].0).records.push(record);
+    };
+    append_record(&mut fixture);
+    for (peer, expected) in [(2, Outcome::Delivered), (3, Outcome::Delivered), (1, Outcome::Missing)] {
+        if peer == 1 {
+            append_record(&mut fixture);
+        }
+        let (request, _) = fixture.repair.get_needs(Instant(0), MemberSet::EMPTY).remove(0);
+        let body = fixture.history.serve_request(request, MAX_FRAME_BYTES).unwrap();
+        assert_eq!(fixture.send_response(peer, request, body), expected, "request={request:?}");
+    }
+}
+
+#[test]
 fn certificate_of_a_closed_epoch_does_not_make_correct_records_invalid() {
     let mut fixture = Fixture::new(2);
     fixture.history.append_blocks(2, 0, 0, 1);
