@@ -8,7 +8,7 @@ An empty archive also stopped below a damaged block of the only other archive.
 **Fix.**
 - The inventory states the greatest height of a damaged record. A stalled replica restores a snapshot above a record that `q - 1` peers state to be damaged or pruned, and its backfill ends there.
 - Members that have lost that record and are configured without snapshots take one every 256 blocks while a linked peer is below it.
-- An archive that started empty and has not caught up yet may replace its replayed blocks, if only damaged peers claim its next block and one of them claims its first.
+- An empty archive starts no replay from a damaged peer (`bug-new-archive-deletes-only-copy.md`).
 - A lookup with an expiry ignores unindexed blocks outside the message's lifetime. Without an expiry, the answer depends on the record and stays `unavailable`.
 
 **Cost.** The new member does not get the blocks below the lost one; `backup restore` copies them, and `drain` warns at their last holder. Up to three snapshots stay on the disks of a group without
@@ -37,9 +37,4 @@ The record is unconfirmed, and the block is listed as damaged, so any intact cop
 
 The archive took the replayed blocks for its own history, and refused the snapshot.
 
-**Fix.** The file `initial-sync` marks a replica without retention from its start without blocks until it has caught up. `backup restore` and the recovery commands delete it.
-The expected failure had required a restore without such a mark. One hostile member that claims damage and block 1 could then have made the only archive delete its history, so the test now requires a refusal there.
-
-**Cost.** One file. Blocks of an unfinished first replay can be discarded after a restart too, even if their source has since been lost and a hostile member claims them.
-
-**Tests.** `archive_that_restarts_during_its_stalled_first_replay_restores_a_snapshot`, `archive_that_restarts_during_its_stalled_first_replay_fetches_the_whole_log`.
+**Open.** A file `initial-sync` let it discard them. That lost data and was undone; see `bug-new-archive-deletes-only-copy.md`.

@@ -11,7 +11,7 @@ The simulator does not retract a report of damage after the repair. The server d
 **Cost.** A second download if no peer supplies the record.
 
 **Archives.** The first fix left out a replica without retention, which could not have replaced its blocks again. An empty one now restores the earlier snapshot too
-(`empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists`). Its first replay lasts until it has passed the lost record, and until then it may restore a later snapshot
-(`new_archive_replaces_a_snapshot_below_a_lost_record_by_a_later_one`).
+(`empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists`). It does so only if a peer claims the record, since it cannot restore another one
+(`empty_archive_waits_for_a_snapshot_above_a_record_that_no_peer_claims`).
 
 **Test.** `restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote`.

@@ -391,11 +391,6 @@ impl Backfill {
         self.get_first_height() <= delivered_height.max(self.stored.map_or(0, |stored| stored.stored_height))
     }
 
-    /// Returns whether the log of a replica without retention continues a snapshot.
-    pub fn has_restored_snapshot(&self) -> bool {
-        self.restored_height > 0 || self.get_first_confirmed_height() > 1
-    }
-
     fn is_active(&self) -> bool {
         self.stored.is_some_and(|stored| stored.first_height > 1 && !stored.covers_retention())
     }

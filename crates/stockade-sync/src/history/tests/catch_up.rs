@@ -378,34 +378,6 @@ fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_below_a_da
     assert!(fixture.catch_up.has_retained_history());
 }
 
-/// The replay stalls after block 1, and only peer 1 claims block 2, with an unconfirmed record.
-#[test]
-fn archive_discards_its_replay_only_in_the_initial_sync_and_after_the_holder_has_failed_the_next_block() {
-    for case @ (is_initial_sync, peer_index, height, outcome, expected) in [
-        (true, 1, 2, Outcome::Missing, SyncBlocker::NoSnapshot(1)),
-        (false, 1, 2, Outcome::Missing, SyncBlocker::CompleteHistory(1)),
-        (true, 2, 2, Outcome::Missing, SyncBlocker::CompleteHistory(1)),
-        (true, 1, 3, Outcome::Missing, SyncBlocker::CompleteHistory(1)),
-        (true, 1, 2, Outcome::Delivered, SyncBlocker::CompleteHistory(1)),
-    ] {
-        let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1; 6]);
-        fixture.run_steps(10, |_, _, body| body);
-        fixture.inputs.extend(is_initial_sync.then_some(ServiceInput::InitialSyncResumed));
-        for (index, unconfirmed_count) in (1..).zip([89, 0, 0, 0, 0, 0]) {
-            let frame = SyncFrame::Inventory(Inventory {
-                first_height: 90,
-                unconfirmed_count,
-                ..Inventory::default()
-            });
-            fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(index), frame);
-        }
-        let request = HistoryRequest::Batches { height, first_entry: 0, entry_count: 1 };
-        fixture.catch_up.record_outcome(1, ReplicaId::from_index(peer_index), request.into(), outcome);
-        fixture.run_steps(20, |_, _, _| None);
-        assert_eq!(fixture.blocker, Some(expected), "case={case:?}");
-    }
-}
-
 /// Replica 6 departs, and has no link.
 #[test]
 fn learner_replaces_an_unlinked_member_if_it_has_block_1_or_retention_or_the_member_is_lost() {

@@ -1,0 +1,18 @@
+# A new archive deleted the only copy of the history
+
+Found by a model tester of storage, on real processes. The only archive had reported a damaged batch at height 204, and died while its replacement was at height 139.
+One second later, the replacement restored a snapshot and deleted 805 intact messages.
+
+**Cause.** An archive in its first replay discarded its blocks if only damaged peers claimed the next one, and one of them claimed block 1. No claim shows that the peer will still have an intact copy when it is fetched again.
+The file `initial-sync` extended the rule across restarts.
+
+**Fix.** The rule and the file are removed: a replica without retention restores a snapshot only while it stores no block. Instead, an empty archive requests no block from a peer that reports damage while
+`f + 1` members have pruned block 1 or a record is lost, nor in its first second, in which the inventories arrive. It restores the snapshot first, and fetches the earlier blocks afterwards.
+
+**Cost.** An empty archive starts 1 s later if all holders report damage. If only damaged peers have the pruned blocks, it depends on the snapshot's download.
+
+**Open.** A replay that has begun stalls at damage that is reported later, or at a false record, until the operator moves the data directory away or restores a backup. A hostile peer can begin that replay by supplying block 1.
+A fix needs a log with a gap between the replayed blocks and the snapshot, which the storage format lacks. Expected failure: `archive_that_restarts_during_its_stalled_first_replay_fetches_the_whole_log`.
+
+**Tests.** `new_archive_keeps_its_replayed_blocks_if_their_source_loses_them`, `archive_keeps_its_first_replay_whatever_the_other_archive_states`,
+`empty_archive_starts_no_replay_from_a_damaged_peer_while_a_snapshot_is_due`.
