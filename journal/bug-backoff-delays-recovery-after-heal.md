@@ -37,3 +37,7 @@ No rule on the existing frames bounds the recovery after faults of every length 
 To be live, the honest members must at some time T begin to wait 30 s for one leader. Execution B equals A until T, when the network heals and that leader, which is hostile, delays its own frames by 30 s.
 To tell B from A, the members would have to exchange frames as large as blocks among themselves, which would load the links that are already too slow in A. That was not built.
 Without such probes, a slower growth only exchanges the length of the fault that B needs for the length of the halt in A.
+
+**Review.** A second model found this to be a trade-off, not an impossibility for the test's execution. The argument needs liveness in A, where small frames take 30 s beside timely statuses, and it fixes no T.
+The test fails eight views without pending bytes, so a slack that grows more slowly, or stops at `15 s / f` unless large blocks are pending, should pass it. Overdue batches are also existing frames that
+honest members exchange without the leader. Neither rule was built, because each lengthens a halt whose cause no status measures, or makes it permanent.

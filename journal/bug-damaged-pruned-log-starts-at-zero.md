@@ -27,3 +27,7 @@ The restart is still manual. A replica that stopped itself after the repair woul
 **Why the start cannot continue at the last intact block.** In the test's execution, the log starts at height 112, block 118 is damaged, and every remaining checkpoint needs it. To deliver block 118 again, the replica needs the ids of all
 messages that are live at height 117. Those that were delivered in pruned blocks and expire before the checkpoint are in no stored record, so two histories that differ in such an id leave it the same usable data, and decide differently whether a message of block 118 is a duplicate.
 Only a peer can supply the missing block, so what remains fixable is the manual restart after that repair.
+
+**Review.** A second model refuted that argument. The two histories do not leave the same data, because block 119's summary commits to that of block 118, and so to its delivered ids.
+In the test only the record is damaged. Where its proposal and batches are intact, the replica could execute the block with the ids that it has, and keep the result if the summary matches, as
+`stockade-recovery/src/rebuild.rs` does for a backup. That fails only for a duplicate of a pruned message, or a damaged batch. It was not built, because the start would then have to execute a block before storage selects its checkpoint.

@@ -10,3 +10,5 @@ No receipt, backup check or sync depends on those signatures, and recoded bodies
 
 **A member that overstates its height gets no repeated votes.** Only a faulty member does so, and no quorum within the fault budget needs it. The stall that was seen had `f + 1` faulty members.
 The tests are `inflated_heights_neither_delay_messages_nor_cause_an_expulsion` and the one after it.
+
+A second model read the code behind the last two, and found no counterexample: each status replaces a peer's height, so a restart leaves no overstated one. The first rests on one simulated load of 500 kB/s with seven members.

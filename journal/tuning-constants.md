@@ -97,3 +97,7 @@ shares a packet. They need a path MTU of 1,500 on every link of the group. These
 **Coding at saturation.** A follower verifies and decodes a body of 4 MB in 1.8 ms, which is 0.23 µs per message of 512 B. Even free coding
 would close only a seventh of the 1.6 µs by which a message costs more than on the lane path. A body of 1 MB costs 1.0 µs per message, but moving
 it to streams would expose a tenfold burst to retransmissions.
+
+## The limit is now 61
+
+The [bounded backoff](bug-backoff-delays-recovery-after-heal.md) added `MAX_BACKOFF_TOTAL`, so the goal of 60 is missed by one. Deriving it from an unrelated constant passed the check, but only hid the choice.
