@@ -54,6 +54,8 @@ pub struct Backup {
     pub(crate) epochs: EpochChain,
     /// The epochs of the group file.
     pub(crate) known_epochs: EpochChain,
+    /// Of a result of [`Self::copy_blocks_below`]: the epochs of its source, if they go beyond `known_epochs`.
+    pub(crate) source_epochs: Option<EpochChain>,
     pub(crate) certified_height: u64,
     /// The replacements of damaged blocks, by height.
     pub(crate) rebuilt_blocks: BTreeMap<u64, WholeBlock>,
@@ -141,6 +143,7 @@ impl Backup {
             certified_height: reader.get_certified_height(),
             rebuilt_blocks: BTreeMap::new(),
             adds_unusable_blocks: false,
+            source_epochs: None,
             report: OnceLock::new(),
             known_epochs: known_epochs.clone(),
             recovered,

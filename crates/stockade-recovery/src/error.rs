@@ -48,7 +48,7 @@ pub enum RecoveryError {
     #[error("a recovery needs at least one backup")]
     NoBackup,
     #[error(
-        "the group file has epoch {known_epoch}, but the longest backup ends in epoch {backup_epoch}; use a newer \
+        "the group file or a discarded block has epoch {known_epoch}, but the kept log ends in epoch {backup_epoch}; use a newer \
          backup, or accept the loss of the later epochs with --discard-later-epochs"
     )]
     LaterEpochs { known_epoch: u64, backup_epoch: u64 },

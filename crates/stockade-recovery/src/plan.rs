@@ -109,6 +109,7 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
     create_changes: impl FnOnce(&EpochChain) -> Result<Vec<Change>, E>,
 ) -> Result<(Plan, &'a Backup), E> {
     let selected = select_backup(backups)?;
+    let known_epochs = selected.source_epochs.as_ref().unwrap_or(known_epochs);
     let state = selected.replay_certified_blocks()?;
     let (head, membership) = (state.ledger.get_head(), state.epochs.get_newest());
     let (known_epoch, backup_epoch) = (known_epochs.get_newest().epoch.number, membership.epoch.number);

@@ -7,7 +7,7 @@
 use std::{path::Path, sync::Arc};
 
 use stockade_storage::{LogImport, StorageConfig, UnreadEnds};
-use stockade_types::PublicKey;
+use stockade_types::{EpochChain, PublicKey};
 
 use crate::{
     Backup, BackupReport, RecoveryError,
@@ -103,6 +103,10 @@ impl Backup {
         import.install_log()?;
         let unread_ends = UnreadEnds { is_end_unread: false, ..self.unread_ends };
         write_description(output_directory, (first_height, last_height), None, unread_ends)?;
-        Self::open(output_directory, &self.known_epochs)
+        let get_rank =
+            |epochs: &EpochChain| (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number);
+        let source_epochs =
+            (get_rank(&self.epochs) > get_rank(&self.known_epochs)).then(|| self.epochs.clone());
+        Ok(Self { source_epochs, ..Self::open(output_directory, &self.known_epochs)? })
     }
 }

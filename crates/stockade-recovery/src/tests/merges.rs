@@ -521,3 +521,26 @@ fn recovers_a_confirmed_record_from_an_execution_or_another_backup() {
         }
     }
 }
+
+#[test]
+fn discards_an_epoch_above_a_damaged_block_only_on_request_although_the_group_file_lacks_it() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_expiring_chain(4), &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    apply_plan(&recovery, backup, &fixture.get_member(0)).unwrap();
+    create_backup(&fixture.get_member(0).storage, &fixture.get_backup_directory(1)).unwrap();
+    let backups = [fixture.open_backup(1).copy_blocks_below(3, &fixture.get_backup_directory(9)).unwrap()];
+    let plan_recovery = |discards_later_epochs| {
+        create_plan(&backups, &fixture.group.epochs, discards_later_epochs, 0, |_| {
+            Ok::<_, RecoveryError>(Vec::new())
+        })
+    };
+    assert!(matches!(plan_recovery(false), Err(RecoveryError::LaterEpochs { known_epoch: 1, .. })));
+    let (plan, backup) = plan_recovery(true).unwrap();
+    let mut recovery = Recovery::resume(backup, plan).unwrap();
+    assert_eq!(recovery.build_report().discarded_epoch, Some(1));
+    (0..3).for_each(|index| fixture.delete_disk(index));
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    fixture.check_recovery(&recovery, backup, &fixture.build_expiring_chain(2));
+}
