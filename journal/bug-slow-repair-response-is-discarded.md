@@ -11,3 +11,7 @@ so a late one lowers its rank but counts toward no complaint.
 **Cost.** A member that withholds only stored blocks and snapshots is not reported. An unrepairable block of 8 MiB delays other repairs by 85 s instead of 5 s.
 
 **Tests.** `repairs_a_block_whose_batches_take_more_than_5_seconds_to_transfer`, `job_that_lacks_batches_times_out_only_if_another_block_waits`, `late_or_missing_response_to_a_paced_request_is_no_sign_of_withholding`.
+On real processes, two holders now repair the block in 7 s, and in 20 s at 100000. A single holder needs 16 s at 300000.
+
+**Open.** At 100000, a single holder did not repair it in 90 s. `SingleHolderRepair` gives each attempt 10 s for its first response of up to 1 MiB. Lengthening that with each round was not attempted,
+since an unrepairable block would then delay every other repair. Expected failure: `repairs_from_a_single_holder_whose_first_response_takes_11_seconds`.

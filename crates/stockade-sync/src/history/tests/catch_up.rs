@@ -598,6 +598,37 @@ fn repairs_from_a_single_holder_that_needs_more_than_5_seconds() {
     }
 }
 
+/// In each attempt, the only holder's first response with items takes `delay_step_count` steps.
+fn check_repair_with_slow_first_response(delay_step_count: usize) {
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 2, 2, 2, 2, 2]);
+    fixture.run_steps(100, |_, _, body| body);
+    let summary_digest = Some(fixture.prepended[0].block.summary.compute_digest());
+    let damaged = DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    let step_count = std::cell::Cell::new(0);
+    fixture.run_steps(6_000, |peer, request, body| {
+        match request {
+            SyncRequest::RecordDigests { .. } => step_count.set(0),
+            SyncRequest::RetainedBlocks { .. }
+                if step_count.replace(step_count.get() + 1) < delay_step_count =>
+            {
+                return None;
+            }
+            _ => {}
+        }
+        body.filter(|_| peer == 1)
+    });
+    assert!(!fixture.repaired.is_empty(), "no repair with delay_step_count={delay_step_count}");
+}
+
+/// Open, see `journal/bug-slow-repair-response-is-discarded.md`.
+#[test]
+#[should_panic(expected = "no repair with delay_step_count=110")]
+fn repairs_from_a_single_holder_whose_first_response_takes_11_seconds() {
+    check_repair_with_slow_first_response(90);
+    check_repair_with_slow_first_response(110);
+}
+
 /// Peer 1 stops after two responses. Peer 2 sends one response per 1.7 s.
 #[test]
 fn repairs_a_large_block_from_one_slow_holder_after_another_stalls() {
