@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{ControlFlow, Range},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -102,6 +102,10 @@ pub struct BlockStore {
     pub earlier_segments: Segments,
     pub heights: HeightIndex,
     pub summaries: SummaryCopies,
+    /// See [`crate::Reader::has_finished_first_scrub`].
+    pub has_finished_first_scrub: AtomicBool,
+    /// See [`crate::Reader::set_scrub_awaited`].
+    pub is_scrub_awaited: AtomicBool,
     extent: Mutex<Extent>,
     extent_changed: Condvar,
     damaged_heights: Mutex<BTreeSet<u64>>,
@@ -122,6 +126,8 @@ impl BlockStore {
             heights: HeightIndex::open(disk.clone())?,
             summaries: SummaryCopies::open(&disk),
             disk,
+            has_finished_first_scrub: AtomicBool::new(false),
+            is_scrub_awaited: AtomicBool::new(false),
             extent: Mutex::default(),
             extent_changed: Condvar::new(),
             damaged_heights: Mutex::default(),

@@ -4,7 +4,7 @@
 
 use std::{
     ops::Range,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -19,6 +19,8 @@ const MERGE_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else 
 pub const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 /// Charged to the scrub's budget for each block, since a small read still costs a disk operation.
 const MIN_SCRUB_CHARGE_BYTES: u64 = 4096;
+/// Replaces `scrub_bytes_per_s` while a replica that does not vote waits for the scrub.
+const AWAITED_SCRUB_BYTES_PER_S: u64 = 256 << 20;
 
 pub fn spawn_thread(
     name: &str,
@@ -63,7 +65,11 @@ impl Maintenance {
             if let Err(error) = shared.ids.maintain_runs(should_stop, &should_pause) {
                 tracing::warn!(%error, "cannot maintain the message id index");
             }
-            let budget_bytes = shared.config.scrub_bytes_per_s as f64 * MERGE_INTERVAL.as_secs_f64();
+            let bytes_per_s = match shared.blocks.is_scrub_awaited.load(Ordering::Relaxed) {
+                true => AWAITED_SCRUB_BYTES_PER_S,
+                false => shared.config.scrub_bytes_per_s,
+            };
+            let budget_bytes = bytes_per_s as f64 * MERGE_INTERVAL.as_secs_f64();
             scrub.is_space_low = shared.space.get_usage().is_space_low;
             scrub.verify_next_blocks(&shared.blocks, budget_bytes as u64, should_stop);
         })?;
@@ -169,6 +175,7 @@ impl Scrub {
                 }
             }
         }
+        blocks.has_finished_first_scrub.fetch_or(self.heights.is_empty(), Ordering::Release);
         // A repaired block and the earlier log are out of sequence. Their ranges are empty or too long, and are skipped.
         if let Some(positions) = read_positions.filter(|range| range.end <= range.start + 2 * self.debt_bytes)
         {

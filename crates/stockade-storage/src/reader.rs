@@ -5,7 +5,7 @@
 
 use std::{
     ops::{Range, RangeInclusive},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -81,6 +81,16 @@ impl Reader {
     /// Returns the lowest message index that is not pruned.
     pub fn get_first_index(&self) -> u64 {
         self.shared.blocks.get_extent().first_index
+    }
+
+    /// Returns whether the scrub has read every block that was stored at the start, and has listed their damage.
+    pub fn has_finished_first_scrub(&self) -> bool {
+        self.shared.blocks.has_finished_first_scrub.load(Ordering::Acquire)
+    }
+
+    /// Raises the rate of the scrub while `is_awaited`.
+    pub fn set_scrub_awaited(&self, is_awaited: bool) {
+        self.shared.blocks.is_scrub_awaited.store(is_awaited, Ordering::Relaxed);
     }
 
     /// Returns the heights that await [`crate::Writer::repair_block`], in ascending order; at most 1,024.

@@ -87,6 +87,9 @@ pub struct CatchUp {
     departing_members: MemberSet,
     /// See [`ServiceInput::LostMembers`].
     lost_members: MemberSet,
+    /// See [`ServiceInput::Scrub`].
+    is_scrub_pending: bool,
+    last_damaged_height: Option<u64>,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
     /// See [`Self::request_covering_snapshot`].
@@ -125,6 +128,8 @@ impl CatchUp {
             is_snapshot_demanded: false,
             departing_members: MemberSet::EMPTY,
             lost_members: MemberSet::EMPTY,
+            is_scrub_pending: false,
+            last_damaged_height: None,
             recovery_snapshots: Vec::new(),
             has_download_failed: false,
             certifier: Certifier::default(),
@@ -229,7 +234,7 @@ impl CatchUp {
     pub fn has_retained_history(&self) -> bool {
         self.state_sync.get_blocker().is_none()
             && self.is_backfill_complete()
-            && self.find_unlinked_departing_member().is_none()
+            && self.find_promotion_blocker().is_none()
     }
 
     /// Sets the members that this replica's promotion removes; none unless it is a learner.
@@ -252,18 +257,24 @@ impl CatchUp {
     }
 
     /// A departing member without an inventory may be the only archive. No timeout distinguishes a paused member from a lost
-    /// one, so a learner without retention that lacks block 1 waits for it, unless the operator has declared it lost.
-    fn find_unlinked_departing_member(&self) -> Option<ReplicaId> {
-        if self.departing_members.is_empty()
-            || self.backfill.get_first_height() <= 1
-            || self.state_sync.has_retention()
-        {
+    /// one, so a learner without retention that lacks a block waits for it, unless the operator has declared it lost.
+    /// A stored block counts only if it is intact, which the scrub determines.
+    fn find_promotion_blocker(&self) -> Option<SyncBlocker> {
+        let awaited_members = self.departing_members - self.lost_members;
+        if awaited_members.is_empty() || self.state_sync.has_retention() {
             return None;
         }
         let availability = self.certifier.get_availability(1);
-        (self.departing_members - self.lost_members - availability.holders - availability.non_holders)
-            .iter()
-            .next()
+        let lacks_blocks = self.backfill.get_first_height() > 1 || self.last_damaged_height.is_some();
+        let unlinked_member =
+            (awaited_members - availability.holders - availability.non_holders).iter().next();
+        let repairable_height = self.last_damaged_height.filter(|&height| {
+            let holders = self.certifier.get_availability(height).get_all_holders() & awaited_members;
+            !(holders - self.certifier.get_damaged_peers(height)).is_empty()
+        });
+        (unlinked_member.filter(|_| lacks_blocks).map(SyncBlocker::UnlinkedDepartingMember))
+            .or(self.is_scrub_pending.then_some(SyncBlocker::Scrub))
+            .or(repairable_height.map(SyncBlocker::Repair))
     }
 
     /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.
@@ -371,6 +382,9 @@ impl CatchUp {
                 self.create_recovery_snapshots(context);
             }
             ServiceInput::LostMembers(members) => self.lost_members = members,
+            ServiceInput::Scrub { is_pending, last_damaged_height } => {
+                (self.is_scrub_pending, self.last_damaged_height) = (is_pending, last_damaged_height);
+            }
             ServiceInput::ServiceConfigured => self.state_sync.record_service(),
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
@@ -578,7 +592,7 @@ impl CatchUp {
         SyncStatus {
             blocker: (self.state_sync.get_blocker())
                 .or(first_height.map(SyncBlocker::Backfill))
-                .or(self.find_unlinked_departing_member().map(SyncBlocker::UnlinkedDepartingMember)),
+                .or(self.find_promotion_blocker()),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
             is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(context),
             certified_snapshots: self.certifier.list_restorable(),

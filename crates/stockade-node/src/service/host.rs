@@ -10,7 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use stockade_recovery::LogExecutor;
-use stockade_replica::{Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncStatus};
+use stockade_replica::{
+    Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncBlocker, SyncStatus,
+};
 use stockade_storage::{Reader, Writer};
 use stockade_types::{Digest, EpochChain, FinalBlock, HistoryReader, Now};
 
@@ -169,6 +171,7 @@ impl ServiceHost {
         stored_snapshots.into_iter().for_each(|input| notifier.send_service_input(input));
 
         let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
+        notifier.send_service_input(host.describe_scrub());
         notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
         if let Some((application, handle)) = service {
             let findings_path = config.data_directory.join(FINDINGS_FILE);
@@ -236,8 +239,16 @@ impl ServiceHost {
         }
     }
 
+    fn describe_scrub(&self) -> ServiceInput {
+        // In this order, the height includes all damage that a finished scrub has found.
+        let is_pending = !self.reader.has_finished_first_scrub();
+        ServiceInput::Scrub { is_pending, last_damaged_height: self.reader.get_damaged_heights().pop() }
+    }
+
     /// Also tells the replica which blocks are stored, and which members the service has reported.
     pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
+        self.reader.set_scrub_awaited(self.sync.blocker == Some(SyncBlocker::Scrub));
+        protocol.handle_input(now, Input::Service(self.describe_scrub()));
         let history = self.describe_history();
         protocol.handle_input(now, Input::Service(ServiceInput::StoredHistory(history)));
         let status = ServiceStatus {

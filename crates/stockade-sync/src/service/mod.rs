@@ -86,10 +86,17 @@ pub enum SyncBlocker {
     #[error("the replica is fetching the retained blocks below height {0}")]
     Backfill(u64),
     #[error(
-        "the learner lacks block 1 and has no link with replica {0}, which its promotion removes and which may be the only \
-         archive; start replica {0}, or if its disk is lost, restart the learner with snapshots.lost_members = [{0}]"
+        "the learner lacks blocks and has no link with replica {0}, which its promotion removes and which may be the only \
+         archive; start replica {0}, or if its disk is lost or it cannot catch up, restart the learner with \
+         snapshots.lost_members = [{0}]"
     )]
     UnlinkedDepartingMember(ReplicaId),
+    #[error("the learner is verifying its stored blocks, since its promotion may remove the only other copy")]
+    Scrub,
+    #[error(
+        "the learner is repairing the block at height {0}, since its promotion may remove the only intact copy"
+    )]
+    Repair(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -118,6 +125,11 @@ pub enum ServiceInput {
     },
     /// The members whose disks the operator has declared lost. A learner that replaces one does not wait for its link.
     LostMembers(MemberSet),
+    /// Sent at start and periodically. `is_pending` until the driver has read every block that it stored at the start.
+    Scrub {
+        is_pending: bool,
+        last_damaged_height: Option<u64>,
+    },
     /// The replica has a service, which may be down.
     ServiceConfigured,
     /// Sent at start, and soon after each change other than a new block.

@@ -265,6 +265,19 @@ fn learner_keeps_the_history_of_an_only_archive_that_is_stopped_at_its_start() {
 }
 
 #[test]
+fn learner_repairs_a_restored_block_before_it_replaces_the_only_archive() {
+    let (group, message_id) = start_pruned_group(3);
+    let mut learner = initialize_archive_learner(&group);
+    run_command(group.get_path(), "backup create --config replica-3/config.toml --output-directory copy");
+    fs::rename(group.get_path().join("copy"), learner.get_path().join("copy")).unwrap();
+    run_command(learner.get_path(), "backup restore --config replica-0/config.toml --backup copy");
+    assert!(damage_pattern(&learner, 0, FIRST_PAYLOAD) > 0);
+    learner.start_replica(0);
+    wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
+    wait_for_first_message(&learner, 0, message_id);
+}
+
+#[test]
 fn learner_fetches_the_blocks_below_a_damaged_batch_of_the_only_archive() {
     let (group, message_id) = start_group_with_damaged_only_archive(false);
     let mut learner = initialize_archive_learner(&group);
