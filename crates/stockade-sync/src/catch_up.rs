@@ -297,10 +297,11 @@ impl CatchUp {
         let ends_period = height > 1
             && timestamp_ms / period_ms > parent_timestamp_ms / period_ms
             && timestamp_ms - parent_timestamp_ms >= SLOW_BLOCK_INTERVAL_MS;
-        // A snapshot that the group has already replaced is of no use.
+        // A snapshot that the group has already replaced is of no use, unless a peer waits for its certificate.
+        let needs_signature = self.certifier.needs_signature_at(height);
         let lag_blocks = self.get_group_height().saturating_sub(height);
-        (height.is_multiple_of(interval_blocks) && lag_blocks < interval_blocks)
-            || (ends_period && lag_blocks <= MAX_LIVE_LAG_BLOCKS)
+        (height.is_multiple_of(interval_blocks) && (needs_signature || lag_blocks < interval_blocks))
+            || (ends_period && (needs_signature || lag_blocks <= MAX_LIVE_LAG_BLOCKS))
     }
 
     /// Starts a new link with `peer`, or ends the current one.

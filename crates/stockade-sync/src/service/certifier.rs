@@ -5,7 +5,8 @@
 //!   correct replica computed it, unless it is *disputed*: `f + 1` have signed other digests for its height.
 //! - It is *confirmed* once a quorum also offers it or takes no snapshots, so that no split of the services can go
 //!   unseen. Only two confirmed snapshots allow pruning, and the two newest are kept, unless the snapshot that replaces the
-//!   log needs the space of the older one.
+//!   log needs the space of the older one. If `f + 1` members take no snapshots, two newer unconfirmed ones displace it too:
+//!   one outage can then prevent all certificates, and pruning needs two of them afterwards, perhaps without a new block.
 //! - A snapshot's standing and signatures survive a restart, and the best restorable snapshot is never deleted.
 //!
 //! Rationale: the older of the two lets a download finish while its successor appears.
@@ -108,6 +109,8 @@ pub(crate) struct Certifier {
     /// Verified under `epoch`, for snapshots that are held or offered.
     signatures: BTreeMap<SnapshotId, BTreeMap<ReplicaId, Signature>>,
     epoch: u64,
+    /// See [`Self::needs_signature_at`].
+    uncertified_heights: BTreeSet<u64>,
     /// Each with the number of its signatures that were examined.
     inventories: BTreeMap<ReplicaId, (Inventory, usize)>,
     has_work: bool,
@@ -262,6 +265,8 @@ impl Certifier {
                 *examined_count += 1;
             }
         }
+        self.uncertified_heights =
+            offered.iter().filter(|id| !self.has_certificate(**id, threshold)).map(|id| id.height).collect();
         self.select_held_snapshots(membership)
     }
 
@@ -290,12 +295,19 @@ impl Certifier {
         let oldest_kept = self.list_held(Standing::Confirmed).nth_back(1);
         let best_restorable = (self.list_held(Standing::Confirmed).next_back())
             .or_else(|| self.list_held(Standing::Certified).next_back());
+        let newer_count = self
+            .held
+            .iter()
+            .filter(|&(&id, &standing)| Some(id) > best_restorable && standing < Standing::Disputed)
+            .count();
+        let prefers_newer = newer_count >= 2
+            && (self.get_abstainers() & membership.members).len() >= membership.thresholds.one_honest;
         let is_newest_of_recovery = self.held.keys().next_back().map(|id| id.height) == self.recovery_height;
         let max_count = if is_newest_of_recovery { MAX_SNAPSHOTS_AFTER_RECOVERY } else { MAX_HELD_SNAPSHOTS };
         while let Some((&id, &standing)) = self.held.iter().find(|&(&id, &standing)| {
             Some(id) < oldest_kept
                 || (self.held.len() > max_count
-                    && standing != Standing::Confirmed
+                    && (standing != Standing::Confirmed || prefers_newer)
                     && Some(id) != best_restorable)
         }) {
             if standing < Standing::Disputed && self.list_held(Standing::Confirmed).all(|other| other < id) {
@@ -328,8 +340,7 @@ impl Certifier {
 
     fn judge_snapshot(&self, id: SnapshotId, membership: &Membership) -> Standing {
         let threshold = membership.thresholds.one_honest;
-        let abstainers = self.select_peers(|inventory| !inventory.takes_snapshots);
-        let supporters = (self.get_holders(id) | abstainers) & membership.members;
+        let supporters = (self.get_holders(id) | self.get_abstainers()) & membership.members;
         if self.is_disputed(id, threshold) {
             Standing::Disputed
         } else if !self.has_certificate(id, threshold) {
@@ -339,6 +350,15 @@ impl Certifier {
         } else {
             Standing::Confirmed
         }
+    }
+
+    fn get_abstainers(&self) -> MemberSet {
+        self.select_peers(|inventory| !inventory.takes_snapshots)
+    }
+
+    /// Returns whether a peer offers a snapshot at `height` that lacked a certificate at the last [`Self::update_certificates`].
+    pub fn needs_signature_at(&self, height: u64) -> bool {
+        self.uncertified_heights.contains(&height)
     }
 
     fn has_certificate(&self, id: SnapshotId, threshold: usize) -> bool {

@@ -83,6 +83,23 @@ fn prunes_only_behind_the_older_of_two_certified_snapshots() {
     assert_eq!((deleted, prunable), (vec![10, 40, 20], vec![21, 31]));
 }
 
+/// Of seven members, the last `abstainer_count` take no snapshots.
+#[test]
+fn keeps_two_uncertified_snapshots_if_f_plus_one_members_take_none() {
+    for (abstainer_count, expected) in [(2, [10, 20, 50]), (3, [20, 40, 50])] {
+        let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 2);
+        for index in 7 - abstainer_count..7 {
+            fixture.1.handle_inventory(to_id(index), Inventory::default());
+        }
+        for id in [10, 20, 30, 40, 50].map(create_snapshot_id) {
+            fixture.1.add_snapshot(id);
+            fixture.offer_snapshot(id, if id.height <= 20 { &[(1, 1), (2, 2)] } else { &[] });
+        }
+        let offers = fixture.1.create_inventory().offers;
+        assert_eq!(Vec::from_iter(offers.iter().map(|offer| offer.id.height)), expected);
+    }
+}
+
 #[test]
 fn single_confirmed_snapshot_allows_no_pruning() {
     let (mut fixture, id) =

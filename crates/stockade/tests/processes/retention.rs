@@ -84,6 +84,29 @@ fn only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup() {
     }
 }
 
+/// Open, see `journal/bug-outage-prevents-snapshot-certificates.md`. Replicas 0 and 1 are archives that take no snapshots.
+#[test]
+#[should_panic(expected = "replica 2 prunes no expired block")]
+fn prunes_while_one_of_f_plus_one_members_that_take_snapshots_is_down() {
+    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    for replica in [0, 1] {
+        let config_path = group.get_path().join(format!("replica-{replica}/config.toml"));
+        let config = fs::read_to_string(&config_path).unwrap();
+        fs::write(config_path, config.replace("retention_s = 0", "").replace("interval_blocks = 16", ""))
+            .unwrap();
+    }
+    group.start_all();
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    let [height, timestamp_ms] =
+        ["height", "block_timestamp_ms"].map(|name| fetch_status_number(&group, 0, name));
+    wait_until("ten snapshot intervals and ten message lifetimes have passed", || {
+        post_large_message(&group);
+        fetch_status_number(&group, 2, "height") > height + 160
+            && fetch_status_number(&group, 2, "block_timestamp_ms") > timestamp_ms + 15_000
+    });
+    assert!(fetch_status_number(&group, 2, "first_index") > 0, "replica 2 prunes no expired block");
+}
+
 #[test]
 fn calls_a_message_expired_after_the_blocks_of_a_longer_lifetime_are_pruned() {
     let group = Group::start(&format!(
