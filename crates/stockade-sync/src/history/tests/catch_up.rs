@@ -407,6 +407,65 @@ fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
     assert!(!fixture.catch_up.has_retained_history(), "the learner may join without block 1");
 }
 
+/// The learner stores blocks 1 to 3. It replaces replica 6, which states damage up to `peer_damaged_height`.
+fn find_blocker_of_learner(scrub: ServiceInput, peer_damaged_height: u64) -> Option<SyncBlocker> {
+    let mut history = History::new(7);
+    history.append_blocks(3, 2, 100, 1);
+    let (mut fixture, departing) = (Fixture::from_snapshot(history, &[1; 6]), ReplicaId::from_index(6));
+    fixture.run_steps(20, |_, _, body| body);
+    let inventory =
+        Inventory { first_height: 1, last_damaged_height: peer_damaged_height, ..Inventory::default() };
+    fixture.catch_up.handle_frame(fixture.now, departing, SyncFrame::Inventory(inventory));
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
+    fixture.inputs.push(scrub);
+    fixture.run_steps(1, |_, _, _| None);
+    assert_eq!(fixture.catch_up.has_retained_history(), fixture.blocker.is_none());
+    fixture.blocker
+}
+
+#[test]
+fn learner_waits_for_its_scrub_and_for_repairs_that_the_departing_member_can_supply() {
+    for case @ (is_pending, last_damaged_height, peer_damaged_height, expected) in [
+        (true, None, 0, Some(SyncBlocker::Scrub)),
+        (false, Some(2), 0, Some(SyncBlocker::Repair(2))),
+        (false, Some(2), 1, Some(SyncBlocker::Repair(2))),
+        (false, Some(2), 2, None),
+        (false, None, 0, None),
+    ] {
+        let scrub = ServiceInput::Scrub { is_pending, last_damaged_height };
+        assert_eq!(find_blocker_of_learner(scrub, peer_damaged_height), expected, "case={case:?}");
+    }
+}
+
+/// Open, see `journal/bug-learner-is-promoted-with-damage.md`.
+#[test]
+#[should_panic(expected = "the learner is promoted without block 2")]
+fn learner_waits_for_a_repair_below_the_damage_of_the_departing_member() {
+    let scrub = ServiceInput::Scrub { is_pending: false, last_damaged_height: Some(2) };
+    assert!(find_blocker_of_learner(scrub, 3).is_some(), "the learner is promoted without block 2");
+}
+
+#[test]
+fn lagging_replica_takes_a_scheduled_snapshot_that_a_peer_offers_without_a_certificate() {
+    for (height, offered_height, expected) in [(4, 4, true), (4, 8, false), (3, 3, false)] {
+        let mut history = History::new(7);
+        history.append_blocks(height, 0, 0, 1);
+        let block = history.blocks.last().unwrap().0.clone();
+        let mut fixture = Fixture::from_snapshot(history, &[1; 6]);
+        (1..7).for_each(|index| fixture.catch_up.record_claim(ReplicaId::from_index(index), 100, 0));
+        let id = SnapshotId { height: offered_height, digest: Digest::ZERO };
+        let inventory =
+            Inventory { offers: vec![SnapshotOffer { id, signatures: Vec::new() }], ..Inventory::default() };
+        fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(1), SyncFrame::Inventory(inventory));
+        fixture
+            .inputs
+            .push(ServiceInput::ConfigureSnapshots { interval_blocks: Some(4), has_retention: true });
+        fixture.run_steps(1, |_, _, _| None);
+        let is_due = fixture.catch_up.is_snapshot_due(&block, block.header.timestamp_ms);
+        assert_eq!(is_due, expected, "height={height}, offered_height={offered_height}");
+    }
+}
+
 #[test]
 fn takes_snapshots_while_a_learner_is_below_a_lost_record() {
     let mut history = History::new(7);
