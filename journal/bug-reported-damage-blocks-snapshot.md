@@ -15,3 +15,6 @@ The simulator does not retract a report of damage after the repair. The server d
 (`empty_archive_waits_for_a_snapshot_above_a_record_that_no_peer_claims`).
 
 **Test.** `restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote`.
+
+**Open.** While the members with an intact record are down, no peer claims it. The archive then still waits, and a group that needs its vote halts.
+Expected failure: `empty_archive_restores_a_snapshot_below_reported_damage_while_the_intact_holder_is_down`.

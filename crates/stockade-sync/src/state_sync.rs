@@ -430,6 +430,35 @@ mod tests {
         assert_eq!(state_sync.get_blocker(), Some(SyncBlocker::NoSnapshot(0)));
     }
 
+    /// Open, see `journal/bug-reported-damage-blocks-snapshot.md`. Peer 3 is down, so the quorum needs this replica.
+    #[test]
+    #[should_panic(expected = "no download with has_retention=false")]
+    fn empty_archive_restores_a_snapshot_below_reported_damage_while_the_intact_holder_is_down() {
+        let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [100, 200]));
+        certifier.reset_link(ReplicaId::from_index(3));
+        for peer in [1, 2].map(ReplicaId::from_index) {
+            let offers = vec![SnapshotOffer {
+                id: SnapshotId { height: 200, digest: Digest::ZERO },
+                signatures: Vec::new(),
+            }];
+            let inventory = Inventory {
+                first_height: 90,
+                last_damaged_record_height: 202,
+                offers,
+                ..Inventory::default()
+            };
+            certifier.handle_inventory(peer, inventory);
+        }
+        for has_retention in [true, false] {
+            let mut state_sync = StateSync { has_retention, ..StateSync::default() };
+            for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
+                state_sync.select_snapshot(&create_context(&group, now, 0), &certifier, &Backfill::default());
+            }
+            let expected = Some(SyncBlocker::Download(200));
+            assert_eq!(state_sync.get_blocker(), expected, "no download with has_retention={has_retention}");
+        }
+    }
+
     /// Two peers state a damaged record at height 202.
     #[test]
     fn empty_archive_restores_a_snapshot_below_reported_damage_if_no_later_one_exists() {

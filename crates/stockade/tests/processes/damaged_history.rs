@@ -184,13 +184,13 @@ fn start_group_with_partial_replay() -> (Group, Digest) {
 
 /// Waits until replica 2 is ready or refuses a snapshot, and returns whether it refuses.
 fn wait_for_snapshot_refusal(group: &Group) -> bool {
-    let is_refusing = || {
-        group.get(2, "/v1/status").1["sync_error"].as_str().is_some_and(|text| text.contains("would delete"))
-    };
+    let mut is_refusing = false;
     wait_until("replica 2 is ready or refuses a snapshot", || {
-        is_refusing() || group.get(2, "/readyz").0 == 200
+        let status = group.get(2, "/v1/status").1;
+        is_refusing = status["sync_error"].as_str().is_some_and(|text| text.contains("would delete"));
+        is_refusing || group.get(2, "/readyz").0 == 200
     });
-    is_refusing()
+    is_refusing
 }
 
 #[test]
