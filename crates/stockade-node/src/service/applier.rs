@@ -183,11 +183,15 @@ impl Applier {
     }
 
     fn read_next_block(&mut self, height: u64) -> Result<(ServiceBlock, u64), ReadError> {
-        let (first_height, unconfirmed_count, _) = self.reader.get_log_start();
-        if first_height > 1 || height > unconfirmed_count || self.has_service_snapshot(height) {
+        let is_derivable = || {
+            let (first_height, unconfirmed_count, _) = self.reader.get_log_start();
+            let last_repair_height = self.reader.get_unconfirmed_repairs().into_iter().max().unwrap_or(0);
+            first_height <= 1 && height <= unconfirmed_count.max(last_repair_height)
+        };
+        if !is_derivable() || self.has_service_snapshot(height) {
             self.executor.discard_state();
         } else if let Some(block) =
-            self.executor.derive_record(&self.reader, height, || self.progress.is_running())
+            self.executor.derive_record(&self.reader, height, || self.progress.is_running() && is_derivable())
         {
             return build_service_block(&self.reader, &block);
         }

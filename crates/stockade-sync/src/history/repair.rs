@@ -57,6 +57,8 @@ pub(super) struct Job {
     block: Option<FinalBlock>,
     /// The verified batches, by index in the cut.
     entries: BTreeMap<u16, Vec<Arc<Batch>>>,
+    /// The peers that have stated that their copy of an entry is damaged.
+    damaged_holders: MemberSet,
 }
 
 #[derive(Debug, Default)]
@@ -254,9 +256,10 @@ impl BlockRepair {
             });
         }
         let (mut needs, mut fetched_bytes) = (Vec::new(), 0);
-        // Jobs that already hold batches come first, so that all held batches count toward the bound.
+        // Jobs that already hold batches come first, so that all held batches count toward the bound. Of the others,
+        // those with the most damaged holders come last, so that lost blocks do not use up the bound.
         let mut jobs: Vec<_> = self.jobs.iter().rev().collect();
-        jobs.sort_by_key(|(_, job)| job.entries.is_empty());
+        jobs.sort_by_key(|(_, job)| job.entries.is_empty().then_some(job.damaged_holders.len()));
         for (&height, job) in jobs {
             let Some(block) = &job.block else {
                 needs.push(job.get_record_need(height, peers));
@@ -303,9 +306,11 @@ impl BlockRepair {
                 let job = self.jobs.get_mut(&height).filter(|job| job.block.is_some())?;
                 // The sender's record may be unconfirmed, and start the lane's range elsewhere.
                 let expected_count = get_entry_tips(job.block.as_ref()?, first_entry).count() as u32;
-                if body == DAMAGED_ENTRY_BODY
-                    || split_entry_prefix(&mut body.clone()).is_some_and(|(_, count)| count != expected_count)
-                {
+                if body == DAMAGED_ENTRY_BODY {
+                    job.damaged_holders.insert(peer);
+                    return Some(Outcome::Missing);
+                }
+                if split_entry_prefix(&mut body.clone()).is_some_and(|(_, count)| count != expected_count) {
                     return Some(Outcome::Missing);
                 }
                 let outcome = job.accept_entry(first_entry, body.clone());

@@ -6,7 +6,7 @@ use stockade_types::*;
 
 use super::fixture::{History, MAX_FRAME_BYTES};
 use crate::tuning::repair::{JOB_TIMEOUT, MAX_JOBS};
-use crate::{BlockRepair, DamagedBlock, RepairedBlock};
+use crate::{BlockRepair, DamagedBlock, RepairedBlock, history::encoding::DAMAGED_ENTRY_BODY};
 
 struct Fixture {
     history: History,
@@ -166,6 +166,25 @@ fn repairs_a_record_that_exceeds_a_frame_and_blames_each_corrupt_part() {
         assert_eq!(fixture.send_response(peer, request, body), Outcome::Delivered);
     }
     assert!(*fixture.fetch_batches().unwrap().block == fixture.get_block());
+}
+
+#[test]
+fn repairs_a_block_below_lost_blocks_that_exceed_the_fetch_bound_without_a_timeout() {
+    let mut fixture = Fixture::new(2);
+    fixture.history.append_blocks(8, 1, 2_000_000, 1);
+    let create_damage =
+        |height| DamagedBlock { height, summary_digest: None, is_record_readable: true, is_readable: false };
+    fixture.repair.set_damaged_blocks(&Vec::from_iter((2..=10).map(create_damage)));
+    for peer in [1, 2, 3].repeat(5) {
+        for (request, _) in fixture.repair.get_needs(Instant(0), MemberSet::EMPTY) {
+            let body = match request {
+                HistoryRequest::Batches { height: 3.., .. } => Bytes::from_static(DAMAGED_ENTRY_BODY),
+                _ => fixture.history.serve_request(request, MAX_FRAME_BYTES).unwrap(),
+            };
+            fixture.send_response(peer, request, body);
+        }
+    }
+    assert_eq!(*fixture.repair.poll_block().expect("block 2 is repaired").block, fixture.get_block());
 }
 
 #[test]
