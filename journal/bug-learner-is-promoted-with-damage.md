@@ -1,6 +1,7 @@
 # A learner with a damaged block replaced the only archive
 
 Found by a model tester of storage, on real processes. The learner was seeded from a backup with one flipped bit, and was promoted 0.1 s after it had listed the damage. No member could read those messages again.
+The same happened when the learner omitted a batch that was damaged at a remaining archive, while the departing one rebooted.
 
 **Cause.** The promotion compared only first heights, and a start knows no damage.
 

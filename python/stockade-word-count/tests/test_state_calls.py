@@ -124,9 +124,10 @@ class ReplayTimeoutError(Exception):
     pass
 
 
-def test_added_service_replays_the_log_that_its_replica_fetched_from_the_only_archive(group):  # noqa: F811
+@pytest.mark.parametrize("is_repair", [False, True])
+def test_added_service_replays_the_log_that_its_replica_fetched_from_the_only_archive(group, is_repair):  # noqa: F811
     config_texts = [group.get_path(replica, "config.toml").read_text() for replica in range(4)]
-    service_key, retention_key, first_archive = "socket_path", "retention_s", 3
+    service_key, retention_key, pruners = "socket_path", "retention_s", [1, 2] if is_repair else [0, 1, 2]
 
     def restart_replica(replica, omitted_keys):
         if process := group.processes.get(("replica", replica)):
@@ -146,12 +147,19 @@ def test_added_service_replays_the_log_that_its_replica_fetched_from_the_only_ar
             "each replica has the block",
             lambda: min(fetch_status_field(replica, "height") for replica in range(4)) >= height,
         )
-        return all(fetch_status_field(replica, "first_index") > 0 for replica in range(first_archive))
+        return all(fetch_status_field(replica, "first_index") > 0 for replica in pruners)
 
     for replica in range(4):
-        restart_replica(replica, [service_key] if replica < first_archive else [service_key, retention_key])
+        restart_replica(replica, [service_key] if replica in pruners else [service_key, retention_key])
     wait_until("the members with retention have pruned", has_pruned)
+    first_message_path = "/v1/messages?from_index=0&limit=1"
+    if is_repair:
+        message_id = bytes.fromhex(group.send_request(3, first_message_path)["messages"][0]["message_id"])
+        with min(group.get_path(0, "data/log").glob("*.segment")).open("r+b") as segment:
+            segment.seek(segment.read().index(message_id))
+            segment.write(bytes(len(message_id)))
     restart_replica(0, [service_key, retention_key])
+    wait_until("replica 0 serves the first message", lambda: group.send_request(0, first_message_path).get("messages"))
     wait_until("replica 0 has fetched the log", lambda: fetch_status_field(0, "first_height") == 1)
     _server = start_server(counter := Counter(), group.get_path(0, "service.sock"))
     restart_replica(0, [retention_key])
