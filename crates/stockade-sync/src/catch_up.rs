@@ -18,6 +18,7 @@ use crate::tuning::catch_up::{
     ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS, SIGNATURE_CHECK_BURST, SIGNATURE_CHECKS_PER_S,
     SLOW_BLOCK_INTERVAL_MS,
 };
+use crate::tuning::state_sync::HISTORY_TIMEOUT;
 use crate::{
     BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SnapshotSource,
     SyncBlocker, SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
@@ -665,6 +666,9 @@ impl CatchUp {
         if now >= self.history_until {
             self.history = None;
         }
+        let needs_inventories =
+            now < self.history_until && self.state_sync.needs_inventories(height, &self.backfill);
+        let awaited_peers = self.certifier.request_inventories(needs_inventories, self.linked);
         let holders = self.state_sync.is_replacing_log(now).then(|| self.state_sync.get_replay_holders());
         if now >= self.history_until || holders == Some(MemberSet::EMPTY) {
             return Vec::new();
@@ -681,6 +685,7 @@ impl CatchUp {
         let excluded_peers =
             self.state_sync.select_excluded_peers(context, since.1, &self.certifier, &self.backfill);
         claims.retain(|&(peer, _)| (holders.unwrap_or(self.linked) - excluded_peers).contains(peer));
+        claims.retain(|&(peer, _)| !awaited_peers.contains(peer) || now - since.1 >= HISTORY_TIMEOUT);
         self.history.get_or_insert_default().get_needs(&context.position, &claims)
     }
 

@@ -95,6 +95,13 @@ impl StateSync {
         if is_empty_archive && awaits_snapshot { certifier.get_damaged_peers(1) } else { MemberSet::EMPTY }
     }
 
+    /// Returns whether a replay must wait for a peer's inventory, which can arrive after the peer's height.
+    pub fn needs_inventories(&self, height: u64, backfill: &Backfill) -> bool {
+        !self.has_retention
+            && height == 0
+            && backfill.get_stored_history().is_some_and(|stored| stored.stored_height == 0)
+    }
+
     pub fn set_service_height(&mut self, height: Option<u64>) {
         self.service_height = height;
     }

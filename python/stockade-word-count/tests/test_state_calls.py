@@ -155,7 +155,8 @@ def test_added_service_replays_the_log_that_its_replica_fetched_from_the_only_ar
     first_message_path = "/v1/messages?from_index=0&limit=1"
     if is_repair:
         message_id = bytes.fromhex(group.send_request(3, first_message_path)["messages"][0]["message_id"])
-        with min(group.get_path(0, "data/log").glob("*.segment")).open("r+b") as segment:
+        paths = [path for path in group.get_path(0, "data/log").glob("*.segment") if message_id in path.read_bytes()]
+        with min(paths).open("r+b") as segment:
             segment.seek(segment.read().index(message_id))
             segment.write(bytes(len(message_id)))
     restart_replica(0, [service_key, retention_key])

@@ -114,6 +114,8 @@ pub(crate) struct Certifier {
     /// Each with the number of its signatures that were examined.
     inventories: BTreeMap<ReplicaId, (Inventory, usize)>,
     has_work: bool,
+    /// Whether an inventory without content is sent too, so that every peer replies with its own.
+    requests_inventories: bool,
     /// The peers that have the current inventory.
     informed: MemberSet,
     repeated_at: Instant,
@@ -391,7 +393,11 @@ impl Certifier {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        (if self.is_unused() { peers & self.select_peers(|_| true) } else { peers }) - self.informed
+        (if self.is_unused() && !self.requests_inventories {
+            peers & self.select_peers(|_| true)
+        } else {
+            peers
+        }) - self.informed
     }
 
     /// Returns whether the inventory has nothing to state, so that it is sent only in reply to a peer's.
@@ -401,6 +407,12 @@ impl Certifier {
             && self.last_damaged_heights == (0, 0)
             && !self.is_space_low
             && self.space_report == SpaceReport::default()
+    }
+
+    /// Starts or ends the request, and returns the members of `peers` whose inventory it still waits for.
+    pub fn request_inventories(&mut self, is_requested: bool, peers: MemberSet) -> MemberSet {
+        self.requests_inventories = is_requested;
+        if is_requested { peers - self.select_peers(|_| true) } else { MemberSet::EMPTY }
     }
 
     pub fn mark_informed(&mut self, peer: ReplicaId) {
