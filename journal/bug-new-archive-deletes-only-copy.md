@@ -9,7 +9,10 @@ The file `initial-sync` extended the rule across restarts.
 **Fix.** The rule and the file are removed: a replica without retention restores a snapshot only while it stores no block. Instead, an empty archive requests no block from a peer that reports damage while
 `f + 1` members have pruned block 1 or a record is lost, nor in its first second, in which the inventories arrive. It restores the snapshot first, and fetches the earlier blocks afterwards.
 
-**Cost.** An empty archive starts 1 s later if all holders report damage. If only damaged peers have the pruned blocks, it depends on the snapshot's download.
+Under load, a peer's height arrived before its inventory, so the replay began anyway and two tests failed. The archive now asks for the inventories, and waits up to 1 s for each.
+A member that has any peer's inventory sends its own to all, since a learner cannot ask.
+
+**Cost.** An empty archive starts 1 s later if all holders report damage, and so does a learner of a group without snapshots. If only damaged peers have the pruned blocks, it depends on the snapshot's download.
 
 **Open.** A replay that has begun stalls at damage that is reported later, or at a false record, until the operator moves the data directory away or restores a backup. A hostile peer can begin that replay by supplying block 1.
 A fix needs a log with a gap between the replayed blocks and the snapshot, which the storage format lacks. Expected failure: `archive_that_restarts_during_its_stalled_first_replay_fetches_the_whole_log`.

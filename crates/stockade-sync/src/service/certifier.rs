@@ -388,16 +388,14 @@ impl Certifier {
         self.list_held(Standing::Confirmed).all(|id| id.height < height).then_some(height)
     }
 
-    /// Returns the members of `peers` that lack the current inventory. One without content only answers a peer's.
+    /// Returns the members of `peers` that lack the current inventory. One without content is sent only if a peer has
+    /// sent one, and then also to learners, whose own are ignored.
     pub fn get_uninformed(&mut self, now: Instant, peers: MemberSet) -> MemberSet {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        (if self.is_unused() && !self.requests_inventories {
-            peers & self.select_peers(|_| true)
-        } else {
-            peers
-        }) - self.informed
+        let is_silent = self.is_unused() && !self.requests_inventories && self.inventories.is_empty();
+        if is_silent { MemberSet::EMPTY } else { peers - self.informed }
     }
 
     /// Returns whether the inventory has nothing to state, so that it is sent only in reply to a peer's.
