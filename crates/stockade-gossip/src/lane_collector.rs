@@ -186,6 +186,10 @@ impl LaneCollector {
         self.lanes.get(&base.lane).into_iter().flat_map(move |buffer| buffer.get_chain(base))
     }
 
+    pub fn get_batch(&self, lane: LaneId, sequence: u64) -> Option<&Arc<Batch>> {
+        self.lanes.get(&lane)?.batches.get(&sequence)
+    }
+
     pub fn reset_member(&mut self, member: ReplicaId) {
         self.lanes.retain(|lane, _| lane.get_owner() != member);
     }

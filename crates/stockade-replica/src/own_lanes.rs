@@ -486,6 +486,11 @@ impl OwnLanes {
         self.senders.iter_mut().filter_map(send_batches).min()
     }
 
+    /// Returns a synced batch of the own `lane` that is not final.
+    pub fn get_batch(&self, lane: LaneId, sequence: u64) -> Option<&Arc<Batch>> {
+        self.senders[usize::from(lane.is_bulk())].get_batch(sequence)
+    }
+
     pub fn record_acknowledgement(&mut self, now: Instant, sequences: [u64; 2]) {
         self.senders
             .iter_mut()

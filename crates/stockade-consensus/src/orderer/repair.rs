@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use stockade_types::{Batch, Digest, LaneTip, MAX_LANES, MemberSet, Proposal, encode};
+use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, MemberSet, Proposal, encode};
 
 use super::{Orderer, VOTES_PER_PHASE, split_byte_strings};
 use crate::{
@@ -111,6 +111,29 @@ impl Orderer {
             }
         }
         needs
+    }
+
+    /// Completes the chain that a new leader lacks from the batches that their owners have sent again, since a single
+    /// member may hold that chain. `get_batch` returns a lane's batch by sequence; only its digest is trusted.
+    pub fn supply_anchor_batches<'a>(&mut self, get_batch: impl Fn(LaneId, u64) -> Option<&'a Arc<Batch>>) {
+        for need in &self.views.anchor_needs {
+            let BlockArtifact::Batches { height, digest, ref ranges } = need.artifact else { continue };
+            if self.has_anchor() || height <= self.get_final_height() {
+                continue;
+            }
+            for range in ranges {
+                let mut expected_digest = range.tip.digest;
+                let batches = (range.previous_sequence..range.tip.sequence).rev().map(|previous_sequence| {
+                    let batch = get_batch(range.tip.lane, previous_sequence + 1)?;
+                    (batch.digest == std::mem::replace(&mut expected_digest, batch.header.parent))
+                        .then(|| batch.clone())
+                });
+                if let Some(batches) = batches.collect() {
+                    self.bodies.insert_batches(BlockId { height, digest }, batches);
+                    self.has_new_data = true;
+                }
+            }
+        }
     }
 
     fn collect_proposal_need(&mut self, context: &Context) -> Option<Need> {

@@ -694,6 +694,13 @@ impl Protocol for Replica {
         }
         self.deliver_synced_blocks();
         self.seal_batches();
+        self.orderer.supply_anchor_batches(|lane, sequence| {
+            if lane.get_owner() == self.group.id {
+                self.own_lanes.get_batch(lane, sequence)
+            } else {
+                self.collector.get_batch(lane, sequence)
+            }
+        });
         self.order_blocks();
         let final_sequence = self.orderer.get_final_tip(LaneId::main_of(self.group.id)).sequence;
         self.readiness.record_progress(final_sequence, self.catch_up.has_retained_history());
