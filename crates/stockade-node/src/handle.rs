@@ -38,7 +38,7 @@ pub enum NodeEvent {
     Rejections(Vec<(u64, Digest, String)>),
     /// Admitted messages that this replica will not save.
     Dropped { cause: DropCause, message_ids: Vec<Digest> },
-    /// Every final block since the start of the process, in order of height.
+    /// Every final block since the start of the process, in order of height. A snapshot restore skips heights.
     Delivered(Arc<DeliveredBlock>),
     /// Answers [`NodeHandle::request_barrier`] for every token up to `token`, after the delivery of `height`.
     ReadBarrier { token: u64, height: u64 },

@@ -182,6 +182,11 @@ impl Simulation {
         self.network.paths[second][first].round_trip = round_trip;
     }
 
+    /// Sets the duration of every host's later syncs.
+    pub fn set_sync_latency(&mut self, sync_latency: std::ops::RangeInclusive<Duration>) {
+        self.config.disk.sync_latency = sync_latency;
+    }
+
     /// Shows every frame to `filter` as it is sent, which may edit it, and drops those for which it returns `false`.
     pub fn set_frame_filter(&mut self, filter: impl FnMut(&mut Envelope) -> bool + 'static) {
         self.frame_filter = Some(Box::new(filter));

@@ -201,6 +201,7 @@ impl Waiters {
     }
 
     /// An admitted message was neither saved nor expired at its admission, so no pruned block holds it.
+    /// Returns `false` for a message that was admitted before a snapshot restore.
     pub fn is_admitted(&self, id: &Digest) -> bool {
         self.by_id.get(id).is_some_and(|(first, _)| first.is_admitted)
     }
@@ -312,9 +313,28 @@ impl Waiters {
         }
     }
 
+    /// Call it if a snapshot restore may have skipped blocks. Their summaries are missing from the proofs of the uncertified
+    /// blocks, and they may hold any admitted message.
+    fn handle_skipped_blocks(&mut self) {
+        let message = "the replica restored a snapshot before it could issue the receipt; retry with the same \
+                       payload, nonce and expires_at_ms";
+        let error = ApiError::new(ErrorCode::OutcomeUnknown, message);
+        self.refuse_uncertified_blocks(self.uncertified.len(), &error);
+        self.by_id.values_mut().for_each(|(first, _)| first.is_admitted = false);
+    }
+
+    /// Answers the waiters of the `block_count` oldest uncertified blocks with `error`.
+    fn refuse_uncertified_blocks(&mut self, block_count: usize, error: &ApiError) {
+        for (session, leaves) in self.uncertified.drain(..block_count).flat_map(|block| block.replies) {
+            session.send_reply(Reply::Refused { tags: leaves.tags, error: error.clone() });
+        }
+    }
+
     pub fn handle_delivery(&mut self, now: Instant, delivered: &DeliveredBlock, latencies: &StageLatencies) {
         let summary = delivered.block.summary;
-        self.summary = Some(summary);
+        if self.summary.replace(summary).map_or(0, |parent| parent.height) + 1 != summary.height {
+            self.handle_skipped_blocks();
+        }
         let mut sessions = HashMap::<usize, (Arc<Session>, Vec<(u32, u64)>, u64)>::default();
         for (leaf_index, message) in (0..).zip(&delivered.block.messages) {
             if self.by_id.is_empty() {
@@ -365,9 +385,7 @@ impl Waiters {
     ) -> Vec<HistoryWaiter> {
         self.active_clients.retain(|_, submitted_at| now - *submitted_at < ACTIVE_CLIENT_LIFETIME);
         let overdue_count = self.uncertified.partition_point(|block| block.delivered_at + timeout <= now);
-        for (session, leaves) in self.uncertified.drain(..overdue_count).flat_map(|block| block.replies) {
-            session.send_reply(Reply::Refused { tags: leaves.tags, error: timeout_error.clone() });
-        }
+        self.refuse_uncertified_blocks(overdue_count, timeout_error);
         let timestamp_ms = self.summary.map_or(0, |summary| summary.timestamp_ms);
         self.live_counts.remove_expired(timestamp_ms);
         let is_overdue =

@@ -81,6 +81,22 @@ fn burst_of_large_messages_leaves_a_queue_of_a_few_seconds() -> TestResult {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "the large message is not saved within 10 s")]
+fn saves_a_large_message_within_10_seconds_after_the_sync_latency_has_risen() {
+    let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
+    offer_load(&mut simulation, 0..4, (1, 100), 3).unwrap();
+    simulation.set_sync_latency(Duration::ZERO..=Duration::from_millis(200));
+    offer_load(&mut simulation, 0..4, (1, 100), 5).unwrap();
+    let message = admit_largest_message(&mut simulation, 1);
+    offer_load(&mut simulation, 0..4, (1, 100), 10).unwrap();
+    assert_eq!(
+        count_saved_messages(&simulation, &[message]),
+        1,
+        "the large message is not saved within 10 s"
+    );
+}
+
 fn cut_leader_link(simulation: &mut Simulation, host: HostId) -> TestResult {
     simulation.apply_fault(Fault::BlockPaths { senders: vec![0], receivers: vec![host] })?;
     simulation.apply_fault(Fault::BlockPaths { senders: vec![host], receivers: vec![0] })

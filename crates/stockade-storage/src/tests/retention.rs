@@ -74,6 +74,21 @@ fn prunes_segments_but_keeps_epoch_proofs_and_unordered_batches() {
     });
 }
 
+#[test]
+#[should_panic(expected = "a superseded copy of a batch prevents pruning")]
+fn prunes_below_a_block_whose_batch_was_pending_since_height_1() {
+    let (mut history, directory) = (History::generate(1, 120), create_directory());
+    // The log gets a second copy when the batch is ordered, and the block refers to that one.
+    let batch = history.blocks.iter().rev().find_map(|model| model.batches.last()).unwrap();
+    history.records.insert(0, LogRecord::Batch(batch.clone()));
+    let fixture = Fixture::create_filled(&create_config(directory.path(), &history), &history);
+    // The first segment is that of the initialization.
+    let segment_path = list_paths(&directory.path().join("log")).remove(1);
+    fixture.writer.prune_below(100);
+    fixture.sync_state(None).unwrap();
+    assert!(!segment_path.exists(), "a superseded copy of a batch prevents pruning");
+}
+
 /// Installs a checkpoint at height 40 on a log of 5 blocks, and appends the blocks up to `last_height`.
 fn install_checkpoint(config: &StorageConfig, history: &History, replay_from_height: u64, last_height: u64) {
     let fixture = Fixture::open(config).unwrap();

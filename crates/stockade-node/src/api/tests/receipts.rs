@@ -115,6 +115,43 @@ async fn uncertified_block_is_served_only_after_a_descendant_is_certified() {
     }
 }
 
+/// Skips 10 blocks as a snapshot restore does, and delivers a certified block.
+fn restore_snapshot(replica: &mut MockReplica) {
+    let summary = replica.summary.as_mut().unwrap();
+    summary.height += 10;
+    let (height, first_index) = (summary.height, summary.get_end_index());
+    let checkpoint = Checkpoint { height, replay_from_height: height + 1, state: Default::default() };
+    replica.writer.install_checkpoint(checkpoint.into(), Vec::new(), first_index);
+    replica.deliver_block(true);
+}
+
+#[tokio::test]
+async fn uncertified_block_below_a_restored_snapshot_yields_no_receipt() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_delivering = false;
+    let submission = server.send_request(1, SUBMIT, &create_body(b"", 1, LATE_EXPIRY_MS)).await;
+    wait_until(|| !server.lock_replica().admitted.is_empty()).await;
+    server.lock_replica().deliver_block(false);
+    restore_snapshot(&mut server.lock_replica());
+    let (status, _, reply) = read_response(submission).await;
+    assert_eq!((status, &reply["error"]["code"]), (504, &json!("outcome_unknown")));
+}
+
+#[tokio::test]
+async fn admitted_message_is_not_pending_if_a_restored_snapshot_may_cover_it() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_delivering = false;
+    server.lock_replica().deliver_block(true);
+    let id = Message::new(server.epochs.get_group_id(), &[1], LATE_EXPIRY_MS, b"").unwrap().get_id();
+    let _submission = server.send_request(1, SUBMIT, &create_body(b"", 1, LATE_EXPIRY_MS)).await;
+    wait_until(|| server.lock_replica().admitted.pop().is_some()).await;
+    restore_snapshot(&mut server.lock_replica());
+    server.lock_replica().is_delivering = true;
+    server.verify_reply(&server.call_json(SUBMIT, &create_body(b"", 2, LATE_EXPIRY_MS)).await.1);
+    let reply = server.call_json(&format!("GET /v1/messages/{id}"), "").await.1;
+    assert_eq!(reply["error"]["code"], "pruned", "{reply}");
+}
+
 #[tokio::test]
 async fn timeout_names_the_generated_inputs_for_a_retry() {
     let server = TestServer::start(ApiConfig { submit_timeout_ms: 400, ..ApiConfig::default() });
