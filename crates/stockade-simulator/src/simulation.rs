@@ -210,10 +210,6 @@ impl Simulation {
         self.push_input(host, Input::CpuWait(waiting_share));
     }
 
-    pub fn set_sync_latency(&mut self, latency: Duration) {
-        self.config.disk.sync_latency = latency..=latency;
-    }
-
     /// Exempts `host` from the checkers, because the script uses its key.
     pub fn mark_hostile(&mut self, host: HostId) {
         self.hosts[host].is_honest = false;

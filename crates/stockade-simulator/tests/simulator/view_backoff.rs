@@ -267,7 +267,7 @@ fn timeout_keeps_doubling_while_large_blocks_are_not_final() -> TestResult {
 #[should_panic(expected = "the view change took")]
 fn replaces_a_crashed_leader_within_30_seconds_with_syncs_of_2500_ms() {
     let mut simulation = start_steady_group(create_idle_config(22)).unwrap();
-    simulation.set_sync_latency(Duration::from_millis(2_500));
+    simulation.set_sync_latency(Duration::from_millis(2_500)..=Duration::from_millis(2_500));
     (16..22).chain([0]).for_each(|host| simulation.apply_fault(Fault::Destroy(host)).unwrap());
     let crashed_at = simulation.get_elapsed();
     simulation.run_until(10 * TIMEOUT, |simulation| get_highest_view(simulation) > 0).unwrap();
