@@ -32,6 +32,8 @@ use crate::{
 
 /// Pause of a message whose refusal cannot be returned yet.
 const RECHECK_DELAY: Duration = Duration::from_secs(1);
+/// The time of an upload at 250 kB/s.
+const SLOW_UPLOAD_US_PER_BYTE: u64 = 4;
 /// An attempt of this age is hedged beyond the budget's number of hedges, if the group has saved a message meanwhile.
 const OVERDUE_ATTEMPT_AGE: Duration = MAX_HEDGE_DELAY.saturating_mul(2);
 /// Messages that arrive together share an entry replica, because a packet costs as much as about twenty messages.
@@ -345,7 +347,7 @@ impl Dispatcher {
         let large_bytes = if pending.is_small() { 0 } else { message.get_encoding().len() };
         // An attempt that is alone gets the time of an upload at 250 kB/s. A hedge would share the uplink, and
         // slow both.
-        let transfer_us = large_bytes as u64 * if is_first { 4 } else { 1 };
+        let transfer_us = large_bytes as u64 * if is_first { SLOW_UPLOAD_US_PER_BYTE } else { 1 };
         let delay = self.selector.get_hedge_delay(replica) + Duration::from_micros(transfer_us);
         // Each unanswered hedge makes it likelier that the whole group is stalled.
         let excess_count = pending.outstanding.len().saturating_sub(2).min(4);
@@ -633,11 +635,24 @@ impl Dispatcher {
                 // No other message finds out which members have room, and one at a time takes `n` round trips.
                 self.send_parallel_attempts(pending);
             } else if was_last_attempt || pending.outstanding.is_empty() {
-                self.send_or_wait(pending);
+                self.retry_refused_attempt(pending, failure.get_code());
             } else {
                 self.pending.store_pending(pending);
             }
         }
+    }
+
+    /// Once `f + 1` members were unavailable, the next one probably is too, so a large message first waits for the
+    /// time of a slow upload.
+    fn retry_refused_attempt(&mut self, pending: Pending, code: ErrorCode) {
+        if code != ErrorCode::Unavailable
+            || pending.is_small()
+            || pending.refusals.list_unavailable_members().len() < self.membership.thresholds.one_honest
+        {
+            return self.send_or_wait(pending);
+        }
+        let upload_us = pending.submission.message.get_encoding().len() as u64 * SLOW_UPLOAD_US_PER_BYTE;
+        self.wait_for_timer(pending, Duration::from_micros(upload_us).min(RECHECK_DELAY));
     }
 
     /// Replaces one refused attempt with two, at members that have not been busy.

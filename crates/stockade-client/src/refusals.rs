@@ -59,6 +59,15 @@ impl Refusals {
         self.history.iter().map(|&(replica, _)| replica).collect()
     }
 
+    /// Returns the members that replied `unavailable`, or whose attempt failed without a reply.
+    pub fn list_unavailable_members(&self) -> MemberSet {
+        self.history
+            .iter()
+            .filter(|(_, code)| matches!(code, ErrorCode::Unavailable | ErrorCode::Unspecified))
+            .map(|&(replica, _)| replica)
+            .collect()
+    }
+
     pub fn list_expiry_claimants(&self) -> MemberSet {
         self.history
             .iter()

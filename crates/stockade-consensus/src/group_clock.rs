@@ -10,7 +10,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use stockade_types::{Instant, Now, Thresholds};
 
-use crate::{MAX_CLOCK_SKEW_MS, Peers};
+use crate::{MAX_CLOCK_SKEW_MS, Peers, peers::Peer};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 /// A leader uses its own clock while that is within this distance of the group's range.
@@ -27,6 +27,8 @@ const CEILING_DECAY_DIVISOR: i128 = 32;
 pub struct GroupClock {
     /// The clocks without the `f` earliest and the `f` latest. `None` until a quorum was heard.
     range: Option<RangeInclusive<i128>>,
+    /// The end of `range` if each status took its whole round trip to arrive, as one that waits in a socket buffer does.
+    max_range_end: i128,
     correction: i128,
     ceiling: i128,
     /// The timestamp that every further block must exceed.
@@ -43,7 +45,7 @@ impl GroupClock {
     /// `block_time_ms` is the timestamp of the newest final block.
     pub fn new(now: Now, block_time_ms: u64) -> Self {
         let ceiling = to_clock_offset(now.instant, block_time_ms) - MAX_LEAD_MS;
-        Self { range: None, correction: 0, ceiling, block_time_ms, updated_at: now.instant }
+        Self { range: None, max_range_end: 0, correction: 0, ceiling, block_time_ms, updated_at: now.instant }
     }
 
     /// Block time never goes back, so the successors of a certified block must be acceptable even if this replica would
@@ -59,14 +61,19 @@ impl GroupClock {
             return;
         }
         let own = to_clock_offset(now.instant, now.unix_ms);
-        let peer_offsets = peers.iter().filter(|peer| peer.is_responsive(now.instant)).filter_map(|peer| {
-            Some(
-                to_clock_offset(peer.heard_at?, peer.position.clock_ms)
-                    + peer.round_trip.as_millis() as i128 / 2,
-            )
-        });
-        let mut offsets: Vec<_> = peer_offsets.chain([own]).collect();
-        offsets.sort_unstable();
+        let list_offsets = |get_delay: fn(&Peer) -> Duration| {
+            let peer_offsets =
+                peers.iter().filter(|peer| peer.is_responsive(now.instant)).filter_map(|peer| {
+                    Some(
+                        to_clock_offset(peer.heard_at?, peer.position.clock_ms)
+                            + get_delay(peer).as_millis() as i128,
+                    )
+                });
+            let mut offsets: Vec<_> = peer_offsets.chain([own]).collect();
+            offsets.sort_unstable();
+            offsets
+        };
+        let offsets = list_offsets(|peer| peer.round_trip / 2);
         if offsets.len() >= thresholds.quorum {
             let (low, high) =
                 (offsets[thresholds.max_faulty], offsets[offsets.len() - thresholds.one_honest]);
@@ -74,6 +81,8 @@ impl GroupClock {
                 self.correction = own.clamp(low, high);
             }
             self.range = Some(low..=high);
+            let max_offsets = list_offsets(|peer| peer.status_round_trip.max(peer.round_trip / 2));
+            self.max_range_end = max_offsets[max_offsets.len() - thresholds.one_honest];
         }
         let decayed = self.ceiling - elapsed.as_millis() as i128 / CEILING_DECAY_DIVISOR;
         let high = self.range.as_ref().map_or(own, |range| own.max(*range.end()));
@@ -88,10 +97,11 @@ impl GroupClock {
         now.unix_ms.max(self.block_time_ms).saturating_add(MAX_CLOCK_SKEW_MS)
     }
 
-    /// Returns by how much the own clock is ahead of the group's range; negative if it is behind.
+    /// Returns by how much the own clock is at least ahead of the group's range; negative if it is behind.
     pub fn get_own_offset_ms(&self, now: Now) -> i64 {
         let own = to_clock_offset(now.instant, now.unix_ms);
-        let offset = self.range.as_ref().map_or(0, |range| own - own.clamp(*range.start(), *range.end()));
+        let offset =
+            self.range.as_ref().map_or(0, |range| own - own.clamp(*range.start(), self.max_range_end));
         offset.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
@@ -128,6 +138,28 @@ impl GroupClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_of_a_status_in_the_socket_buffer_is_no_clock_offset() {
+        let now = Now { instant: Instant(60_000_000), unix_ms: 100_000 };
+        for (status_round_trip_s, expected_offset_ms) in [(20, 0), (0, 20_000)] {
+            let mut peers = Peers::default();
+            for member in (1..4).map(stockade_types::ReplicaId::from_index) {
+                peers.members.insert(member);
+                peers[member] = Peer {
+                    is_linked: true,
+                    heard_at: Some(now.instant),
+                    round_trip: Duration::ZERO,
+                    status_round_trip: Duration::from_secs(status_round_trip_s),
+                    ..Peer::default()
+                };
+                peers[member].position.clock_ms = now.unix_ms - 20_000;
+            }
+            let mut clock = GroupClock::new(Now::default(), 0);
+            clock.update_bounds(now, &peers, Thresholds::from_member_count(4));
+            assert_eq!(clock.get_own_offset_ms(now), expected_offset_ms);
+        }
+    }
 
     #[test]
     fn accepts_block_time_that_continues_a_final_lead_and_no_larger_lead() {

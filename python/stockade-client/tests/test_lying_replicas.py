@@ -400,6 +400,18 @@ def test_refused_large_message_is_uploaded_again_only_after_a_pause(create_mocke
     assert len(uploads) <= 3 * 4
 
 
+def test_large_message_is_uploaded_once_per_second_during_an_outage(create_mocked_client):
+    handlers, uploads = create_refusing_handler(pb.ERROR_CODE_UNAVAILABLE), []
+
+    def record_upload(forward, requests, context):
+        uploads.append(requests)
+        return handlers["SubmitStream"](forward, requests, context)
+
+    with pytest.raises(OutcomeUnknownError):
+        create_mocked_client({"SubmitStream": record_upload}, range(4), timeout_s=4).submit_message(bytes(300_000))
+    assert len(uploads) <= 6
+
+
 def test_subscription_retries_an_archive_that_timed_out(create_mocked_client):
     def serve_limited_pages(forward, request, context):
         return forward(request) if request.limit else withhold_response(forward, request, context)

@@ -231,6 +231,19 @@ async fn resubmission_waits_for_the_archive_without_repeating_refused_uploads() 
     assert!(outcome.attempt_count <= 4, "attempt_count is {} for 4 members", outcome.attempt_count);
 }
 
+#[tokio::test]
+async fn large_message_is_uploaded_once_per_second_during_an_outage() {
+    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
+    let client =
+        group.create_client(ClientConfig { submit_timeout: Duration::from_secs(4), ..Default::default() });
+    let message = client.create_message(&vec![0; 300_000]).unwrap();
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    client.submit_with_callback(message, Default::default(), |outcome| sender.send(outcome).unwrap());
+    let outcome = receiver.await.unwrap();
+    assert!(matches!(outcome.result, Err(ClientError::OutcomeUnknown { .. })), "{:?}", outcome.result);
+    assert!(outcome.attempt_count <= 6, "attempt_count is {} in 4 s", outcome.attempt_count);
+}
+
 /// Replica 0 is the only archive, and fails every call.
 async fn check_history_is_not_pruned(group: &MockGroup, message: &Message) {
     let client =

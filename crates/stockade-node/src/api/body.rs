@@ -4,6 +4,7 @@
 //! HTTP library has written them, so neither a slow sender nor a slow reader holds uncharged memory.
 
 use std::{
+    collections::VecDeque,
     pin::Pin,
     sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
@@ -31,7 +32,8 @@ pub(super) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 /// upload holds its charge for a whole timeout without sending anything, so this makes that no cheaper.
 const TIMEOUT_EXTENSION_PER_BYTE: Duration = Duration::from_micros(10);
 
-/// The idle timeout restarts whenever the HTTP library has written a chunk, so a larger frame is split.
+/// Each chunk that the HTTP library has written restarts the idle timeout and releases its charge, so a larger frame
+/// is split.
 const MAX_RESPONSE_CHUNK_BYTES: usize = 64 << 10;
 
 struct Unconsumed {
@@ -247,34 +249,23 @@ impl Drop for ActiveRequest {
     }
 }
 
-/// A response frame, whose chunks share one allocation.
+/// The state that the chunks of one response frame share.
 pub(super) struct UnsentFrame {
     /// When the frame was created, or the HTTP library last finished one of its chunks.
     pub used_at: Mutex<Instant>,
-    _charge: Charge,
 }
 
 struct UnsentChunk {
     bytes: Bytes,
     request: Arc<ActiveRequest>,
     frame: Arc<UnsentFrame>,
+    _charge: Charge,
 }
 
 impl UnsentChunk {
     fn new(bytes: Bytes, request: Arc<ActiveRequest>, frame: Arc<UnsentFrame>) -> Self {
         request.connection.update_activity(|activity| activity.unsent_chunk_count += 1);
-        Self { bytes, request, frame }
-    }
-
-    /// Removes and returns the bytes beyond [`MAX_RESPONSE_CHUNK_BYTES`].
-    fn split_off_excess(&mut self) -> Option<Self> {
-        (self.bytes.len() > MAX_RESPONSE_CHUNK_BYTES).then(|| {
-            Self::new(
-                self.bytes.split_off(MAX_RESPONSE_CHUNK_BYTES),
-                self.request.clone(),
-                self.frame.clone(),
-            )
-        })
+        Self { _charge: request.charge_response(bytes.len()), bytes, request, frame }
     }
 }
 
@@ -296,8 +287,8 @@ pub(super) struct ResponseBody {
     request: Arc<ActiveRequest>,
     /// Covers a complete body that the HTTP library has not asked for yet.
     unpolled_charge: Charge,
-    /// The rest of a frame that was split.
-    pending_chunk: Option<UnsentChunk>,
+    /// The chunks of at most one large frame of `inner`, and the frame after it.
+    pending_frames: VecDeque<Result<Frame<Bytes>, Status>>,
     /// Whether this is a bidirectional stream whose last chunk is waiting, so that its request is not being read.
     is_request_unread: bool,
 }
@@ -305,26 +296,40 @@ pub(super) struct ResponseBody {
 impl ResponseBody {
     pub fn new(inner: tonic::body::Body, request: Arc<ActiveRequest>) -> Self {
         let unpolled_charge = request.charge_response(inner.size_hint().lower() as usize);
-        Self { inner, request, unpolled_charge, pending_chunk: None, is_request_unread: false }
+        Self { inner, request, unpolled_charge, pending_frames: VecDeque::new(), is_request_unread: false }
     }
 
-    fn poll_charged_frame(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<UnsentChunk>, Status>>> {
+    /// Moves the next frame of `inner`, if it has one, to `pending_frames`.
+    fn poll_inner_frame(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let frame = Pin::new(&mut self.inner).poll_frame(context);
         self.set_request_unread(self.request.is_bidirectional && frame.is_ready());
         let frame = ready!(frame);
         self.unpolled_charge.release_all();
-        let charge_chunk = |bytes: Bytes| {
-            let _charge = self.request.charge_response(bytes.len());
-            let frame = Arc::new(UnsentFrame { used_at: Mutex::new(Instant::now()), _charge });
-            if bytes.len() > MAX_RESPONSE_CHUNK_BYTES && !self.request.is_bidirectional {
-                self.request.connection.register_large_frame(&frame);
+        let bytes = match frame {
+            Some(Ok(ref frame)) if let Some(bytes) = frame.data_ref() => bytes.clone(),
+            last_frame => {
+                self.pending_frames.extend(last_frame);
+                self.inner = tonic::body::Body::empty();
+                return Poll::Ready(());
             }
-            UnsentChunk::new(bytes, self.request.clone(), frame)
         };
-        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(charge_chunk))))
+        let frame = Arc::new(UnsentFrame { used_at: Mutex::new(Instant::now()) });
+        let mut queue_chunk = |bytes| {
+            let chunk = UnsentChunk::new(bytes, self.request.clone(), frame.clone());
+            self.pending_frames.push_back(Ok(Frame::data(Bytes::from_owner(chunk))));
+        };
+        if bytes.len() <= MAX_RESPONSE_CHUNK_BYTES {
+            queue_chunk(bytes);
+            return Poll::Ready(());
+        }
+        // Slices would keep the whole allocation until the last one is written.
+        bytes.chunks(MAX_RESPONSE_CHUNK_BYTES).map(Bytes::copy_from_slice).for_each(queue_chunk);
+        if !self.request.is_bidirectional {
+            self.request.connection.register_large_frame(&frame);
+            // The gRPC encoder shares the allocation of `bytes`, and is dropped once it has yielded its trailers.
+            let _ = self.poll_inner_frame(context);
+        }
+        Poll::Ready(())
     }
 
     fn set_request_unread(&mut self, is_unread: bool) {
@@ -352,22 +357,17 @@ impl Body for ResponseBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = self.get_mut();
-        let frame = match this.pending_chunk.take() {
-            Some(chunk) => Some(Ok(Frame::data(chunk))),
-            None => ready!(this.poll_charged_frame(context)),
-        };
-        let split_chunk = |mut chunk: UnsentChunk| {
-            this.pending_chunk = chunk.split_off_excess();
-            Bytes::from_owner(chunk)
-        };
-        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(split_chunk))))
+        if this.pending_frames.is_empty() {
+            ready!(this.poll_inner_frame(context));
+        }
+        Poll::Ready(this.pending_frames.pop_front())
     }
 
     fn is_end_stream(&self) -> bool {
-        self.pending_chunk.is_none() && self.inner.is_end_stream()
+        self.pending_frames.is_empty() && self.inner.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.pending_chunk.is_some() { SizeHint::new() } else { self.inner.size_hint() }
+        if self.pending_frames.is_empty() { self.inner.size_hint() } else { SizeHint::new() }
     }
 }

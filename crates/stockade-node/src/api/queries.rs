@@ -3,7 +3,10 @@
 //! Invariant: a read sees every block that was delivered before it began. An answer that rests on the absence
 //! of data needs [`Evidence`], since a replica that is behind or was paused may merely lack the data.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -26,6 +29,8 @@ use crate::{NodeConfig, health::Health};
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Includes the wait for a permit and a read thread, which reads of a stalled disk can hold indefinitely.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request waits for a block that is due: one that other members have, or one that lacks a certificate.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -120,6 +125,7 @@ impl Api {
 
     /// Runs `read` on a read thread, within the client's limit on concurrent reads. `complete_height` is from
     /// [`Self::wait_for_complete_log`], unless the only negative answer is `pruned`, which is about this replica.
+    /// `read` can still run after [`READ_TIMEOUT`], so it must not reply to the client itself.
     pub async fn read_once<T: Send + 'static>(
         &self,
         client: &ClientQuota,
@@ -128,8 +134,9 @@ impl Api {
     ) -> Result<T, ApiError> {
         let (history, delivered_height) =
             (self.history.clone(), self.get_delivered_height().max(self.head.borrow().height));
-        let permit = client.reads.clone().acquire_owned().await;
-        let job = self.read_pool.run_read(move || {
+        // The time in the queue counts, so that queued reads do not wait for storage one after another.
+        let storage_deadline = Instant::now() + STORAGE_TIMEOUT;
+        let read_with_permit = move |permit| {
             // The permit lives as long as the read, even if the client disconnects.
             let _permit = permit;
             let wait_for_height = |height, timeout| match history.reader.wait_for_height(height, timeout) {
@@ -139,11 +146,20 @@ impl Api {
                     format!("storage has not reached height {height}"),
                 )),
             };
-            wait_for_height(delivered_height, STORAGE_TIMEOUT)?;
+            wait_for_height(delivered_height, storage_deadline.saturating_duration_since(Instant::now()))?;
             let evidence = complete_height.and_then(|height| wait_for_height(height, Duration::ZERO));
             read(&history, evidence.clone()).map_err(|error| withhold_pruned(error, &evidence))
-        });
-        job.await
+        };
+        let job = async {
+            let permit = client.reads.clone().acquire_owned().await;
+            self.read_pool.run_read(move || read_with_permit(permit)).await
+        };
+        tokio::time::timeout(READ_TIMEOUT, job).await.map_err(|_| {
+            ApiError::new(
+                ErrorCode::Unavailable,
+                format!("storage has not completed the read within {READ_TIMEOUT:?}"),
+            )
+        })?
     }
 
     /// Like [`Self::read_once`], and reads again after a barrier if the answer needs evidence. A positive answer
@@ -323,8 +339,16 @@ impl Api {
     pub async fn submit_record(&self, client: &ClientQuota, record: Bytes) -> Result<(), ApiError> {
         // Each record costs signature checks on the event loop, so a client gets few at a time.
         let submit_once = async || {
-            let _permit = client.reads.acquire().await;
-            self.node.submit_record(record.clone()).await
+            let verdict = async {
+                let _permit = client.reads.acquire().await;
+                Ok::<_, ApiError>(self.node.submit_record(record.clone()).await?)
+            };
+            let timeout_ms = self.config.submit_timeout_ms;
+            tokio::time::timeout(Duration::from_millis(timeout_ms), verdict).await.map_err(|_| {
+                let message =
+                    format!("the replica has not checked the record within submit_timeout_ms = {timeout_ms}");
+                ApiError::new(ErrorCode::OutcomeUnknown, message)
+            })?
         };
         if submit_once().await?.is_ok() {
             return Ok(());

@@ -257,12 +257,16 @@ impl Api {
                 // The message's block may be delivered and still lack a certificate.
                 api.wait_for_head(height).await;
                 let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
-                let read = move |history: &History, evidence| {
-                    answer_waiters(history, &evidence, &job);
-                    Ok(())
-                };
-                if let Err(error) = api.read_once(&session.client, complete_height, read).await {
-                    session.send_reply(Reply::Refused { tags, error: describe_history_failure(error) });
+                let read = move |history: &History, evidence| Ok(read_answers(history, &evidence, &job));
+                match api.read_once(&session.client, complete_height, read).await {
+                    Ok((replies, errors)) => {
+                        replies.into_iter().for_each(|reply| session.send_reply(reply));
+                        let mut refusals = Refusals::default();
+                        errors.iter().for_each(|(tag, error)| refusals.add_refusal(&session, *tag, error));
+                    }
+                    Err(error) => {
+                        session.send_reply(Reply::Refused { tags, error: describe_history_failure(error) })
+                    }
                 }
             });
         }
@@ -283,10 +287,14 @@ fn describe_history_failure(error: ApiError) -> ApiError {
     }
 }
 
-/// Replies to waiters of one session.
-fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter]) {
-    let Some(session) = job.first().map(|(waiter, _)| &waiter.session) else { return };
-    let (mut refusals, mut leaves_by_height) = (Refusals::default(), BTreeMap::<u64, Vec<(u64, u64)>>::new());
+/// Returns the replies for the saved messages of one session's waiters, and the error of each other tag.
+fn read_answers(
+    history: &History,
+    evidence: &Evidence,
+    job: &[HistoryWaiter],
+) -> (Vec<Reply>, Vec<(u64, ApiError)>) {
+    let (mut replies, mut errors) = (Vec::new(), Vec::new());
+    let mut leaves_by_height = BTreeMap::<u64, Vec<(u64, u64)>>::new();
     for (waiter, index) in job {
         let location = match *index {
             Some(index) => history.locate_index(index),
@@ -317,7 +325,7 @@ fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter])
                 describe_history_failure(error)
             }
         };
-        refusals.add_refusal(session, waiter.tag, &error);
+        errors.push((waiter.tag, error));
     }
     for (height, mut leaves) in leaves_by_height {
         leaves.sort_unstable();
@@ -330,9 +338,10 @@ fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter])
                 let leaves: Vec<_> =
                     leaves.iter().map(|&(index, tag)| ((index - first_index) as u32, tag)).collect();
                 SessionLeaves::prove_leaves(&tree, &leaves)
-                    .for_each(|leaves| session.send_reply(Reply::Saved { proof: proof.clone(), leaves }));
+                    .for_each(|leaves| replies.push(Reply::Saved { proof: proof.clone(), leaves }));
             }
-            Err(error) => leaves.iter().for_each(|&(_, tag)| refusals.add_refusal(session, tag, &error)),
+            Err(error) => errors.extend(leaves.iter().map(|&(_, tag)| (tag, error.clone()))),
         }
     }
+    (replies, errors)
 }

@@ -43,6 +43,7 @@ TRANSFER_S_PER_BYTE = 1e-6
 # The bytes of a cancelled hedge stay in the socket buffers, so later attempts cannot recover from an early one.
 FIRST_TRANSFER_S_PER_BYTE = 4e-6
 MAX_RETRY_AFTER_S = 2.0
+MAX_OUTAGE_PAUSE_S = 1.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
 MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
 MAX_SHARED_BATCH_PAYLOAD_BYTES = 1024 * 1024
@@ -79,7 +80,7 @@ class ChunkSubmission:
         # Tags that a replica may have admitted without a final answer.
         self._uncertain: set[int] = set()
         self._hedge_time = 0.0
-        # No attempt starts earlier, because the expiries are too far ahead until then.
+        # No attempt starts earlier, because the expiries are too far ahead until then, or the group is unavailable.
         self._resume_time = 0.0
         self._busy_tags: set[int] = set()
         self._busy_reply_count = 0
@@ -217,6 +218,12 @@ class ChunkSubmission:
         if error.code in FINAL_ERRORS:
             # The member probably repeats this refusal, so the pause is as long as a slow upload.
             retry_after_s = max(retry_after_s, self._upload_bytes * FIRST_TRANSFER_S_PER_BYTE)
+        elif error.code == "unavailable" and self._connections.includes_honest_member(
+            {member for member, failure in self._failures.items() if failure.code in ("unavailable", "unreachable")}
+        ):
+            # The next member probably refuses too, so this pause applies to all.
+            pause_s = min(self._upload_bytes * FIRST_TRANSFER_S_PER_BYTE, MAX_OUTAGE_PAUSE_S)
+            self._resume_time = max(self._resume_time, time.monotonic() + pause_s)
         self._retry_times[replica] = time.monotonic() + min(max(retry_after_s, 0.01), MAX_RETRY_AFTER_S)
         self._connections.record_failure(replica, error)
 

@@ -319,7 +319,6 @@ async fn unread_page_is_kept_while_no_request_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "slowly read pages block the read of another client")]
 async fn client_reads_a_large_message_beside_slowly_read_pages_of_other_clients() {
     let server = start_server_with_largest_message(ApiConfig::default()).await;
     let mut slow_connections = Vec::new();
@@ -341,4 +340,25 @@ async fn client_reads_a_large_message_beside_slowly_read_pages_of_other_clients(
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     panic!("slowly read pages block the read of another client");
+}
+
+#[tokio::test]
+async fn queued_reads_end_as_unavailable_while_storage_lacks_a_delivered_block() {
+    let server = TestServer::start(ApiConfig::default());
+    assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
+    server.lock_replica().is_storing = false;
+    assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
+    let reads = futures_util::future::join_all((0..100).map(|_| server.call_json("GET /v1/blocks/1", "")));
+    let replies = tokio::time::timeout(Duration::from_secs(30), reads).await.expect("reads stay queued");
+    assert!(replies.iter().all(|(status, _)| *status == 503), "{replies:?}");
+}
+
+#[tokio::test]
+async fn record_without_a_verdict_ends_as_outcome_unknown() {
+    let server = TestServer::start(ApiConfig { submit_timeout_ms: 400, ..ApiConfig::default() });
+    server.lock_replica().is_judging = false;
+    let call = server.call_json("POST /v1/records", r#"{"record": "AA=="}"#);
+    let (_, reply) =
+        tokio::time::timeout(Duration::from_secs(30), call).await.expect("the record gets no reply");
+    assert_eq!(reply["error"]["code"], "outcome_unknown");
 }

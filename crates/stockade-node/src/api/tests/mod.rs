@@ -51,6 +51,8 @@ struct MockReplica {
     refusal: Option<Admission>,
     /// Whether admitted messages are delivered without a call of `deliver_block`.
     is_delivering: bool,
+    /// Whether delivered blocks reach storage.
+    is_storing: bool,
     is_ready: bool,
     deduplication_used_percent: u64,
     /// A paused replica publishes no snapshot.
@@ -219,7 +221,9 @@ impl MockReplica {
         if is_certified {
             self.certified_height = height;
         }
-        self.writer.append(LogRecord::Final(block.clone()));
+        if self.is_storing {
+            self.writer.append(LogRecord::Final(block.clone()));
+        }
         self.driver.push_event(NodeEvent::Delivered(DeliveredBlock { block, tree }.into()));
     }
 }
@@ -300,6 +304,7 @@ impl TestServer {
             certified_height: 0,
             refusal: None,
             is_delivering: true,
+            is_storing: true,
             is_ready: true,
             deduplication_used_percent: 0,
             is_paused: false,
