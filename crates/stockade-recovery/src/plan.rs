@@ -79,6 +79,7 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
                 !report.is_state_replayed,
                 report.lacks_snapshot,
                 missing_count,
+                report.unsyncable_block_count,
                 backup.find_unappliable_height()?.is_some(),
                 backup.keeps_unconfirmed_snapshot(backups)?,
                 Reverse(report.find_service_snapshot_height()),
@@ -108,6 +109,7 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
     create_changes: impl FnOnce(&EpochChain) -> Result<Vec<Change>, E>,
 ) -> Result<(Plan, &'a Backup), E> {
     let selected = select_backup(backups)?;
+    let known_epochs = selected.source_epochs.as_ref().unwrap_or(known_epochs);
     let state = selected.replay_certified_blocks()?;
     let (head, membership) = (state.ledger.get_head(), state.epochs.get_newest());
     let (known_epoch, backup_epoch) = (known_epochs.get_newest().epoch.number, membership.epoch.number);

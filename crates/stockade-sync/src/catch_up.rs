@@ -75,8 +75,6 @@ pub struct CatchUp {
     history_until: Instant,
     /// `None` while no history is requested, which frees the buffers.
     history: Option<HistorySync>,
-    /// The height of a next block, and the peers that have responded to a request for its batches without usable ones.
-    failed_holders: (u64, MemberSet),
     repair: BlockRepair,
     single_holder_repair: SingleHolderRepair,
     /// The newest list, until a tick has passed it to `single_holder_repair`.
@@ -89,6 +87,9 @@ pub struct CatchUp {
     departing_members: MemberSet,
     /// See [`ServiceInput::LostMembers`].
     lost_members: MemberSet,
+    /// See [`ServiceInput::Scrub`].
+    is_scrub_pending: bool,
+    last_damaged_height: Option<u64>,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
     /// See [`Self::request_covering_snapshot`].
@@ -119,7 +120,6 @@ impl CatchUp {
             is_catching_up: false,
             history_until: Instant::default(),
             history: None,
-            failed_holders: (0, MemberSet::EMPTY),
             repair: BlockRepair::default(),
             single_holder_repair: SingleHolderRepair::default(),
             new_damaged_blocks: None,
@@ -128,6 +128,8 @@ impl CatchUp {
             is_snapshot_demanded: false,
             departing_members: MemberSet::EMPTY,
             lost_members: MemberSet::EMPTY,
+            is_scrub_pending: false,
+            last_damaged_height: None,
             recovery_snapshots: Vec::new(),
             has_download_failed: false,
             certifier: Certifier::default(),
@@ -232,7 +234,7 @@ impl CatchUp {
     pub fn has_retained_history(&self) -> bool {
         self.state_sync.get_blocker().is_none()
             && self.is_backfill_complete()
-            && self.find_unlinked_departing_member().is_none()
+            && self.find_promotion_blocker().is_none()
     }
 
     /// Sets the members that this replica's promotion removes; none unless it is a learner.
@@ -255,18 +257,24 @@ impl CatchUp {
     }
 
     /// A departing member without an inventory may be the only archive. No timeout distinguishes a paused member from a lost
-    /// one, so a learner without retention that lacks block 1 waits for it, unless the operator has declared it lost.
-    fn find_unlinked_departing_member(&self) -> Option<ReplicaId> {
-        if self.departing_members.is_empty()
-            || self.backfill.get_first_height() <= 1
-            || self.state_sync.has_retention()
-        {
+    /// one, so a learner without retention that lacks a block waits for it, unless the operator has declared it lost.
+    /// A stored block counts only if it is intact, which the scrub determines.
+    fn find_promotion_blocker(&self) -> Option<SyncBlocker> {
+        let awaited_members = self.departing_members - self.lost_members;
+        if awaited_members.is_empty() || self.state_sync.has_retention() {
             return None;
         }
         let availability = self.certifier.get_availability(1);
-        (self.departing_members - self.lost_members - availability.holders - availability.non_holders)
-            .iter()
-            .next()
+        let lacks_blocks = self.backfill.get_first_height() > 1 || self.last_damaged_height.is_some();
+        let unlinked_member =
+            (awaited_members - availability.holders - availability.non_holders).iter().next();
+        let repairable_height = self.last_damaged_height.filter(|&height| {
+            let holders = self.certifier.get_availability(height).get_all_holders() & awaited_members;
+            !(holders - self.certifier.get_damaged_peers(height)).is_empty()
+        });
+        (unlinked_member.filter(|_| lacks_blocks).map(SyncBlocker::UnlinkedDepartingMember))
+            .or(self.is_scrub_pending.then_some(SyncBlocker::Scrub))
+            .or(repairable_height.map(SyncBlocker::Repair))
     }
 
     /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.
@@ -289,10 +297,11 @@ impl CatchUp {
         let ends_period = height > 1
             && timestamp_ms / period_ms > parent_timestamp_ms / period_ms
             && timestamp_ms - parent_timestamp_ms >= SLOW_BLOCK_INTERVAL_MS;
-        // A snapshot that the group has already replaced is of no use.
+        // A snapshot that the group has already replaced is of no use, unless a peer waits for its certificate.
+        let needs_signature = self.certifier.needs_signature_at(height);
         let lag_blocks = self.get_group_height().saturating_sub(height);
-        (height.is_multiple_of(interval_blocks) && lag_blocks < interval_blocks)
-            || (ends_period && lag_blocks <= MAX_LIVE_LAG_BLOCKS)
+        (height.is_multiple_of(interval_blocks) && (needs_signature || lag_blocks < interval_blocks))
+            || (ends_period && (needs_signature || lag_blocks <= MAX_LIVE_LAG_BLOCKS))
     }
 
     /// Starts a new link with `peer`, or ends the current one.
@@ -374,9 +383,8 @@ impl CatchUp {
                 self.create_recovery_snapshots(context);
             }
             ServiceInput::LostMembers(members) => self.lost_members = members,
-            ServiceInput::InitialSyncResumed => {
-                self.state_sync.set_initial_sync(true);
-                self.status.is_initial_sync = true;
+            ServiceInput::Scrub { is_pending, last_damaged_height } => {
+                (self.is_scrub_pending, self.last_damaged_height) = (is_pending, last_damaged_height);
             }
             ServiceInput::ServiceConfigured => self.state_sync.record_service(),
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
@@ -476,23 +484,6 @@ impl CatchUp {
         }
     }
 
-    /// Call it for each response, also for one without a body.
-    pub fn record_outcome(
-        &mut self,
-        final_height: u64,
-        peer: ReplicaId,
-        request: SyncRequest,
-        outcome: Outcome,
-    ) {
-        if let SyncRequest::History(HistoryRequest::Batches { height, .. }) = request
-            && (height, outcome) == (final_height + 1, Outcome::Missing)
-        {
-            let holders =
-                if self.failed_holders.0 == height { self.failed_holders.1 } else { MemberSet::EMPTY };
-            self.failed_holders = (height, holders.with(peer));
-        }
-    }
-
     fn accept_epoch_proof(
         &mut self,
         context: &SyncContext,
@@ -540,21 +531,8 @@ impl CatchUp {
         heights.sort_unstable_by_key(|&height| std::cmp::Reverse(height));
         self.highest_claim = heights.first().copied().unwrap_or(0);
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
-        let (height, lost_height) =
-            (context.position.height, self.certifier.find_lost_record_height(newest.thresholds.quorum));
-        if self.vouched_claim > 0
-            && height + MAX_CAUGHT_UP_LAG_BLOCKS >= self.vouched_claim
-            && height >= lost_height.max(1)
-        {
-            self.state_sync.set_initial_sync(false);
-        }
-        let (failed_height, failed_holders) = self.failed_holders;
-        self.state_sync.set_untried_peers(if failed_height == height + 1 {
-            self.linked - failed_holders
-        } else {
-            self.linked
-        });
-        let lost_height = lost_height.min(self.certifier.get_last_damaged_record_height());
+        let lost_height = (self.certifier.find_lost_record_height(newest.thresholds.quorum))
+            .min(self.certifier.get_last_damaged_record_height());
         // Unlike `context.peers`, this includes the learners.
         let linked = self.linked - context.former_members;
         self.is_snapshot_demanded =
@@ -615,10 +593,9 @@ impl CatchUp {
         SyncStatus {
             blocker: (self.state_sync.get_blocker())
                 .or(first_height.map(SyncBlocker::Backfill))
-                .or(self.find_unlinked_departing_member().map(SyncBlocker::UnlinkedDepartingMember)),
+                .or(self.find_promotion_blocker()),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
             is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(context),
-            is_initial_sync: self.state_sync.is_initial_sync() && !self.state_sync.has_retention(),
             certified_snapshots: self.certifier.list_restorable(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),
@@ -701,7 +678,9 @@ impl CatchUp {
                 .iter()
                 .map(|peer| (peer, self.peers[peer.to_index()].height.min(closing_height))),
         );
-        claims.retain(|&(peer, _)| holders.is_none_or(|holders| holders.contains(peer)));
+        let excluded_peers =
+            self.state_sync.select_excluded_peers(context, since.1, &self.certifier, &self.backfill);
+        claims.retain(|&(peer, _)| (holders.unwrap_or(self.linked) - excluded_peers).contains(peer));
         self.history.get_or_insert_default().get_needs(&context.position, &claims)
     }
 

@@ -10,7 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use stockade_recovery::LogExecutor;
-use stockade_replica::{Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncStatus};
+use stockade_replica::{
+    Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncBlocker, SyncStatus,
+};
 use stockade_storage::{Reader, Writer};
 use stockade_types::{Digest, EpochChain, FinalBlock, HistoryReader, Now};
 
@@ -119,9 +121,6 @@ pub(crate) struct ServiceHost {
     jobs: SnapshotJobs,
     retention: Option<Retention>,
     sync: SyncStatus,
-    data_directory: PathBuf,
-    /// The value of [`SyncStatus::is_initial_sync`] in `data_directory`.
-    is_initial_sync_stored: bool,
     attachment: Option<Attachment>,
 }
 
@@ -171,20 +170,8 @@ impl ServiceHost {
         ));
         stored_snapshots.into_iter().for_each(|input| notifier.send_service_input(input));
 
-        let is_initial_sync = stockade_storage::is_initial_sync(&config.data_directory);
-        if is_initial_sync {
-            notifier.send_service_input(ServiceInput::InitialSyncResumed);
-        }
-        let mut host = Self {
-            reader,
-            store,
-            jobs,
-            retention,
-            sync: SyncStatus { is_initial_sync, ..SyncStatus::default() },
-            data_directory: config.data_directory.clone(),
-            is_initial_sync_stored: is_initial_sync,
-            attachment: None,
-        };
+        let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
+        notifier.send_service_input(host.describe_scrub());
         notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
         if let Some((application, handle)) = service {
             let findings_path = config.data_directory.join(FINDINGS_FILE);
@@ -252,14 +239,16 @@ impl ServiceHost {
         }
     }
 
+    fn describe_scrub(&self) -> ServiceInput {
+        // In this order, the height includes all damage that a finished scrub has found.
+        let is_pending = !self.reader.has_finished_first_scrub();
+        ServiceInput::Scrub { is_pending, last_damaged_height: self.reader.get_damaged_heights().pop() }
+    }
+
     /// Also tells the replica which blocks are stored, and which members the service has reported.
     pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
-        // A failed write is repeated at the next call.
-        if self.sync.is_initial_sync != self.is_initial_sync_stored
-            && stockade_storage::store_initial_sync(&self.data_directory, self.sync.is_initial_sync).is_ok()
-        {
-            self.is_initial_sync_stored = self.sync.is_initial_sync;
-        }
+        self.reader.set_scrub_awaited(self.sync.blocker == Some(SyncBlocker::Scrub));
+        protocol.handle_input(now, Input::Service(self.describe_scrub()));
         let history = self.describe_history();
         protocol.handle_input(now, Input::Service(ServiceInput::StoredHistory(history)));
         let status = ServiceStatus {

@@ -210,6 +210,29 @@ fn blames_only_the_holders_that_corrupt_retained_blocks() {
 }
 
 #[test]
+fn blames_no_holder_whose_restored_records_differ_from_the_agreed_ones() {
+    let blamed = fetch_with_hostile_peers(|request, body| {
+        let SyncRequest::RetainedBlocks { .. } = request else { return Some(body) };
+        let mut items: Vec<crate::history::encoding::RetainedItem> = borsh::from_slice(&body).unwrap();
+        for item in &mut items {
+            // An additional batch changes the record, and the index of each other batch.
+            match item.index {
+                0 => {
+                    let (next_digest, content): (Option<Digest>, Vec<u8>) =
+                        borsh::from_slice(&item.encoding).unwrap();
+                    let mut block: FinalBlock = borsh::from_slice(&content).unwrap();
+                    block.batches.splice(..0, block.batches.first().copied());
+                    item.encoding = encode(&(next_digest, encode(&block))).into();
+                }
+                _ => item.index += 1,
+            }
+        }
+        Some(encode(&items).into())
+    });
+    assert!(blamed.is_empty(), "blamed={blamed:?}");
+}
+
+#[test]
 fn omits_a_retained_batch_only_if_it_is_damaged_at_a_quorum_without_the_replica() {
     for (holder_count, expected) in [(3, vec![]), (4, vec![(2, 2), (1, 4)])] {
         let mut history = History::new(7);
@@ -355,34 +378,6 @@ fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_below_a_da
     assert!(fixture.catch_up.has_retained_history());
 }
 
-/// The replay stalls after block 1, and only peer 1 claims block 2, with an unconfirmed record.
-#[test]
-fn archive_discards_its_replay_only_in_the_initial_sync_and_after_the_holder_has_failed_the_next_block() {
-    for case @ (is_initial_sync, peer_index, height, outcome, expected) in [
-        (true, 1, 2, Outcome::Missing, SyncBlocker::NoSnapshot(1)),
-        (false, 1, 2, Outcome::Missing, SyncBlocker::CompleteHistory(1)),
-        (true, 2, 2, Outcome::Missing, SyncBlocker::CompleteHistory(1)),
-        (true, 1, 3, Outcome::Missing, SyncBlocker::CompleteHistory(1)),
-        (true, 1, 2, Outcome::Delivered, SyncBlocker::CompleteHistory(1)),
-    ] {
-        let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1; 6]);
-        fixture.run_steps(10, |_, _, body| body);
-        fixture.inputs.extend(is_initial_sync.then_some(ServiceInput::InitialSyncResumed));
-        for (index, unconfirmed_count) in (1..).zip([89, 0, 0, 0, 0, 0]) {
-            let frame = SyncFrame::Inventory(Inventory {
-                first_height: 90,
-                unconfirmed_count,
-                ..Inventory::default()
-            });
-            fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(index), frame);
-        }
-        let request = HistoryRequest::Batches { height, first_entry: 0, entry_count: 1 };
-        fixture.catch_up.record_outcome(1, ReplicaId::from_index(peer_index), request.into(), outcome);
-        fixture.run_steps(20, |_, _, _| None);
-        assert_eq!(fixture.blocker, Some(expected), "case={case:?}");
-    }
-}
-
 /// Replica 6 departs, and has no link.
 #[test]
 fn learner_replaces_an_unlinked_member_if_it_has_block_1_or_retention_or_the_member_is_lost() {
@@ -410,6 +405,65 @@ fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
     fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(6)));
     fixture.run_steps(20, |_, _, body| body);
     assert!(!fixture.catch_up.has_retained_history(), "the learner may join without block 1");
+}
+
+/// The learner stores blocks 1 to 3. It replaces replica 6, which states damage up to `peer_damaged_height`.
+fn find_blocker_of_learner(scrub: ServiceInput, peer_damaged_height: u64) -> Option<SyncBlocker> {
+    let mut history = History::new(7);
+    history.append_blocks(3, 2, 100, 1);
+    let (mut fixture, departing) = (Fixture::from_snapshot(history, &[1; 6]), ReplicaId::from_index(6));
+    fixture.run_steps(20, |_, _, body| body);
+    let inventory =
+        Inventory { first_height: 1, last_damaged_height: peer_damaged_height, ..Inventory::default() };
+    fixture.catch_up.handle_frame(fixture.now, departing, SyncFrame::Inventory(inventory));
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
+    fixture.inputs.push(scrub);
+    fixture.run_steps(1, |_, _, _| None);
+    assert_eq!(fixture.catch_up.has_retained_history(), fixture.blocker.is_none());
+    fixture.blocker
+}
+
+#[test]
+fn learner_waits_for_its_scrub_and_for_repairs_that_the_departing_member_can_supply() {
+    for case @ (is_pending, last_damaged_height, peer_damaged_height, expected) in [
+        (true, None, 0, Some(SyncBlocker::Scrub)),
+        (false, Some(2), 0, Some(SyncBlocker::Repair(2))),
+        (false, Some(2), 1, Some(SyncBlocker::Repair(2))),
+        (false, Some(2), 2, None),
+        (false, None, 0, None),
+    ] {
+        let scrub = ServiceInput::Scrub { is_pending, last_damaged_height };
+        assert_eq!(find_blocker_of_learner(scrub, peer_damaged_height), expected, "case={case:?}");
+    }
+}
+
+/// Open, see `journal/bug-learner-is-promoted-with-damage.md`.
+#[test]
+#[should_panic(expected = "the learner is promoted without block 2")]
+fn learner_waits_for_a_repair_below_the_damage_of_the_departing_member() {
+    let scrub = ServiceInput::Scrub { is_pending: false, last_damaged_height: Some(2) };
+    assert!(find_blocker_of_learner(scrub, 3).is_some(), "the learner is promoted without block 2");
+}
+
+#[test]
+fn lagging_replica_takes_a_scheduled_snapshot_that_a_peer_offers_without_a_certificate() {
+    for (height, offered_height, expected) in [(4, 4, true), (4, 8, false), (3, 3, false)] {
+        let mut history = History::new(7);
+        history.append_blocks(height, 0, 0, 1);
+        let block = history.blocks.last().unwrap().0.clone();
+        let mut fixture = Fixture::from_snapshot(history, &[1; 6]);
+        (1..7).for_each(|index| fixture.catch_up.record_claim(ReplicaId::from_index(index), 100, 0));
+        let id = SnapshotId { height: offered_height, digest: Digest::ZERO };
+        let inventory =
+            Inventory { offers: vec![SnapshotOffer { id, signatures: Vec::new() }], ..Inventory::default() };
+        fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(1), SyncFrame::Inventory(inventory));
+        fixture
+            .inputs
+            .push(ServiceInput::ConfigureSnapshots { interval_blocks: Some(4), has_retention: true });
+        fixture.run_steps(1, |_, _, _| None);
+        let is_due = fixture.catch_up.is_snapshot_due(&block, block.header.timestamp_ms);
+        assert_eq!(is_due, expected, "height={height}, offered_height={offered_height}");
+    }
 }
 
 #[test]
@@ -601,6 +655,37 @@ fn repairs_from_a_single_holder_that_needs_more_than_5_seconds() {
         }
         assert!(!fixture.repaired.is_empty(), "no repair with one response per {step_count} steps");
     }
+}
+
+/// In each attempt, the only holder's first response with items takes `delay_step_count` steps.
+fn check_repair_with_slow_first_response(delay_step_count: usize) {
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 2, 2, 2, 2, 2]);
+    fixture.run_steps(100, |_, _, body| body);
+    let summary_digest = Some(fixture.prepended[0].block.summary.compute_digest());
+    let damaged = DamagedBlock { height: 1, summary_digest, is_record_readable: false, is_readable: false };
+    fixture.catch_up.set_damaged_blocks(&[damaged]);
+    let step_count = std::cell::Cell::new(0);
+    fixture.run_steps(6_000, |peer, request, body| {
+        match request {
+            SyncRequest::RecordDigests { .. } => step_count.set(0),
+            SyncRequest::RetainedBlocks { .. }
+                if step_count.replace(step_count.get() + 1) < delay_step_count =>
+            {
+                return None;
+            }
+            _ => {}
+        }
+        body.filter(|_| peer == 1)
+    });
+    assert!(!fixture.repaired.is_empty(), "no repair with delay_step_count={delay_step_count}");
+}
+
+/// Open, see `journal/bug-slow-repair-response-is-discarded.md`.
+#[test]
+#[should_panic(expected = "no repair with delay_step_count=110")]
+fn repairs_from_a_single_holder_whose_first_response_takes_11_seconds() {
+    check_repair_with_slow_first_response(90);
+    check_repair_with_slow_first_response(110);
 }
 
 /// Peer 1 stops after two responses. Peer 2 sends one response per 1.7 s.
