@@ -1,5 +1,6 @@
 //! The threads on which the service judges submitted messages and other members' artifacts.
 //!
+//! Invariant: a submission gets its verdicts or `busy` within [`SCREENING_TIMEOUT`] plus one call.
 //! Memory: [`MAX_SCREENED_BYTES`] of messages plus one submission. The replica bounds the artifacts.
 
 use std::{
@@ -20,6 +21,8 @@ use crate::driver::{Notification, Notifier};
 
 /// Beyond it, submissions get busy replies.
 pub(super) const MAX_SCREENED_BYTES: usize = 8 << 20;
+/// Messages that are in no call by then get busy replies. It leaves time to repeat a call that has timed out.
+const SCREENING_TIMEOUT: Duration = Duration::from_secs(4);
 /// Queued submissions share one call until it has this size.
 const CALL_BYTES: usize = 1 << 20;
 /// Half of a gRPC service's timeout. The messages per call grow to the number that is expected to take this long.
@@ -31,11 +34,29 @@ const MIN_CALL_MESSAGES: usize = 16;
 pub(crate) struct Screening {
     pub token: u64,
     pub messages: Vec<Message>,
-    /// The reasons by index in `messages`. `None` unless the service has judged them.
-    pub rejections: Option<BTreeMap<usize, String>>,
+    /// The reasons by index in `messages`.
+    pub rejections: BTreeMap<usize, String>,
+    /// The length of the prefix of `messages` that the service has judged.
+    pub judged_count: usize,
+    /// No call with these messages starts from then on.
+    deadline: Instant,
 }
 
 impl Screening {
+    pub fn new(token: u64, messages: Vec<Message>, queued_at: Instant) -> Self {
+        Self {
+            token,
+            messages,
+            rejections: BTreeMap::new(),
+            judged_count: 0,
+            deadline: queued_at + SCREENING_TIMEOUT,
+        }
+    }
+
+    fn get_unjudged_messages(&self) -> &[Message] {
+        &self.messages[self.judged_count..]
+    }
+
     pub fn get_charged_bytes(&self) -> usize {
         crate::handle::get_charged_bytes(&self.messages)
     }
@@ -48,63 +69,93 @@ pub(super) fn start_admission(
 ) -> io::Result<mpsc::Sender<Screening>> {
     let (sender, receiver) = mpsc::channel::<Screening>();
     spawn_thread("service-admit", move || {
-        let mut message_limit = INITIAL_CALL_MESSAGES;
-        while let Ok(first) = receiver.recv() {
-            let mut messages = first.messages.clone();
-            let (mut size_bytes, mut screenings) = (first.get_charged_bytes(), vec![first]);
-            while size_bytes < CALL_BYTES
-                && messages.len() < message_limit
-                && let Ok(next) = receiver.try_recv()
+        let mut queue = ScreeningQueue::new();
+        loop {
+            if queue.screenings.is_empty() {
+                let Ok(screening) = receiver.recv() else { return };
+                queue.screenings.push(screening);
+            }
+            queue.screenings.extend(receiver.try_iter());
+            if let Err(error) = queue.run_call(Instant::now, |messages| application.admit_messages(messages))
             {
-                size_bytes += next.get_charged_bytes();
-                messages.extend_from_slice(&next.messages);
-                screenings.push(next);
+                lock(&progress.health).admission_failure = Some((Instant::now(), error.to_string()));
             }
-            match admit_in_calls(&messages, &mut message_limit, |call| application.admit_messages(call)) {
-                Ok(rejections) => assign_rejections(&mut screenings, &rejections),
-                Err(error) => {
-                    lock(&progress.health).admission_failure = Some((Instant::now(), error.to_string()))
-                }
+            let screenings = queue.take_finished_screenings(Instant::now());
+            if !screenings.is_empty() {
+                notifier.send_notification(Notification::Service(ServiceNotification::Screened(screenings)));
             }
-            notifier.send_notification(Notification::Service(ServiceNotification::Screened(screenings)));
         }
     })?;
     Ok(sender)
 }
 
-/// Passes at most `message_limit` messages to each call of `admit_messages`, and adapts that limit. Only a timeout
-/// lowers it, since smaller calls do not help a service whose latency is fixed.
-fn admit_in_calls(
-    messages: &[Message],
-    message_limit: &mut usize,
-    mut admit_messages: impl FnMut(&[Message]) -> Result<BTreeMap<usize, String>, ServiceError>,
-) -> Result<BTreeMap<usize, String>, ServiceError> {
-    let (mut rejections, mut start) = (BTreeMap::new(), 0);
-    while start < messages.len() {
-        let (count, started_at) = ((messages.len() - start).min(*message_limit), Instant::now());
-        match admit_messages(&messages[start..][..count]) {
-            Err(_) if count > MIN_CALL_MESSAGES && started_at.elapsed() >= TARGET_CALL_DURATION => {
-                *message_limit = MIN_CALL_MESSAGES;
-            }
-            result => {
-                let valid = result?.into_iter().filter(|(index, _)| *index < count);
-                rejections.extend(valid.map(|(index, reason)| (start + index, reason)));
-                start += count;
-                let target_count = count as f64 * TARGET_CALL_DURATION.div_duration_f64(started_at.elapsed());
-                *message_limit = (target_count as usize).max(*message_limit);
-            }
-        }
-    }
-    Ok(rejections)
+struct ScreeningQueue {
+    screenings: Vec<Screening>,
+    /// The messages per call. Only a timeout lowers it, since smaller calls do not help a service whose latency is fixed.
+    message_limit: usize,
 }
 
-fn assign_rejections(screenings: &mut [Screening], rejections: &BTreeMap<usize, String>) {
-    let mut start = 0;
-    for screening in screenings {
-        let end = start + screening.messages.len();
-        let own = rejections.range(start..end).map(|(index, reason)| (index - start, reason.clone()));
-        screening.rejections = Some(own.collect());
-        start = end;
+impl ScreeningQueue {
+    fn new() -> Self {
+        Self { screenings: Vec::new(), message_limit: INITIAL_CALL_MESSAGES }
+    }
+
+    /// Calls `admit_messages` for the screenings with the fewest unjudged messages, so that a bulk submission delays a
+    /// small one by at most one call.
+    fn run_call(
+        &mut self,
+        get_time: impl Fn() -> Instant,
+        admit_messages: impl FnOnce(&[Message]) -> Result<BTreeMap<usize, String>, ServiceError>,
+    ) -> Result<(), ServiceError> {
+        self.screenings.sort_by_key(|screening| screening.get_unjudged_messages().len());
+        let (mut messages, mut ranges, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        for unjudged in self.screenings.iter().map(Screening::get_unjudged_messages) {
+            if size_bytes >= CALL_BYTES || messages.len() == self.message_limit {
+                break;
+            }
+            let selected = &unjudged[..unjudged.len().min(self.message_limit - messages.len())];
+            size_bytes += crate::handle::get_charged_bytes(selected);
+            ranges.push(messages.len()..messages.len() + selected.len());
+            messages.extend_from_slice(selected);
+        }
+        let started_at = get_time();
+        let result = admit_messages(&messages);
+        let duration = get_time() - started_at;
+        match result {
+            Ok(rejections) => {
+                for (screening, range) in self.screenings.iter_mut().zip(ranges) {
+                    for (index, reason) in rejections.range(range.clone()) {
+                        screening
+                            .rejections
+                            .insert(screening.judged_count + index - range.start, reason.clone());
+                    }
+                    screening.judged_count += range.len();
+                }
+                // The next messages may cost more than these, so a call at most doubles.
+                let growth_factor = TARGET_CALL_DURATION.div_duration_f64(duration).min(2.0);
+                self.message_limit = self.message_limit.max((messages.len() as f64 * growth_factor) as usize);
+            }
+            Err(_) if messages.len() > MIN_CALL_MESSAGES && duration >= TARGET_CALL_DURATION => {
+                self.message_limit = MIN_CALL_MESSAGES;
+            }
+            Err(error) => {
+                self.screenings[..ranges.len()]
+                    .iter_mut()
+                    .for_each(|screening| screening.deadline = started_at);
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the screenings that are complete or past their deadline, in order of token.
+    fn take_finished_screenings(&mut self, now: Instant) -> Vec<Screening> {
+        let is_finished = |screening: &mut Screening| {
+            screening.get_unjudged_messages().is_empty() || now >= screening.deadline
+        };
+        let mut screenings: Vec<_> = self.screenings.extract_if(.., is_finished).collect();
+        screenings.sort_by_key(|screening| screening.token);
+        screenings
     }
 }
 
@@ -124,33 +175,111 @@ pub(super) fn start_validation(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
-    /// The service rejects each message whose index is a multiple of 7. Returns the result, and the size of each call.
-    fn screen_messages(max_timely_count: usize) -> (Option<Vec<usize>>, Vec<usize>) {
-        let create_message = |index| Message::new(Digest([0; 32]), b"nonce", index, b"payload").unwrap();
-        let (messages, mut call_sizes) = (Vec::from_iter((0..300).map(create_message)), Vec::new());
-        let mut message_limit = INITIAL_CALL_MESSAGES;
-        let result = admit_in_calls(&messages, &mut message_limit, |call| {
-            call_sizes.push(call.len());
-            let timeout_share = (call.len() as f64 / max_timely_count as f64).min(1.0);
-            std::thread::sleep(2 * TARGET_CALL_DURATION.mul_f64(timeout_share));
-            if call.len() > max_timely_count {
-                return Err("deadline has elapsed".into());
+    const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+    /// A queue and a service on a simulated clock. The check of a message takes 1 ms per payload byte, and rejects it
+    /// if its index in the submission is a multiple of 7.
+    struct Simulation {
+        queue: ScreeningQueue,
+        now: Cell<Instant>,
+        call_sizes: Vec<usize>,
+        failure_count: usize,
+    }
+
+    fn create_messages(costs_ms: &[usize]) -> Vec<Message> {
+        let create_message =
+            |(index, &cost_ms)| Message::new(Digest([0; 32]), b"nonce", index, &vec![0; cost_ms]).unwrap();
+        (0..).zip(costs_ms).map(create_message).collect()
+    }
+
+    impl Simulation {
+        fn new() -> Self {
+            Self {
+                queue: ScreeningQueue::new(),
+                now: Cell::new(Instant::now()),
+                call_sizes: Vec::new(),
+                failure_count: 0,
             }
-            let indexes = (0..call.len()).filter(|&index| call[index].get_expiry_ms().is_multiple_of(7));
-            Ok(indexes.chain([call.len()]).map(|index| (index, String::new())).collect())
-        });
-        (result.ok().map(|rejections| rejections.into_keys().collect()), call_sizes)
+        }
+
+        fn queue_messages(&mut self, token: u64, messages: Vec<Message>) {
+            self.queue.screenings.push(Screening::new(token, messages, self.now.get()));
+        }
+
+        fn run_call(&mut self) -> Vec<Screening> {
+            let admit_messages = |call: &[Message]| {
+                self.call_sizes.push(call.len());
+                let duration = Duration::from_millis(
+                    call.iter().map(|message| message.get_payload().len() as u64).sum(),
+                );
+                self.now.set(self.now.get() + duration.min(CALL_TIMEOUT));
+                if duration > CALL_TIMEOUT {
+                    return Err("deadline has elapsed".into());
+                }
+                let indexes = (0..call.len()).filter(|&index| call[index].get_expiry_ms().is_multiple_of(7));
+                Ok(indexes.chain([call.len()]).map(|index| (index, String::new())).collect())
+            };
+            self.failure_count +=
+                usize::from(self.queue.run_call(|| self.now.get(), admit_messages).is_err());
+            self.queue.take_finished_screenings(self.now.get())
+        }
+
+        fn drain_queue(&mut self) -> Vec<Screening> {
+            std::iter::from_fn(|| (!self.queue.screenings.is_empty()).then(|| self.run_call()))
+                .flatten()
+                .collect()
+        }
+
+        fn screen_messages(&mut self, messages: Vec<Message>) -> Screening {
+            self.queue_messages(0, messages);
+            self.drain_queue().remove(0)
+        }
     }
 
     #[test]
     fn submission_that_times_out_is_judged_in_smaller_calls() {
-        assert_eq!(screen_messages(200).0, Some(Vec::from_iter((0..300).step_by(7))));
+        let screening = Simulation::new().screen_messages(create_messages(&[10; 300]));
+        assert_eq!(screening.judged_count, 300);
+        assert_eq!(Vec::from_iter(screening.rejections.into_keys()), Vec::from_iter((0..300).step_by(7)));
     }
 
     #[test]
     fn service_fails_once_the_smallest_call_times_out() {
-        assert_eq!(screen_messages(0), (None, vec![INITIAL_CALL_MESSAGES, MIN_CALL_MESSAGES]));
+        let mut simulation = Simulation::new();
+        assert_eq!(simulation.screen_messages(create_messages(&[3_000; 300])).judged_count, 0);
+        assert_eq!(simulation.call_sizes, [INITIAL_CALL_MESSAGES, MIN_CALL_MESSAGES]);
+        assert_eq!(simulation.failure_count, 1);
+    }
+
+    #[test]
+    fn cheap_messages_before_costly_ones_cause_few_timeouts() {
+        let (mut simulation, mut messages) =
+            (Simulation::new(), create_messages(&[[0; 500], [10; 500]].concat()));
+        let started_at = simulation.now.get();
+        while !messages.is_empty() {
+            messages = simulation.screen_messages(messages).get_unjudged_messages().to_vec();
+            let duration = simulation.now.get() - started_at;
+            assert!(duration <= Duration::from_secs(5) + 2 * CALL_TIMEOUT, "checks of 5 s took {duration:?}");
+        }
+    }
+
+    #[test]
+    fn burst_delays_a_small_submission_by_one_call_and_ends_at_the_timeout() {
+        let mut simulation = Simulation::new();
+        let started_at = simulation.now.get();
+        (0..10).for_each(|index| simulation.queue_messages(1_000 * index, create_messages(&[5; 1_000])));
+        assert!(simulation.run_call().is_empty());
+        simulation.queue_messages(10_000, create_messages(&[0]));
+        let small = simulation.run_call().remove(0);
+        assert_eq!((small.token, small.judged_count, small.rejections.len()), (10_000, 1, 1));
+        let burst = simulation.drain_queue();
+        assert!(simulation.now.get() - started_at <= SCREENING_TIMEOUT + CALL_TIMEOUT);
+        assert!((800..1_000).contains(&burst[0].judged_count), "judged_count is {}", burst[0].judged_count);
+        assert!(burst[0].rejections.keys().copied().eq((0..burst[0].judged_count).step_by(7)));
+        assert_eq!((burst.len(), simulation.failure_count), (10, 0));
     }
 }

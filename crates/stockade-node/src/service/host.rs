@@ -297,7 +297,7 @@ impl ServiceHost {
 
     /// Passes a submission to the service, or refuses it at once if the service is not current.
     pub fn screen_messages(&mut self, token: u64, messages: Vec<Message>, api: &DriverHandle) {
-        let screening = Screening { token, messages, rejections: None };
+        let screening = Screening::new(token, messages, std::time::Instant::now());
         let has_room = |service: &&mut Attachment| {
             service.progress.find_outage().is_none() && service.screened_bytes <= MAX_SCREENED_BYTES
         };
@@ -330,11 +330,7 @@ impl ServiceHost {
             (ServiceNotification::Screened(screenings), Some(attachment)) => {
                 for screening in screenings {
                     attachment.screened_bytes -= screening.get_charged_bytes();
-                    let is_judged = screening.rejections.is_some();
-                    report_admissions(screening, api, |message| match is_judged {
-                        true => protocol.submit_message(now, message),
-                        false => BUSY,
-                    });
+                    report_admissions(screening, api, |message| protocol.submit_message(now, message));
                 }
             }
             (_, None) => {}
@@ -379,16 +375,18 @@ impl ServiceHost {
 }
 
 /// Reports the service's rejections, and the result of `admit_message` for each run of the other messages.
+/// A message that the service has not judged gets a busy reply.
 fn report_admissions(
     screening: Screening,
     api: &DriverHandle,
     mut admit_message: impl FnMut(Message) -> Admission,
 ) {
-    let (mut reasons, mut rejections) = (screening.rejections.unwrap_or_default(), Vec::new());
+    let (mut reasons, mut rejections) = (screening.rejections, Vec::new());
     let (mut token, mut admissions) = (screening.token, Vec::new());
     for (index, message) in screening.messages.into_iter().enumerate() {
         let Some(reason) = reasons.remove(&index) else {
-            admissions.push((message.get_id(), admit_message(message)));
+            let is_judged = index < screening.judged_count;
+            admissions.push((message.get_id(), if is_judged { admit_message(message) } else { BUSY }));
             continue;
         };
         if !admissions.is_empty() {

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import itertools
 import logging
+import sys
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,8 @@ from .state import MAX_QUERY_COUNT, MAX_RESULT_BYTES, State
 CHUNK_BYTES = 1 << 20
 # One each for the state, admission and a snapshot that is being read, and one for a replica that has restarted.
 THREAD_COUNT = 4 + MAX_QUERY_COUNT
+# Each SQLite call of a block releases the GIL, and then waits this long for a thread that runs Python code.
+GIL_SWITCH_INTERVAL_S = 1e-4
 
 
 def format_rejection(error: Exception) -> str:
@@ -116,6 +119,7 @@ def run_service(service: Service, socket_path: Path, database_path: Path) -> Non
     """Serve the replica whose `service.socket_path` is `socket_path`, until the process is interrupted or ended.
 
     The database is created if it does not exist. Deleting it resets the service, which the replica then refills.
+    It lowers `sys.getswitchinterval()`, so that a CPU-bound query does not starve the blocks.
     Raises `OSError` if another service process uses either path.
     """
     with lock_path(socket_path), lock_path(database_path):
@@ -123,6 +127,7 @@ def run_service(service: Service, socket_path: Path, database_path: Path) -> Non
 
 
 def serve_replica(service: Service, socket_path: Path, database_path: Path) -> None:
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     application, encode = Application(service, database_path), methodcaller("SerializeToString")
     unary = grpc.unary_unary_rpc_method_handler
     handlers: dict[str, grpc.RpcMethodHandler[Any, Any]] = {
