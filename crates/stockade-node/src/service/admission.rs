@@ -22,7 +22,7 @@ use crate::driver::{Notification, Notifier};
 /// Beyond it, submissions get busy replies.
 pub(super) const MAX_SCREENED_BYTES: usize = 8 << 20;
 /// Messages that are in no call by then get busy replies. It leaves time to repeat a call that has timed out.
-const SCREENING_TIMEOUT: Duration = Duration::from_secs(4);
+const SCREENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Queued submissions share one call until it has this size.
 const CALL_BYTES: usize = 1 << 20;
 /// Half of a gRPC service's timeout. The messages per call grow to the number that is expected to take this long.
@@ -271,14 +271,14 @@ mod tests {
     fn burst_delays_a_small_submission_by_one_call_and_ends_at_the_timeout() {
         let mut simulation = Simulation::new();
         let started_at = simulation.now.get();
-        (0..10).for_each(|index| simulation.queue_messages(1_000 * index, create_messages(&[5; 1_000])));
+        (0..10).for_each(|index| simulation.queue_messages(2_000 * index, create_messages(&[5; 2_000])));
         assert!(simulation.run_call().is_empty());
-        simulation.queue_messages(10_000, create_messages(&[0]));
+        simulation.queue_messages(20_000, create_messages(&[0]));
         let small = simulation.run_call().remove(0);
-        assert_eq!((small.token, small.judged_count, small.rejections.len()), (10_000, 1, 1));
+        assert_eq!((small.token, small.judged_count, small.rejections.len()), (20_000, 1, 1));
         let burst = simulation.drain_queue();
         assert!(simulation.now.get() - started_at <= SCREENING_TIMEOUT + CALL_TIMEOUT);
-        assert!((800..1_000).contains(&burst[0].judged_count), "judged_count is {}", burst[0].judged_count);
+        assert!((1_000..2_000).contains(&burst[0].judged_count), "judged_count is {}", burst[0].judged_count);
         assert!(burst[0].rejections.keys().copied().eq((0..burst[0].judged_count).step_by(7)));
         assert_eq!((burst.len(), simulation.failure_count), (10, 0));
     }
