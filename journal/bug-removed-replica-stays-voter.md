@@ -12,3 +12,5 @@ Found by a model tester of the operator's tools, on real processes without any f
 Two more designs were rejected without being built. The members' APIs serve the proof, but with TLS a replica has neither their authority nor a client certificate. Notices could carry it in parts, but that is a new
 unauthenticated transfer with a buffer per member, and the only gain is the cause that an unready replica reports.
 `replica_learns_of_its_removal_without_an_updated_group_file` is expected to fail.
+
+The prompt of [a later fix](bug-nonmember-serves-abandoned-messages.md) does not help. It only starts an exchange, which this replica's dials already do, and no notice can carry the epoch proof.

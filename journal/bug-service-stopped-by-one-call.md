@@ -13,3 +13,7 @@ read through their own connections, and a cancelled query's statements are inter
 
 **Test.** `test_one_payload_does_not_fail_the_call`, `test_query_delays_no_block_and_ends_when_it_is_cancelled` and
 `test_blocks_are_applied_while_a_snapshot_is_read`.
+
+**A query that runs Python code.** A model tester of the connectors made every service `lagging` with one query of 15 s of CPU time. It cannot be interrupted, and each SQLite call of a block waited 5 ms for the GIL.
+`run_service` now sets the switch interval to 0.1 ms. In the tester's case, 0 instead of 57 of 300 samples are `lagging`. The cost is more thread switches while two threads run Python code.
+Test: `test_block_regains_the_gil_from_a_cpu_bound_query`.

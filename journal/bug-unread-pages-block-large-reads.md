@@ -11,6 +11,19 @@ Evicting the page instead would have needed a repeatable encoding of every unary
 
 **Test.** `client_reads_a_large_message_beside_unread_pages_of_other_clients` and `unread_page_is_kept_while_no_request_is_refused`. On real processes, the fifth client gets its messages after 8.4 s, instead of none in 40 s.
 
-**Open.** Four clients that read slowly, or request the page again, still hold that room. A replica cannot tell them from correct clients on slow links, so it would have to send a message without holding it in memory.
-Expected failure: `client_reads_a_large_message_beside_slowly_read_pages_of_other_clients`.
-A model tester of the connectors measured 254 s beside four readers at 10 kB/s. Under 66b9789 the socket buffers took those pages. A minimum rate was not built, since five slow readers would then close each other's connections without end.
+## Slowly read pages
+
+A model tester of the connectors waited 254 s beside four readers at 10 kB/s, where 66b9789 answered at once.
+
+**Cause.** `check_shared_room` admits a page only if it fits outside the reserve, and a page stayed charged whole until its last byte. 66b9789 let a page exceed that room: it served a client beside five such readers,
+and none beside eight. Its socket buffers held only 400 kB of each page, so `TCP_NOTSENT_LOWAT` is not the cause. The check stays, since it keeps the reserve for small responses.
+
+**Fix.** Each chunk of 64 KiB has its own allocation and charge, which end when it is written.
+
+**Cost.** One more copy of each response above 64 KiB. Both copies exist only within one poll.
+
+**Test.** `client_reads_a_large_message_beside_slowly_read_pages_of_other_clients`. On real processes the wait is 8 to 9 s after four, five or eight such requests.
+
+**Open.** New slow requests can take the room as it is released. A replica cannot tell them from correct clients on slow links, so it would have to send a message without holding it in memory.
+A minimum rate was not built, since five slow readers would then close each other's connections without end.
+Expected failure: `client_reads_a_large_message_while_unsent_pages_of_others_fill_the_limit`.

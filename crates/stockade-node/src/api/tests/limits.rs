@@ -343,6 +343,20 @@ async fn client_reads_a_large_message_beside_slowly_read_pages_of_other_clients(
 }
 
 #[tokio::test]
+#[should_panic(expected = "the unsent part of a page blocks the read of another client")]
+async fn client_reads_a_large_message_while_unsent_pages_of_others_fill_the_limit() {
+    let server =
+        start_server_with_largest_message(ApiConfig { max_unsent_bytes: 4 << 20, ..ApiConfig::default() })
+            .await;
+    let slow_connection = server.send_request(2, READ_FIRST_MESSAGE, "").await;
+    socket2::SockRef::from(&slow_connection).set_recv_buffer_size(64 << 10).unwrap();
+    slow_connection.peek(&mut [0]).await.unwrap();
+    let (status, _) = server.call_json(READ_FIRST_MESSAGE, "").await;
+    assert_ne!(status, 429, "the unsent part of a page blocks the read of another client");
+    assert_eq!(status, 200);
+}
+
+#[tokio::test]
 async fn queued_reads_end_as_unavailable_while_storage_lacks_a_delivered_block() {
     let server = TestServer::start(ApiConfig::default());
     assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
