@@ -20,4 +20,5 @@ replica that counts as caught up until the first delivery after a restore, and w
 
 **Tests.** `uncertified_block_below_a_restored_snapshot_yields_no_receipt` and
 `admitted_message_is_not_pending_if_a_restored_snapshot_may_cover_it` fail without the fix. They use the API server and storage with
-a mock protocol. Neither case was reproduced on real processes.
+a mock protocol. The second case also showed on four processes, with `retention_s = 1` and 64 blocks per snapshot: a member whose incoming
+packets were dropped for 5 s said `pending` of a message that another had confirmed. It now says `pruned`. The first case was not run on processes.
