@@ -122,12 +122,17 @@ fn read_description(directory: &Path) -> Result<Description, RecoveryError> {
     }
 }
 
+/// Omits a batch above the block's cut. A log would keep it as pending, and complete a later, unverified block with it.
 pub(crate) fn read_intact_batches(reader: &Reader, block: &FinalBlock) -> Vec<Arc<Batch>> {
     let read_batch = |index| {
         let encoding = reader.read_batches(block.header.height, index..index + 1)?.pop()?;
         Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)
     };
-    (0..block.batches.len()).filter_map(read_batch).collect()
+    let is_in_cut = |batch: &Arc<Batch>| {
+        (block.header.cut.iter())
+            .any(|tip| tip.lane == batch.header.lane && batch.header.sequence <= tip.sequence)
+    };
+    (0..block.batches.len()).filter_map(read_batch).filter(is_in_cut).collect()
 }
 
 impl Backup {
@@ -255,14 +260,19 @@ impl Backup {
             .ok_or(ReadError::Damaged { height })
     }
 
-    /// Returns the state after the newest certified block.
-    pub(crate) fn replay_certified_blocks(&self) -> Result<ChainState, RecoveryError> {
-        let (genesis, height) = (self.epochs.get_genesis(), self.get_certified_height());
+    /// Returns the state that the checkpoint and the readable blocks up to `height` yield.
+    pub(crate) fn replay_from_checkpoint(&self, height: u64) -> Result<ChainState, RecoveryError> {
         let first_height =
             self.recovered.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height.max(1));
         let blocks = (first_height..=height).map_while(|height| self.read_block(height).ok());
-        let state = ChainState::replay(genesis, &self.recovered, blocks)
-            .map_err(|cause| self.report_invalid(height, cause))?;
+        ChainState::replay(self.epochs.get_genesis(), &self.recovered, blocks)
+            .map_err(|cause| self.report_invalid(height, cause))
+    }
+
+    /// Returns the state after the newest certified block.
+    pub(crate) fn replay_certified_blocks(&self) -> Result<ChainState, RecoveryError> {
+        let (genesis, height) = (self.epochs.get_genesis(), self.get_certified_height());
+        let state = self.replay_from_checkpoint(height)?;
         let expected_summary: Digest = match height {
             0 => genesis.group_id,
             _ => self

@@ -55,6 +55,13 @@ impl ChainState {
         Ok(state)
     }
 
+    /// Compares the ledger states, the live messages and the governance states.
+    pub fn is_equal_to(&self, other: &Self) -> bool {
+        self.ledger.get_state() == other.ledger.get_state()
+            && self.ledger.has_same_live_messages(&other.ledger)
+            && self.governance == other.governance
+    }
+
     /// Replays the next final block, or adds the live messages of an earlier one.
     pub fn replay_block(&mut self, block: &FinalBlock) -> Result<(), String> {
         let head = self.ledger.get_head();

@@ -11,6 +11,7 @@ use stockade_types::{Checkpoint, DeliverySummary, LogRecord, RECOVERY_VIEW, Reco
 
 use crate::{
     Backup, RecoveryError,
+    combined_log::CombinedLog,
     locked_disk::{LockedDisk, list_block_records},
     verification::UsableSnapshot,
 };
@@ -49,31 +50,15 @@ pub(crate) fn stage_blocks(
     first_summary: Option<DeliverySummary>,
     last_height: u64,
 ) -> Result<(), RecoveryError> {
-    let starts =
-        sources.iter().map(|source| (source.reader.get_first_height(), source.reader.get_first_index()));
-    let (first_height, first_index) = first_summary
-        .map(|summary| (summary.height, summary.first_index))
-        .or(starts.min())
+    let log = CombinedLog::new(sources);
+    let first_height = (first_summary.map(|summary| summary.height))
+        .or(sources.iter().map(|source| source.reader.get_first_height()).min())
         .expect("the caller passes a source");
-    let read_block = |height| {
-        let read_copies = || sources.iter().filter_map(|source| source.read_whole_block(height).ok());
-        let whole_block =
-            read_copies().find(|(block, _)| !block.is_unconfirmed()).or_else(|| read_copies().next());
-        let block =
-            whole_block.or_else(|| sources.iter().find_map(|source| source.read_intact_parts(height).ok()));
-        let (mut block, batches) = block?;
-        if block.certificate.is_none() {
-            let copies = sources.iter().filter_map(|source| {
-                source.read_block(height).ok().filter(|_| height <= source.certified_height)
-            });
-            if let Some(certificate) =
-                copies.filter(|copy| copy.summary == block.summary).find_map(|copy| copy.certificate.clone())
-            {
-                Arc::make_mut(&mut block).certificate = Some(certificate);
-            }
-        }
-        Some(list_block_records((block, batches)).collect())
-    };
+    // Without its first record, a source's `first_index` is unverified, and must not hide the messages of another.
+    let lowest_index = sources.iter().map(|source| source.reader.get_first_index()).fold(u64::MAX, u64::min);
+    let first_index =
+        log.read_block(first_height).map_or(lowest_index, |(block, _)| block.summary.first_index);
+    let read_block = |height| Some(list_block_records(log.read_block(height)?).collect());
     let read_records = |height| {
         let block = (height >= first_height).then(|| read_block(height));
         let checkpoint = checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
@@ -125,7 +110,11 @@ pub(crate) fn import_backup(
     let last_height = backup.get_certified_height().max(backup.reader.get_first_height() - 1);
     let first_summary =
         retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
-    stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), first_summary, last_height)?;
+    let checkpoint = match backup.verify()?.replacement_snapshot {
+        Some(snapshot) => Some(snapshot.read_checkpoint()?.into()),
+        None => backup.recovered.checkpoint.clone(),
+    };
+    stage_blocks(&import, &[backup], checkpoint, first_summary, last_height)?;
     backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;

@@ -11,6 +11,7 @@
 
 mod backup;
 mod chain_state;
+mod combined_log;
 mod document;
 mod error;
 mod executor;

@@ -33,8 +33,8 @@ pub struct LocalMember {
     pub storage: StorageConfig,
     /// The member's `snapshots.retention_s`, which permits the removal of old blocks from its log.
     pub retention_s: Option<u64>,
-    /// Whether the member has a `service.socket_path`. Its data directory shows an embedded service.
-    pub has_service: bool,
+    /// Whether the member runs a service. `None` if unknown, since no configuration shows an embedded one.
+    pub has_service: Option<bool>,
     /// The epochs of the member's group file.
     pub known_epochs: EpochChain,
     /// The time of the member's host, in milliseconds since the Unix epoch.
@@ -248,8 +248,15 @@ pub fn apply_plan(
     let mut missing_heights = reader.get_final_height() + 1..=base_height;
     let report = backup.verify()?;
     // Without a snapshot of its state, a service must replay every block above its height.
-    let has_service = member.has_service || disk.directory.join(EMBEDDED_SERVICE_FILE).exists();
-    let needs_replay = has_service && report.find_service_snapshot_height().is_none();
+    let has_service =
+        disk.directory.join(EMBEDDED_SERVICE_FILE).exists().then_some(true).or(member.has_service);
+    let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());
+    // An unknown service needs no consideration if the backup lacks the next block anyway.
+    let may_need_replay = has_service.unwrap_or(backup_first_height <= stored_height + 1)
+        && report.find_service_snapshot_height().is_none();
+    let (log_bytes, headroom_bytes) =
+        (backup.reader.get_used_bytes(), reader.get_disk_usage().headroom_bytes);
+    let needs_replay = may_need_replay && has_service.unwrap_or(log_bytes <= headroom_bytes);
     let retention_s = member.retention_s.filter(|_| !needs_replay);
     // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
     let first_retained_summary =
@@ -259,7 +266,13 @@ pub fn apply_plan(
         || first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1)
         || has_records_above(recovered, shared_height)
         || missing_heights.any(|height| backup.read_block(height).is_err());
-    let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());
+    if let Some(summary) = first_retained_summary.filter(|_| may_need_replay && replaces_blocks) {
+        return Err(RecoveryError::UnknownService {
+            first_retained_height: summary.height,
+            log_bytes,
+            headroom_bytes,
+        });
+    }
     let omitted_heights = first_height..=stored_height.min(backup_first_height - 1);
     if replaces_blocks && member.retention_s.is_none() && !omitted_heights.is_empty() {
         return Err(RecoveryError::OmittedHistory { directory: disk.directory, heights: omitted_heights });

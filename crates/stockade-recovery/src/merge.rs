@@ -11,6 +11,7 @@ use stockade_types::{EpochChain, PublicKey};
 use crate::{
     Backup, BackupReport, RecoveryError,
     backup::{check_output_directory, write_description},
+    combined_log::{CombinedLog, rank_damage},
     import::stage_blocks,
     plan::select_backup,
     verification::UsableSnapshot,
@@ -55,6 +56,13 @@ pub fn merge_backups(
             || reports[0].lacks_confirmed_record(report)
             || report.unsyncable_block_count < reports[0].unsyncable_block_count
     });
+    // A range of damaged heights includes the intact blocks below a damaged one that have no certificate.
+    let log = CombinedLog::new(&sources);
+    let has_omission = has_omission
+        || reports[0].list_missing_heights().filter(|&height| height >= first_height).any(|height| {
+            rank_damage(log.read_block(height).as_ref())
+                < rank_damage(longest.read_intact_parts(height).ok().as_ref())
+        });
     let is_confirmed = |snapshot: &UsableSnapshot| longest.is_snapshot_confirmed(snapshot, &reports);
     let has_confirmed_state = |report: &BackupReport| {
         let heights = report.first_height - 1..=report.certified_height;

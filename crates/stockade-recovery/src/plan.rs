@@ -7,6 +7,7 @@ use stockade_types::{Change, Digest, EpochChain, RecoveryId, ReplicaId, Signatur
 
 use crate::{
     Backup, RecoveryError,
+    combined_log::rank_damage,
     document::{DocumentFormat, read_document, write_document},
     tail::{Candidates, StoredTail},
 };
@@ -73,12 +74,16 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
     for backup in backups {
         let report = backup.verify()?;
         let missing_count = report.list_missing_heights().count();
+        let damage_rank: u64 =
+            (report.list_missing_heights().filter(|&height| height >= report.first_height))
+                .map(|height| rank_damage(backup.read_intact_parts(height).ok().as_ref()))
+                .sum();
         ranked_backups.push((
             (
                 Reverse(report.certified_height),
                 !report.is_state_replayed,
                 report.lacks_snapshot,
-                missing_count,
+                (missing_count, damage_rank + (report.first_height - 1) * rank_damage(None)),
                 report.unsyncable_block_count,
                 backup.find_unappliable_height()?.is_some(),
                 backup.keeps_unconfirmed_snapshot(backups)?,

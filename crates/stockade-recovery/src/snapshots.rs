@@ -89,6 +89,7 @@ pub fn delete_snapshots_above(data_directory: &Path, max_height: u64) -> Result<
 }
 
 /// A snapshot whose chunks match its manifest.
+#[derive(Clone, Debug)]
 pub struct IntactSnapshot {
     pub manifest: SnapshotManifest,
     pub manifest_path: PathBuf,

@@ -2,7 +2,8 @@
 //!
 //! Invariant: the state that a restored replica derives from its checkpoint equals the state that the certified blocks
 //! yield from the genesis and from each usable snapshot, or else it is reported as unverified.
-//! Memory: two deduplication tables and [`MAX_EXECUTED_BLOCKS`] records.
+//! New damage can stop a start's replay at any height, so an imported checkpoint is also verified at its own height.
+//! Memory: three deduplication tables and [`MAX_EXECUTED_BLOCKS`] records.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -29,17 +30,19 @@ impl Backup {
     /// Compares `state`, which is that of the certified height, with independent replays. It is unverified if no replay
     /// reaches that height without a record up to `damaged_height`. That is the newest damaged block, or 0. The record of
     /// such a block can be readable, but its expiries and governance records are unchecked.
-    pub(crate) fn check_derived_state(
+    /// Also returns the certified snapshot from which the state was verified, unless the genesis sufficed.
+    pub(crate) fn check_derived_state<'a>(
         &self,
         state: &ChainState,
-        snapshots: &[IntactSnapshot],
+        snapshots: &'a [IntactSnapshot],
         damaged_height: u64,
         executed_blocks: &mut ExecutedBlocks,
-    ) -> Result<StateCheck, RecoveryError> {
+    ) -> Result<(StateCheck, Option<&'a IntactSnapshot>), RecoveryError> {
         let is_verified = self.reader.get_first_height() == 1
             && self.compare_replay(state, None, (damaged_height == 0).then_some(executed_blocks))?
             && damaged_height == 0;
         let mut result = if is_verified { StateCheck::Verified } else { StateCheck::Unverified };
+        let mut start_snapshot = None;
         for snapshot in snapshots {
             let check = match self.is_snapshot_certified(snapshot) {
                 true => StateCheck::Verified,
@@ -52,9 +55,23 @@ impl Backup {
             let start = Some(snapshot.read_checkpoint()?);
             if self.compare_replay(state, start, is_decisive.then_some(executed_blocks))? && is_decisive {
                 result = check;
+                start_snapshot = (check == StateCheck::Verified).then_some(snapshot);
             }
         }
-        Ok(result)
+        Ok((result, start_snapshot))
+    }
+
+    /// Fails if `expected` is at the checkpoint's height, and differs from the state that a start derives from the checkpoint.
+    fn compare_checkpoint(&self, expected: &ChainState) -> Result<(), RecoveryError> {
+        let height = expected.ledger.get_head().height;
+        if self.recovered.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.height == height)
+            && !expected.is_equal_to(&self.replay_from_checkpoint(height)?)
+        {
+            return Err(
+                self.report_invalid(height, "its checkpoint differs from the state that its blocks yield")
+            );
+        }
+        Ok(())
     }
 
     /// With `executed_blocks`, it executes every block, because a backup's member can also have falsified a record that
@@ -79,6 +96,9 @@ impl Backup {
                 expected.replay_block(&block).map_err(report_invalid)?;
                 continue;
             }
+            if executed_blocks.is_some() {
+                self.compare_checkpoint(&expected)?;
+            }
             let executed = self.execute_stored_block(&mut expected, &mut Candidates::default());
             let Some((executed, _)) = executed else { return Ok(false) };
             expected.apply_governance(&executed).map_err(|error| report_invalid(error.to_string()))?;
@@ -96,9 +116,7 @@ impl Backup {
                 }
             }
         }
-        let is_equal = expected.ledger.get_state() == state.ledger.get_state()
-            && expected.ledger.has_same_live_messages(&state.ledger)
-            && expected.governance == state.governance;
+        let is_equal = expected.is_equal_to(state);
         if is_equal || expected.ledger.get_head().height < height {
             return Ok(is_equal);
         }

@@ -74,6 +74,9 @@ pub struct BackupReport {
     pub(crate) unproven_heights: Arc<BTreeSet<u64>>,
     #[serde(skip)]
     pub(crate) usable_snapshots: Vec<UsableSnapshot>,
+    /// The certified snapshot that replaces the checkpoint in an import, because no verified replay starts below the checkpoint.
+    #[serde(skip)]
+    pub(crate) replacement_snapshot: Option<IntactSnapshot>,
     #[serde(skip)]
     pub(crate) executed_blocks: ExecutedBlocks,
     /// The intact blocks whose records are unconfirmed, and have no replacement in `executed_blocks`.
@@ -364,6 +367,16 @@ impl Backup {
             add_damage(certified_height + 1..=self.reader.get_stored_height());
         }
         let unproven_heights = self.verify_damaged_blocks(&damaged_heights)?;
+        let proven_heights =
+            (first_height..=certified_height).filter(|height| !unproven_heights.contains(height));
+        let next_block = proven_heights.filter_map(|height| self.read_block(height).ok()).next();
+        if let Some(next) =
+            next_block.map(|block| block.summary).filter(|next| next.first_index < first_index)
+        {
+            let cause =
+                format!("the log has first_index {first_index}, but this block has {}", next.first_index);
+            return Err(self.report_invalid(next.height, cause));
+        }
         let stored_snapshots = verify_snapshots(&self.directory)?;
         let (mut snapshot_heights, mut damaged_snapshot_heights) = (Vec::new(), Vec::new());
         for (height, snapshot) in &stored_snapshots {
@@ -390,8 +403,12 @@ impl Backup {
             .retain(|snapshot| (first_height - 1..=certified_height).contains(&snapshot.manifest.height));
         let state = self.replay_certified_blocks()?;
         let mut executed_blocks = ExecutedBlocks::new();
-        let state_check =
+        let (state_check, start_snapshot) =
             self.check_derived_state(&state, &snapshots, damaged_height, &mut executed_blocks)?;
+        let checkpoint_height =
+            self.recovered.checkpoint.as_ref().map_or(u64::MAX, |checkpoint| checkpoint.height);
+        let replacement_snapshot =
+            start_snapshot.filter(|snapshot| snapshot.manifest.height > checkpoint_height);
         // The log's prefix of unconfirmed records must have no gap.
         executed_blocks.retain(|&height, _| height > first_confirmed_height);
         unconfirmed_heights.retain(|height| !executed_blocks.contains_key(height));
@@ -414,6 +431,7 @@ impl Backup {
             is_state_replayed: state_check != StateCheck::Unverified,
             unproven_heights: unproven_heights.into(),
             usable_snapshots,
+            replacement_snapshot: replacement_snapshot.cloned(),
             executed_blocks,
             unconfirmed_heights: unconfirmed_heights.into(),
             damaged_snapshot_heights,

@@ -124,8 +124,12 @@ impl Shared {
         Ok(Self { config, blocks, ids, space, on_event })
     }
 
+    fn get_used_bytes(&self) -> u64 {
+        self.blocks.get_used_bytes() + self.ids.get_used_bytes()
+    }
+
     fn update_space(&self) {
-        let used_bytes = self.blocks.get_used_bytes() + self.ids.get_used_bytes();
+        let used_bytes = self.get_used_bytes();
         self.space.update_usage(used_bytes, self.blocks.disk.is_full.load(Ordering::Relaxed), &self.on_event);
     }
 }

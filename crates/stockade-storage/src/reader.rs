@@ -108,6 +108,11 @@ impl Reader {
         self.shared.blocks.disk.check_reads()
     }
 
+    /// Returns the size of the log and its indexes. Unlike [`Self::get_disk_usage`], it also works for a read-only copy.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.shared.get_used_bytes()
+    }
+
     /// Returns the usage as of the last measurement, which is repeated four times per second.
     pub fn get_disk_usage(&self) -> DiskUsage {
         self.shared.space.get_usage()

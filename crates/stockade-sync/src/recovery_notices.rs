@@ -7,6 +7,8 @@
 //! signed for that very block and for the newest known recovery. A replayed signature is thus true or invalid.
 //! Memory: one statement and its signers.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     Digest, EpochChain, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Statement, encode,
@@ -73,12 +75,10 @@ enum Notice {
 
 const PROMPT_PADDING_BYTES: usize = 82;
 
-/// Returns the notice that asks a replica for its query, and the peer addresses at which the newest consecutive
-/// recoveries of `epochs` have left a key that the members do not dial. There are at most [`MAX_MEMBERS`].
+/// Returns the notice that asks a replica for its query, and the distinct peer addresses at which the recoveries of
+/// `epochs` have left a key that the members do not dial. Only the newest [`MAX_MEMBERS`] are returned.
 pub fn create_recovery_prompt(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
-    let proofs = (epochs.get_proofs().iter().rev())
-        .skip_while(|proof| !proof.closing_header.is_of_recovery())
-        .take_while(|proof| proof.closing_header.is_of_recovery());
+    let proofs = epochs.get_proofs().iter().rev().filter(|proof| proof.closing_header.is_of_recovery());
     let dropped_members = proofs.flat_map(|proof| {
         let closed = epochs.get_membership(proof.closing_header.epoch);
         closed.into_iter().flat_map(|closed| &closed.epoch.members).filter(|member| {
@@ -88,7 +88,9 @@ pub fn create_recovery_prompt(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
         })
     });
     let prompt = Notice::Prompt { group_id: epochs.get_group_id(), padding: [0; PROMPT_PADDING_BYTES] };
-    (encode(&prompt), dropped_members.map(|member| member.peer_address.as_str()).take(MAX_MEMBERS).collect())
+    let mut seen_addresses = BTreeSet::new();
+    let addresses = dropped_members.map(|member| member.peer_address.as_str());
+    (encode(&prompt), addresses.filter(|&address| seen_addresses.insert(address)).take(MAX_MEMBERS).collect())
 }
 
 #[derive(Debug, Default)]

@@ -90,7 +90,7 @@ pub fn load_member(config_path: &Path) -> anyhow::Result<(NodeConfig, LocalMembe
     let storage = config.to_storage_config(key.get_public_key());
     let clock_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let retention_s = config.snapshots.retention_s;
-    let has_service = config.service.socket_path.is_some();
+    let has_service = config.service.socket_path.is_some().then_some(true);
     let member = LocalMember {
         replica: config.replica,
         key,

@@ -94,6 +94,9 @@ enum RecoveryCommand {
         config: PathBuf,
         #[command(flatten)]
         options: PlanOptions,
+        /// Whether this member embeds a service; needed only if the whole log exceeds its space and no snapshot has service state
+        #[arg(long, value_name = "BOOL")]
+        embedded_service: Option<bool>,
     },
 }
 
@@ -409,8 +412,13 @@ async fn find_listener(addresses: impl Iterator<Item = &String>, timeout: Durati
     connections.join_all().await.into_iter().flatten().flatten().next()
 }
 
-fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
-    let (config, member) = load_member(config_path)?;
+fn run_apply(
+    config_path: &Path,
+    options: &PlanOptions,
+    has_embedded_service: Option<bool>,
+) -> anyhow::Result<()> {
+    let (config, mut member) = load_member(config_path)?;
+    member.has_service = member.has_service.or(has_embedded_service);
     let (backup, recovery) = options.resume_recovery(&member.known_epochs)?;
     let damage = describe_damage(&backup.verify()?);
     let outcome = apply_plan(&recovery, &backup, &member)?;
@@ -494,6 +502,8 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
             recovery.get_plan().write_to(&options.plan)?;
             print_recovery(&recovery, options.format)
         }
-        RecoveryCommand::Apply { config, options } => run_apply(&config, &options),
+        RecoveryCommand::Apply { config, options, embedded_service } => {
+            run_apply(&config, &options, embedded_service)
+        }
     }
 }

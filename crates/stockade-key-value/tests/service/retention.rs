@@ -166,7 +166,7 @@ fn recover_without_snapshots(group: &Group, kept_count: usize) {
             storage: config.to_storage_config(key.get_public_key()),
             key,
             retention_s: config.snapshots.retention_s,
-            has_service: false,
+            has_service: None,
             known_epochs,
             clock_ms: std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
         }

@@ -249,7 +249,7 @@ impl Fixture {
         let storage = StorageConfig::new(directory, known_epochs.get_group_id(), key.get_public_key());
         let storage = StorageConfig { reserve_bytes: 0, segment_bytes: 1 << 20, ..storage };
         LocalMember {
-            has_service: false,
+            has_service: Some(false),
             replica: ReplicaId::from_index(index),
             key,
             storage,

@@ -377,9 +377,26 @@ fn refuses_a_forged_record_whose_batch_is_damaged() {
     assert!(matches!(result, Err(RecoveryError::InvalidBackup { height: 2, .. })), "{result:?}");
 }
 
-/// Open, see `journal/bug-restore-copies-unverified-records.md`.
 #[test]
-#[should_panic(expected = "the start uses the edited checkpoint")]
+fn replaces_a_checkpoint_below_every_snapshot_of_a_pruned_backup() {
+    for (checkpoint_height, expected_height) in [(3, 5), (5, 5), (6, 6)] {
+        let fixture = Fixture::new();
+        let (chain, storage) = (fixture.build_expiring_chain(8), fixture.get_member(1).storage);
+        let directory = fixture.write_pruned_disk(0, &chain, checkpoint_height).directory;
+        for height in [5, 7] {
+            fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..height]), 2);
+        }
+        restore_backup(&fixture.open_backup(0), &storage).unwrap();
+        create_backup(&storage, &fixture.get_backup_directory(1)).unwrap();
+        let restored = fixture.open_backup(1);
+        let report = restored.verify().unwrap();
+        assert_eq!(restored.recovered.checkpoint.unwrap().height, expected_height);
+        assert_eq!((report.first_height, report.certified_height), (checkpoint_height as u64, 8));
+        assert!(report.is_state_verified, "{report:?}");
+    }
+}
+
+#[test]
 fn starts_from_no_checkpoint_whose_edit_has_expired_at_the_end_of_the_backup() {
     let fixture = Fixture::new();
     let (chain, storage) = (fixture.build_expiring_chain(4), fixture.get_member(1).storage);
@@ -432,4 +449,44 @@ fn reports_removed_certificates_and_takes_them_from_another_backup() {
     backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
     let backup = fixture.plan_recovery(&backups, 0).1;
     assert_eq!((backup.get_certified_height(), count_blocks(backup)), (1_026, 0));
+}
+
+#[test]
+fn completes_no_damaged_block_with_a_batch_of_an_earlier_record() {
+    let fixture = Fixture::new();
+    let mut chain = fixture.build_expiring_chain(8);
+    let later_batch = chain[3].batches[0].clone();
+    let mut record = chain[2].block.to_unconfirmed();
+    record.batches.extend([later_batch.to_tip(), LaneTip { lane: LaneId(2), ..later_batch.to_tip() }]);
+    chain[2].block = record.into();
+    chain[2].batches.push(later_batch);
+    let checkpoint =
+        LogRecord::Checkpoint(fixture.create_checkpoint(&fixture.build_expiring_chain(8)).into());
+    let backup = fixture.write_disk(0, [list_records(&chain, &[]), vec![checkpoint]].concat(), None);
+    let storage = fixture.get_member(1).storage;
+    restore_trusted_backup(&backup, &storage).unwrap();
+    let reader = stockade_storage::open(&storage, drop).unwrap().reader;
+    assert!(backup.reader.read_batches(3, 1..2).is_some());
+    assert!(reader.read_batches(3, 1..2).is_none_or(|batches| batches.is_empty()));
+}
+
+#[test]
+fn refuses_a_first_index_above_that_of_the_block_after_a_damaged_first_record() {
+    for (first_index, is_valid) in [(2, true), (7, false)] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(8);
+        let writer = stockade_storage::open(&fixture.get_member(0).storage, drop).unwrap().writer;
+        writer.install_checkpoint(fixture.create_checkpoint(&chain[..3]).into(), Vec::new(), first_index);
+        list_records(&chain[2..], &[]).into_iter().for_each(|record| writer.append(record));
+        drop(writer);
+        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+        damage_pattern(
+            &fixture.write_disk(0, vec![checkpoint], None).directory,
+            &encode(&chain[2].block.summary),
+        );
+        match fixture.open_backup(0).verify() {
+            Err(RecoveryError::InvalidBackup { height: 4, .. }) => assert!(!is_valid),
+            result => assert!(is_valid && result.is_ok(), "{result:?}"),
+        }
+    }
 }

@@ -348,6 +348,15 @@ enum Service {
 
 /// Returns what a member at `stored_height` stores after a recovery from an archive of 10 blocks.
 fn recover_lagging_service(service: Service, stored_height: usize, has_service_state: bool) -> BackupReport {
+    recover_configured_member(service, stored_height, has_service_state, |_| {}).unwrap()
+}
+
+fn recover_configured_member(
+    service: Service,
+    stored_height: usize,
+    has_service_state: bool,
+    configure_member: impl FnOnce(&mut LocalMember),
+) -> Result<BackupReport, RecoveryError> {
     let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
     let chain = fixture.build_expiring_chain(10);
     let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
@@ -358,8 +367,9 @@ fn recover_lagging_service(service: Service, stored_height: usize, has_service_s
         let path = if has_service_state { append_service_state(&path, b"state") } else { path };
         fixture.confirm_snapshot(&path);
     }
-    let has_service = service == Service::Socket;
-    let member = LocalMember { retention_s: Some(0), has_service, ..fixture.get_member(2) };
+    let has_service = (service == Service::Socket).then_some(true);
+    let mut member = LocalMember { retention_s: Some(0), has_service, ..fixture.get_member(2) };
+    configure_member(&mut member);
     if stored_height > 0 {
         fixture.write_disk(2, list_records(&chain[..stored_height], &[]), None);
         if service == Service::Embedded {
@@ -370,9 +380,70 @@ fn recover_lagging_service(service: Service, stored_height: usize, has_service_s
     let backups = [fixture.open_backup(0)];
     let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-    assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
+    assert_eq!(apply_plan(&recovery, backup, &member)?, ApplyOutcome::Recovered);
     create_backup(&member.storage, &fixture.get_backup_directory(6)).unwrap();
-    fixture.open_backup(6).verify().unwrap()
+    fixture.open_backup(6).verify()
+}
+
+#[test]
+fn refuses_to_omit_blocks_for_lack_of_space_unless_the_service_is_known() {
+    for stored_height in [0, 2] {
+        let recover_member = |has_service, has_service_state| {
+            let result = recover_configured_member(
+                Service::EmbeddedWithoutMarker,
+                stored_height,
+                has_service_state,
+                |member| {
+                    (member.has_service, member.storage.max_disk_bytes) = (has_service, 4_000);
+                },
+            );
+            result.map(|report| report.first_height)
+        };
+        let result = recover_member(None, false);
+        assert!(
+            matches!(result, Err(RecoveryError::UnknownService { first_retained_height: 7, .. })),
+            "{result:?}"
+        );
+        assert_eq!(recover_member(Some(true), false).unwrap(), 1);
+        assert_eq!(recover_member(Some(false), false).unwrap(), 7);
+        assert_eq!(recover_member(None, true).unwrap(), 7);
+    }
+}
+
+#[test]
+fn merges_backups_with_different_damage_between_two_certificates() {
+    for case @ (has_damaged_records, has_common_damage) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let fixture = Fixture::new();
+        let mut chain = fixture.build_expiring_chain(9);
+        chain[..6].iter_mut().for_each(|entry| std::sync::Arc::make_mut(&mut entry.block).certificate = None);
+        let write_backup = |(index, height): (usize, usize)| {
+            let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+            let directory = fixture
+                .write_disk(index, [list_records(&chain, &[]), vec![checkpoint]].concat(), None)
+                .directory;
+            fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..8]), 2);
+            // Earlier releases wrote no summary copies.
+            std::fs::remove_file(directory.join("summaries")).unwrap();
+            match has_damaged_records {
+                true => damage_pattern(&directory, &stockade_types::encode(&chain[height - 1].block.summary)),
+                false => damage_pattern(&directory, format!("message-{height}").as_bytes()),
+            };
+            if has_common_damage {
+                damage_pattern(&directory, b"message-6");
+            }
+            fixture.open_backup(index)
+        };
+        let mut backups = Vec::from([(0, 5), (1, 3)].map(write_backup));
+        backups.extend(
+            merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap(),
+        );
+        let backup = select_backup(&backups).unwrap();
+        let lost_heights: Vec<_> =
+            (1..=9).filter(|&height| backup.read_whole_block(height).is_err()).collect();
+        assert_eq!(lost_heights, Vec::from_iter(has_common_damage.then_some(6)), "{case:?}");
+    }
 }
 
 #[test]
@@ -391,14 +462,12 @@ fn gives_a_service_on_an_empty_disk_the_whole_log_and_no_snapshot_that_lacks_its
 
 /// Neither the configuration nor an empty disk shows an embedded service.
 #[test]
-#[should_panic(expected = "the service cannot replay")]
 fn gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state() {
     let first_height = recover_lagging_service(Service::Embedded, 0, false).first_height;
     assert_eq!(first_height, 1, "the service cannot replay height 1");
 }
 
 #[test]
-#[should_panic(expected = "the service cannot replay")]
 fn keeps_the_log_of_a_lagging_embedded_service_of_an_earlier_release() {
     let first_height = recover_lagging_service(Service::EmbeddedWithoutMarker, 2, false).first_height;
     assert!(first_height <= 3, "the service cannot replay height 3, since first_height is {first_height}");

@@ -708,7 +708,8 @@ fn change_listen_address(group: &Group, replica: u16) -> String {
 
 /// Recovers replicas 0 to 2 at new peer addresses, and replaces member 3, whose replica dials the former ones.
 fn recover_at_new_addresses(group: &mut Group) {
-    let mut options = format!("--replace {}", create_member(group, 3, reserve_base_port()));
+    let mut options =
+        format!("--discard-later-epochs --replace {}", create_member(group, 3, reserve_base_port()));
     for replica in 0..3 {
         let new_address = change_listen_address(group, replica);
         options += &format!(" --address {replica},{new_address},127.0.0.1:{}", group.base_port + replica);
@@ -727,6 +728,41 @@ fn replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_m
     recover_at_new_addresses(&mut group);
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
     wait_until("replica 3 stops", || group.get_path().join("replica-3/data/abandoned").exists());
+}
+
+#[test]
+fn replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recovery() {
+    let (mut group, lost) = start_group_with_old_backup();
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    group.stop_replica(3, Signal::SIGTERM);
+    recover_at_new_addresses(&mut group);
+    group.adopt_changes("--parameter block_interval_ms=11", 3);
+    wait_until("replica 0 is in epoch 2", || group.get(0, "/v1/status").1["epoch"] == 2);
+    group.save_message(0, &create_request(b"second"));
+    back_up_replica(&group, 0, "second");
+    let path = group.get_path().to_owned();
+    fs::remove_dir_all(path.join("old")).unwrap();
+    fs::rename(path.join("second"), path.join("old")).unwrap();
+    fs::remove_file(path.join("recovery.plan")).unwrap();
+    recover_three_replicas(&mut group, "");
+    group.start_replica(3);
+    wait_until("replica 3 stops", || path.join("replica-3/data/abandoned").exists());
+}
+
+/// Open, see `journal/bug-nonmember-serves-abandoned-messages.md`. Only the discarded epoch has the address of replica 3.
+#[test]
+#[should_panic(expected = "the replaced member serves an abandoned message")]
+fn replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch() {
+    let (mut group, lost) = start_group_with_old_backup();
+    group.stop_replica(3, Signal::SIGTERM);
+    let new_address = change_listen_address(&group, 3);
+    group.start_replica(3);
+    group.adopt_changes(&format!("--address 3,{new_address},127.0.0.1:{}", group.base_port + 3), 3);
+    wait_until("replica 3 is in epoch 1", || group.get(3, "/v1/status").1["epoch"] == 1);
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    run_command(group.get_path(), "group update --config replica-3/config.toml --group group.toml");
+    recover_at_new_addresses(&mut group);
+    assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
 /// Open, see `journal/bug-nonmember-serves-abandoned-messages.md`. Only member 0 keeps its key, and replica 3 reaches it.
