@@ -735,6 +735,7 @@ fn replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recove
     let (mut group, lost) = start_group_with_old_backup();
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
     group.stop_replica(3, Signal::SIGTERM);
+    let genesis_file = fs::read(group.get_path().join("group.toml")).unwrap();
     recover_at_new_addresses(&mut group);
     group.adopt_changes("--parameter block_interval_ms=11", 3);
     wait_until("replica 0 is in epoch 2", || group.get(0, "/v1/status").1["epoch"] == 2);
@@ -745,6 +746,8 @@ fn replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recove
     fs::rename(path.join("second"), path.join("old")).unwrap();
     fs::remove_file(path.join("recovery.plan")).unwrap();
     recover_three_replicas(&mut group, "");
+    // The replicas of the harness share one group file.
+    fs::write(path.join("group.toml"), genesis_file).unwrap();
     group.start_replica(3);
     wait_until("replica 3 stops", || path.join("replica-3/data/abandoned").exists());
 }
