@@ -35,10 +35,25 @@ A model's review reproduced this on real processes: the replaced member dialed o
 **Fix.** Each member sends a prompt to the address at which the newest recovery left a dropped or moved key. The replica there replies with its query, and gets the same signatures as for a dial.
 The prompt grants nothing, and is padded to the size of the query.
 
-**Cost.** One packet of 117 bytes per member and such address, at its start and then at intervals that double up to 30 s, until a later recovery. Anyone who knows the group id and reaches
+**Cost.** One packet of 117 bytes per member and such address, at its start and then at intervals that double up to 30 s. Anyone who knows the group id and reaches
 the peer port can ask for the height and digest of a replica's newest block.
 
 **Test.** `replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members` and `prompt_of_the_own_group_gets_a_query_that_is_no_larger`.
+
+## The member returns after a second recovery
+
+A model tester of the fixes showed that an epoch change and another recovery ended the prompts.
+
+**Fix.** The members prompt the addresses of all recoveries, newest first, up to `MAX_MEMBERS` distinct ones.
+
+**Cost.** Those packets continue after later recoveries.
+
+**Test.** `replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recovery`.
+
+## Open: only a discarded epoch has the address
+
+The same tester let a member join after the backup, and moved the others in a plan with `--discard-later-epochs`. Neither side then knows an address of the other.
+A fix must store the discarded addresses in the plan and on each disk. It was not built. `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch` is expected to fail.
 
 ## Open: the replica is cut off
 

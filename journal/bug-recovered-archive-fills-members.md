@@ -61,3 +61,6 @@ Even if it took them, the limit of three snapshots deleted the first unless a qu
 
 **Test.** `takes_the_recovery_snapshots_beside_two_earlier_ones_that_no_peer_has`, `offers_both_recovery_snapshots_beside_two_confirmed_ones_until_a_later_snapshot` and
 `recovery_above_the_disk_limit_of_two_members_completes_if_the_others_have_earlier_snapshots`, which shows the halt.
+
+`apply --embedded-service false` now supplies the operator's input. It does not suffice here: a pruned log without a certified snapshot has no verifiable state, and cannot supply an empty member.
+The signers would still have to compute and sign snapshots in the plan, so `apply` keeps every block.

@@ -12,8 +12,14 @@ The configuration shows a gRPC service. A replica that embeds one creates the fi
 **Test.** `keeps_the_log_of_a_lagging_service_unless_a_snapshot_has_service_state`, `keeps_the_log_of_a_lagging_embedded_service_without_a_snapshot` and
 `gives_a_service_on_an_empty_disk_the_whole_log_and_no_snapshot_that_lacks_its_state`.
 
-**Open.** An empty disk, or one that this release has never started on, does not show an embedded service, and gets only the retained blocks. Giving the whole log to every member would restore `bug-recovered-archive-fills-members.md`.
-It matters only if the other members run no service. `gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state` and `keeps_the_log_of_a_lagging_embedded_service_of_an_earlier_release` are expected to fail.
+## Nothing showed the embedded service
 
-No change of `apply` alone passes them. Their configurations, disks and snapshots equal those of `gives_a_pruning_member_only_the_retained_blocks_of_an_archive` and
-`gives_a_lagging_pruning_member_only_the_retained_blocks_of_an_archive`, which require the opposite result. A fix needs a new setting, or a replica that fetches pruned blocks for its service.
+An empty disk, or one that this release had never started on, lacks that file, and got only the retained blocks. `apply` has the same inputs for a member without a service.
+
+**Fix.** Without that file or a socket, the service is unknown. The member then gets the whole log if that fits above its reserve. Otherwise `apply` refuses until `--embedded-service` states the fact.
+Importing the whole log regardless of space would restore `bug-recovered-archive-fills-members.md`.
+
+**Cost.** In a group without a service, a pruning member imports an archive that fits, and prunes only after two new snapshots. If the archive does not fit, its operator repeats the command with the option.
+
+**Test.** `gives_an_embedded_service_on_an_empty_disk_the_whole_log_if_no_snapshot_has_its_state`, `keeps_the_log_of_a_lagging_embedded_service_of_an_earlier_release` and
+`refuses_to_omit_blocks_for_lack_of_space_unless_the_service_is_known`.

@@ -19,9 +19,37 @@ and uses the summary copies to pass a damaged record. A record that no certifica
 **Cost.** A restored log has one checkpoint, so damage in its replay range sets the start back to a snapshot or the genesis. That already applied to the backups of most running replicas.
 Without a summary copy, as in an earlier release's backup, the uncertified blocks directly below a damaged record are not imported. They were already reported as damaged.
 
-**Open.** The checkpoint is compared at the newest certified block, so an edit without an effect at that height passes. Only a start that new damage sets back below it would use that state.
-A comparison at the checkpoint's own height needs a snapshot below it, which the backup's member can delete. Importing the later snapshot as the checkpoint would close that gap. It was not built,
-since it changes the restore of intact backups. Expected failure: `starts_from_no_checkpoint_whose_edit_has_expired_at_the_end_of_the_backup`.
-
 **Test.** `restores_no_checkpoint_other_than_the_verified_one`, `restores_an_uncertified_block_below_a_damaged_record_only_if_the_summaries_prove_it`,
 `refuses_a_forged_record_whose_batch_is_damaged` and `refuses_a_first_index_that_differs_from_the_first_block`.
+
+## An edit of the checkpoint had expired at the last block
+
+The checkpoint was compared only at the newest certified block. A start that later damage set back below that block used the edited state.
+
+**Fix.** The replay that verifies the state also compares the checkpoint at its own height. If that replay starts from a certified snapshot above the checkpoint, the import stores the snapshot's state as the checkpoint.
+
+**Cost.** One more replay of the checkpoint's range, with a third deduplication table. Such a replica starts as after a state sync.
+
+**Test.** `starts_from_no_checkpoint_whose_edit_has_expired_at_the_end_of_the_backup` and `replaces_a_checkpoint_below_every_snapshot_of_a_pruned_backup`.
+
+## An earlier record completed a forged block
+
+A model tester of the imports forged a batch, removed its child, and listed the child in the preceding, unconfirmed record. Verification reported damage. The new log kept the child as pending,
+so the block became whole and was never repaired. Its honest member was removed for `wrong_digest`.
+
+**Fix.** No batch above its block's cut is read from a backup, so none stays pending. Omitting every batch below a missing one was rejected, since it loses the intact messages of an honest backup.
+Until its repair, a damaged block thus still has unverified batches and record fields. Each returned message is checked against its certified id.
+
+**Cost.** None for an honest backup.
+
+**Test.** `completes_no_damaged_block_with_a_batch_of_an_earlier_record`.
+
+## A false `first_index` passed without the first record
+
+The same tester omitted that record. A merge with an honest backup took the index, and saved messages were reported as pruned.
+
+**Fix.** The first proven block bounds `first_index`. A staged log takes it from its first block, or else takes the lowest of its sources.
+
+**Cost.** None.
+
+**Test.** `refuses_a_first_index_above_that_of_the_block_after_a_damaged_first_record`.

@@ -119,10 +119,10 @@ pub enum RecoveryError {
     OmittedHistory { directory: PathBuf, heights: RangeInclusive<u64> },
     #[error(
         "the backup's log has {log_bytes} bytes, but this member has space for {headroom_bytes}, and an embedded service \
-         would need the blocks below height {first_retained_height}, since no snapshot has service state; pass \
+         would need the blocks below height {prunable_height}, since no snapshot has service state; pass \
          --embedded-service false to omit them, or --embedded-service true to import them"
     )]
-    UnknownService { first_retained_height: u64, log_bytes: u64, headroom_bytes: u64 },
+    UnknownService { prunable_height: u64, log_bytes: u64, headroom_bytes: u64 },
     #[error(
         "this member has signed another closing block for epoch {0}, and two complete plans would fork the group; \
          pass --force only if the other plan is destroyed"

@@ -266,12 +266,11 @@ pub fn apply_plan(
         || first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1)
         || has_records_above(recovered, shared_height)
         || missing_heights.any(|height| backup.read_block(height).is_err());
-    if let Some(summary) = first_retained_summary.filter(|_| may_need_replay && replaces_blocks) {
-        return Err(RecoveryError::UnknownService {
-            first_retained_height: summary.height,
-            log_bytes,
-            headroom_bytes,
-        });
+    let is_imported = replaces_blocks || (stored_height == 0 && base_height > 0);
+    // The replica would prune at its start even the blocks that an import retains.
+    let prunable_height = report.find_prunable_height();
+    if may_need_replay && is_imported && retention_s.is_some() && prunable_height > backup_first_height {
+        return Err(RecoveryError::UnknownService { prunable_height, log_bytes, headroom_bytes });
     }
     let omitted_heights = first_height..=stored_height.min(backup_first_height - 1);
     if replaces_blocks && member.retention_s.is_none() && !omitted_heights.is_empty() {
@@ -281,7 +280,7 @@ pub fn apply_plan(
     let omits_snapshots =
         needs_replay && member.retention_s.is_some() && report.list_missing_heights().next().is_none();
     let is_snapshot_kept = |snapshot: &_| !omits_snapshots && report.keeps_snapshot(snapshot);
-    if replaces_blocks || (stored_height == 0 && base_height > 0) {
+    if is_imported {
         drop(disk);
         import_backup(backup, &member.storage, state, replaces_blocks, retention_s, is_snapshot_kept)?;
     } else {

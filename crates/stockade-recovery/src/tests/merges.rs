@@ -401,7 +401,7 @@ fn refuses_to_omit_blocks_for_lack_of_space_unless_the_service_is_known() {
         };
         let result = recover_member(None, false);
         assert!(
-            matches!(result, Err(RecoveryError::UnknownService { first_retained_height: 7, .. })),
+            matches!(result, Err(RecoveryError::UnknownService { prunable_height: 7, .. })),
             "{result:?}"
         );
         assert_eq!(recover_member(Some(true), false).unwrap(), 1);
