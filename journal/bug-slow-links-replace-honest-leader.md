@@ -33,8 +33,3 @@ with seven members, which the present code does not. Less load removes the leade
 
 **Tests.** `keeps_an_honest_leader_whose_statuses_queue_behind_its_symbols` and `keeps_fragments_that_are_decoded_after_their_block_is_final`.
 `keeps_an_honest_leader_on_links_that_are_slower_than_the_capacity` is expected to fail.
-
-## Open: a burst with `f` members down
-
-A model tester of the timeouts submitted 9 MB to 22 members, of which 7 were down, on links of 2.1 to 5.6 MB/s per member. No block was certified for 78 s to over 140 s, and `66b9789` stalled for 137 s.
-One run each took 99 s with the backoff limit and 78 s without it. The cause is not isolated, no fix was attempted, and no test has this exact case. The tester's hypothesis is that resending the unordered batches to each new leader exceeds the timeout.
