@@ -1518,6 +1518,12 @@ def test_upgraded_and_replayed_databases_agree_after_two_blocks_rename_initial_t
     assert apply_statements(upgraded, 2).state_digest == apply_statements(replayed, 4).state_digest
 
 
+class UncaughtScriptRunner(ScriptRunner):
+    def apply_message(self, database, message):
+        database.executescript(message.payload.decode())
+        return b"done"
+
+
 @pytest.mark.parametrize(
     ("rename", "target"),
     [
@@ -1528,7 +1534,7 @@ def test_upgraded_and_replayed_databases_agree_after_two_blocks_rename_initial_t
 )
 def test_corrupting_update_is_rejected_in_the_block_of_a_rename(tmp_path, rename, target):
     script = GUARDED_SCHEMA.replace(" UNIQUE", "").format("BEFORE", "SELECT RAISE(IGNORE)")
-    service = ScriptRunner(f"{script}; CREATE UNIQUE INDEX by_value ON items (value)")
+    service = UncaughtScriptRunner(f"{script}; CREATE UNIQUE INDEX by_value ON items (value)")
     state, update = State(service, tmp_path / "state"), f"UPDATE OR REPLACE {target} = 'a' WHERE key = 2"
     result, refusal = apply_statements(state, 1, f"ALTER TABLE items RENAME {rename}", update).results
     assert result == b"done" and refusal.startswith(REFUSAL_PREFIX)

@@ -7,11 +7,12 @@ import contextlib
 import re
 import sqlite3
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
 
-from .tokens import normalize_statement
+from .delete_tracker import DeleteTracker
 
 PROGRESS_TABLE = "stockade_progress"
 SCHEMA_TABLE = "stockade_schema"
@@ -45,6 +46,13 @@ READ_ACTIONS = {
     sqlite3.SQLITE_SAVEPOINT,
     sqlite3.SQLITE_SELECT,
     sqlite3.SQLITE_TRANSACTION,
+}
+DEFINITION_ACTIONS = {
+    sqlite3.SQLITE_ALTER_TABLE,
+    sqlite3.SQLITE_CREATE_TABLE,
+    sqlite3.SQLITE_CREATE_VIEW,
+    sqlite3.SQLITE_DROP_TABLE,
+    sqlite3.SQLITE_DROP_TRIGGER,
 }
 REFUSED_ACTIONS = {
     sqlite3.SQLITE_ANALYZE: "ANALYZE",
@@ -131,8 +139,10 @@ class Connection(sqlite3.Connection):
         self.unlogged_tables: set[str] = set()
         # The tables that may have lacked a guard in this transaction.
         self.unguarded_tables: set[str] = set()
-        # The primary keys that the running message tried to assign while another row had them, in guarded tables.
-        self.conflicting_keys: set[tuple[object, ...]] = set()
+        # The tables and views of the service's `DEFINITION_ACTIONS` in this transaction.
+        self.redefined_names: set[str] = set()
+        # The events of the running call of `run_in_transaction`, by guarded table.
+        self.delete_trackers: defaultdict[str, DeleteTracker] = defaultdict(DeleteTracker)
         # The garbage collector cannot free a cycle through an SQL function.
         proxy = weakref.proxy(self)
         self.create_function("stockade_is_service_running", 0, lambda: proxy._is_service_running)
@@ -161,6 +171,8 @@ class Connection(sqlite3.Connection):
         self._can_write_sequences |= (database_name, first) == ("temp", "sqlite_sequence") and not is_read
         if action in (sqlite3.SQLITE_CREATE_TRIGGER, sqlite3.SQLITE_CREATE_TEMP_TRIGGER) and not self._is_query:
             self._trigger_tables.add(second or "")
+        if action in DEFINITION_ACTIONS and not self._is_query:
+            self.redefined_names.add(second or first or "")
         # BEGIN and COMMIT, which `executescript` also issues, become part of the enclosing transaction.
         return sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_TRANSACTION else sqlite3.SQLITE_OK
 
@@ -184,6 +196,7 @@ class Connection(sqlite3.Connection):
         self._is_service_running, self._ignores_pragmas = True, ignores_pragmas
         self._refusal, self.rollback_cause, self.has_refused_write = None, None, False
         self.text_factory, self._block_depth = self._service_text_factory, 0
+        self.delete_trackers.clear()
         try:
             yield
         except sqlite3.Error as error:
@@ -205,7 +218,7 @@ class Connection(sqlite3.Connection):
             self._drop_temporary_objects()
         self._has_temporary_objects = False
         self._trigger_tables.clear()
-        self.conflicting_keys.clear()
+        self._flush_delete_trackers()
         if self._can_write_sequences and self.in_transaction:
             self._delete_sequences()
 
@@ -317,8 +330,7 @@ class Connection(sqlite3.Connection):
         may_ignore_indirectly = "trigger" in statement.lower() and any(
             kind != "trigger" and RAISE_IGNORE_PATTERN.search(text) for kind, text in self._read_definitions()
         )
-        if "rename" in statement.lower() and "rename" in normalize_statement(statement):
-            self._invalidate_unique_guards()
+        outer_trackers, self.delete_trackers = self.delete_trackers, defaultdict(DeleteTracker)
         try:
             method(*arguments)
         except sqlite3.Error as error:
@@ -329,21 +341,24 @@ class Connection(sqlite3.Connection):
             elif method.__name__ == "execute" and call_count == self._call_count:
                 # Exactly one statement ran, and SQLite has rolled it back.
                 self.truncate_attempted_keys(key_counts)
+                self.delete_trackers.clear()
             raise
         finally:
+            self._flush_delete_trackers()
+            self.delete_trackers = outer_trackers
+            if self.redefined_names and RAISE_IGNORE_PATTERN.search(statement):
+                # An existing trigger can use a new view or constraint, which the block can drop again.
+                query = "SELECT tbl_name FROM main.sqlite_schema WHERE type = 'trigger'"
+                self.unguarded_tables.update(self.redefined_names, *self._read_text_rows(query))
             if self._trigger_tables and (may_ignore_indirectly or RAISE_IGNORE_PATTERN.search(statement)):
                 self._mark_unlogged_tables()
                 self.unguarded_tables |= self._trigger_tables
 
-    def _invalidate_unique_guards(self) -> None:
-        """A rename rewrites the index statements that these guards match. The end of the block creates them again."""
-        query = "SELECT name, tbl_name FROM temp.sqlite_schema WHERE type = 'trigger' AND (name GLOB ? OR name GLOB ?)"
-        patterns = f"{DIGEST_TRIGGER_PREFIX}* AFTER GUARD", f"{DIGEST_TRIGGER_PREFIX}* TRACKER"
-        for name, table in self._read_text_rows(query, *patterns):
-            self.unguarded_tables.add(table)
-            # The rename would leave the old table name in the trigger's queries.
-            if self.read_pragma("legacy_alter_table"):
-                self.run_statement(f"DROP TRIGGER temp.{quote_name(name)}")
+    def _flush_delete_trackers(self) -> None:
+        while self.delete_trackers:
+            table, tracker = self.delete_trackers.popitem()
+            if tracker.needs_integrity_check():
+                self.unguarded_tables.add(table)
 
     def _has_fail_keyword(self, statement: str) -> bool:
         """Search `statement` and the schema for FAIL, the only resolution that keeps a failed statement's writes."""

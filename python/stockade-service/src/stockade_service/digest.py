@@ -14,7 +14,7 @@ import marshal
 from collections.abc import Callable, Iterable, Iterator
 
 from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, WRITTEN_KEYS_TABLE, Connection, quote_name
-from .guards import format_guards, install_key_tracking
+from .guards import format_guards, install_delete_tracking
 from .rows import encode_row, encode_table, format_expressions, read_columns
 
 DIGEST_BYTES = 32
@@ -95,7 +95,7 @@ def install_digest(database: Connection) -> None:
 
     database.create_function("stockade_log_attempted_key", -1, log_attempted_key)
     database.create_function("stockade_encode_key", -1, lambda *values: marshal.dumps(values), deterministic=True)
-    install_key_tracking(database)
+    install_delete_tracking(database)
     database.run_statement(f"CREATE TEMP TABLE {DIGEST_TABLE} (name TEXT PRIMARY KEY, digest BLOB, lookup TEXT)")
     database.run_statement(f"CREATE TEMP TABLE {WRITTEN_KEYS_TABLE} (name TEXT, key BLOB)")
     database.run_statement(f'CREATE INDEX temp."{DIGEST_TRIGGER_PREFIX}keys" ON {WRITTEN_KEYS_TABLE} (name)')
@@ -137,7 +137,7 @@ def refresh_digest(database: Connection) -> list[str]:
         # SQLite renames a column in the triggers, but not in the lookup.
         if definitions or lookup != lookups.get(table):
             database.run_statement(f"REPLACE INTO {DIGEST_TABLE} VALUES (?, NULL, ?)", table, lookup)
-        guards = format_guards(database, table, collations[table])
+        guards = format_guards(database, table, len(collations[table]))
         if any(f"CREATE TRIGGER {definition}" not in existing for definition in guards):
             database.unguarded_tables.add(table)
         for definition in sorted(definitions) + guards:

@@ -6,11 +6,12 @@ A table that lacked one during a block is checked with `find_corrupted_table` be
 
 import re
 import sqlite3
+import weakref
 from collections.abc import Iterable, Iterator
 
 from .column_defaults import list_boolean_columns
 from .connection import DIGEST_TRIGGER_PREFIX, Connection, quote_name
-from .tokens import normalize_statement, split_index
+from .tokens import normalize_statement
 
 GUARD_ERROR_PREFIX = "stockade-service refuses this UPDATE: "
 INDEX_ERROR_PATTERN = re.compile(r"(row \d+ missing from|non-unique entry in|wrong # of entries in) index ")
@@ -65,106 +66,64 @@ def can_keep_deleted_row(database: Connection, table: str) -> bool:
     return any(map(has_raise_ignore, statements))
 
 
-def install_key_tracking(database: Connection) -> None:
-    """Create the SQL functions that track `conflicting_keys`. They take the result of `format_key`."""
-    conflicting_keys = database.conflicting_keys
-
-    def exchange_conflict(has_conflict: int, *key: object) -> bool:
-        had_conflict = key in conflicting_keys
-        (conflicting_keys.add if has_conflict else conflicting_keys.discard)(key)
-        return had_conflict
-
-    database.create_function("stockade_exchange_conflict", -1, exchange_conflict)
-    database.create_function("stockade_fold_case", 1, bytes.lower, deterministic=True)
-
-
-def format_key(table: str, key_collations: dict[str, str], row_name: str) -> str:
-    """Return SQL arguments whose Python values are equal for equal primary keys. TEXT is passed in hexadecimal."""
-    foldings = {'"nocase"': "stockade_fold_case(CAST({} AS BLOB))", '"rtrim"': "rtrim({})"}
-    arguments = [quote_name(table, "'")]
-    for name, rule in key_collations.items():
-        value = f"{row_name}.{name}"
-        arguments.append(
-            f"iif(typeof({value}) = 'text', hex({foldings.get(rule.lower(), '{}').format(value)}), {value})"
-        )
-    return ", ".join(arguments)
-
-
-def format_key_change(key_collations: dict[str, str]) -> str:
-    return " OR ".join(f"NEW.{name} != OLD.{name} COLLATE {rule}" for name, rule in key_collations.items())
-
-
-def format_key_trackers(table: str, key_collations: dict[str, str]) -> Iterator[str]:
-    """The new primary key of an UPDATE is in `conflicting_keys` while another row has it."""
-    source, (old_key, new_key) = (
-        f"main.{quote_name(table)}",
-        (format_key(table, key_collations, row) for row in ("OLD", "NEW")),
+def install_delete_tracking(database: Connection) -> None:
+    # The garbage collector cannot free a cycle through an SQL function.
+    proxy = weakref.proxy(database)
+    database.create_function(
+        "stockade_record_event", 2, lambda table, event: proxy.delete_trackers[table].record_event(event)
     )
-    is_equal = " AND ".join(f"other.{name} = NEW.{name} COLLATE {rule}" for name, rule in key_collations.items())
-    for event, condition, arguments in [
-        (
-            "BEFORE UPDATE",
-            format_key_change(key_collations),
-            f"EXISTS (SELECT 1 FROM {source} AS other WHERE {is_equal}), {new_key}",
-        ),
-        ("AFTER UPDATE", format_key_change(key_collations), f"0, {old_key}"),
-        ("AFTER DELETE", "1", f"0, {old_key}"),
-    ]:
-        yield (
-            f"{quote_name(f'{DIGEST_TRIGGER_PREFIX}{table} {event} TRACKER')} {event} ON {source} WHEN {condition} "
-            f"BEGIN SELECT stockade_exchange_conflict({arguments}); END"
-        )
+    database.create_function("stockade_mark_unguarded", 1, database.unguarded_tables.add)
 
 
-def format_unique_guard(database: Connection, table: str, key_collations: dict[str, str]) -> Iterator[str]:
-    """With a composite primary key, SQLite misses a conflicting row that the DELETE trigger of a REPLACE has kept."""
-    if len(key_collations) < 2 or not can_keep_deleted_row(database, table):
-        return
-    # The key is selected outside the scope of `table`, whose name can shadow NEW.
-    aliases = {name: f"stockade_key_{index}" for index, name in enumerate(key_collations)}
-    key_query = f"SELECT {', '.join(f'NEW.{name} AS {alias}' for name, alias in aliases.items())}"
-    key_condition = " AND ".join(f"{name} = {aliases[name]} COLLATE {rule}" for name, rule in key_collations.items())
-    query = """
-        SELECT name, sql FROM pragma_index_list(?, 'main') JOIN main.sqlite_schema USING (name)
-        WHERE type = 'index' AND "unique" AND origin != 'pk' ORDER BY name
+def format_replace_guard(database: Connection, table: str, key_column_count: int) -> Iterator[str]:
+    """Abort an UPDATE if a delete in `table` was suppressed between the BEFORE and AFTER triggers of an updated row.
+
+    With a composite primary key, SQLite misses a conflicting row that the DELETE trigger of a REPLACE has kept.
+    It does refuse every write of that trigger to `table`. The guard reads no index, since those are corrupt by then.
     """
-    conditions = []
-    for index, statement in database.run_statement(query, table).fetchall():
-        expressions, predicate = split_index(statement) if statement else ([], "1")
-        rows = f"FROM main.{quote_name(table)} WHERE ({predicate})"
-        columns = database.run_statement("SELECT seqno, name, coll FROM pragma_index_xinfo(?, 'main') WHERE key", index)
-        terms = [(quote_name(name) if name is not None else expressions[rank], rule) for rank, name, rule in columns]
-        comparisons = []
-        for term, rule in terms:
-            value = f"(SELECT {term} {rows} AND {key_condition})"
-            # With only equalities, SQLite would stop at the first row of a UNIQUE index. The planner estimates one row
-            # for this IN too, whereas it would prefer any index on a column of `predicate` to a range.
-            # Every term needs the IN, because one equality constrains all index columns that repeat its term.
-            comparisons.append(f"({term}) COLLATE {quote_name(rule)} IN (+{value})")
-        condition = f"(SELECT (SELECT count(*) > 1 {rows} AND {' AND '.join(comparisons)}) FROM ({key_query}))"
-        if statement:
-            # An earlier message of the block may have dropped the index.
-            literal = quote_name(statement, "'")
-            condition = f"iif(EXISTS (SELECT 1 FROM main.sqlite_schema WHERE sql = {literal}), {condition}, 0)"
-        conditions.append(condition)
-    if database.run_statement("SELECT 1 FROM pragma_index_list(?, 'main') WHERE origin != 'pk'", table).fetchall():
-        # SQLite overwrites a kept row that has the new primary key, and leaves its index entries.
-        yield from format_key_trackers(table, key_collations)
-        had_conflict = f"stockade_exchange_conflict(0, {format_key(table, key_collations, 'NEW')})"
-        conditions.append(f"iif({format_key_change(key_collations)}, {had_conflict}, 0)")
-    cause = f"a DELETE trigger of {table} kept a replaced row, which violates a UNIQUE constraint"
-    yield from format_guard("AFTER", table, conditions, cause)
+    query = "SELECT 1 FROM pragma_index_list(?, 'main') WHERE origin != 'pk'"
+    if key_column_count < 2 or not can_keep_deleted_row(database, table):
+        return
+    if not database.run_statement(query, table).fetchall():
+        return
+    literal = quote_name(table, "'")
+    for event in ("BEFORE UPDATE", "BEFORE DELETE", "AFTER DELETE"):
+        yield (
+            f"{quote_name(f'{DIGEST_TRIGGER_PREFIX}{table} {event} TRACKER')} {event} ON main.{quote_name(table)} "
+            f"BEGIN SELECT stockade_record_event({literal}, '{event}'); END"
+        )
+    # Whether a temporary trigger of the service fires before the trackers is replica-local, so a scan decides.
+    has_temporary_trigger = (
+        f"EXISTS (SELECT 1 FROM temp.sqlite_schema WHERE type = 'trigger' AND name NOT GLOB '{DIGEST_TRIGGER_PREFIX}*')"
+    )
+    condition = (
+        f"CASE WHEN NOT stockade_record_event({literal}, 'AFTER UPDATE') THEN 0 "
+        f"WHEN {has_temporary_trigger} THEN stockade_mark_unguarded({literal}) ELSE 1 END"
+    )
+    cause = f"a DELETE trigger of {table} kept a row that the UPDATE replaces or deletes"
+    yield from format_guard("AFTER", table, [condition], cause)
 
 
-def format_guards(database: Connection, table: str, key_collations: dict[str, str]) -> list[str]:
+def format_guards(database: Connection, table: str, key_column_count: int) -> list[str]:
     """Return the definitions that follow `CREATE TRIGGER`."""
-    return [*format_default_guard(database, table), *format_unique_guard(database, table, key_collations)]
+    return [*format_default_guard(database, table), *format_replace_guard(database, table, key_column_count)]
+
+
+def list_tables(database: Connection) -> set[str]:
+    return {name for (name,) in database.run_statement("SELECT name FROM main.sqlite_schema WHERE type = 'table'")}
+
+
+def list_unguarded_tables(database: Connection, committed: Connection) -> set[str]:
+    """Return `unguarded_tables`, and every name to which the transaction may have renamed one of them."""
+    if not (database.unguarded_tables and database.redefined_names):
+        return database.unguarded_tables
+    return database.unguarded_tables | database.redefined_names | (list_tables(database) - list_tables(committed))
 
 
 def list_corruptible_tables(database: Connection) -> set[str]:
     """Return a superset of the tables that need a guard in the current schema."""
-    rows = database.run_statement("SELECT name FROM main.sqlite_schema WHERE type = 'table'").fetchall()
-    return {name for (name,) in rows if list_boolean_columns(database, name) or can_keep_deleted_row(database, name)}
+    tables = list_tables(database)
+    return {name for name in tables if list_boolean_columns(database, name) or can_keep_deleted_row(database, name)}
 
 
 def has_corrupt_index(database: Connection, table: str) -> bool:

@@ -29,6 +29,7 @@ from .guards import (
     find_corrupted_table,
     is_corrupt_index_error,
     list_corruptible_tables,
+    list_unguarded_tables,
 )
 from .rows import decode_row, encode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
@@ -58,6 +59,10 @@ class MessageOutcome(NamedTuple):
 def hash_message(message: Message) -> bytes:
     """After a recovery, a block at the same height can have the same message with another time or entry replica."""
     return hashlib.sha256(repr(message).encode()).digest()
+
+
+def read_schema_versions(database: Connection) -> tuple[object, object]:
+    return database.read_pragma("schema_version"), database.read_pragma("temp.schema_version")
 
 
 def clear_partial_block(database: Connection) -> None:
@@ -229,17 +234,19 @@ class State:
         Skips the messages in `rejections`, and adds to it.
         """
         is_last = positions.stop == len(messages)
-        apply_message = self._apply_checked_message if checks_each_message else self._apply_message
         with self._open_transaction(is_undoable=not is_last) as database:
             # A call from a replica that has since restarted may still be running.
             statement = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?"
             if not database.run_statement(statement, height if is_last else height - 1, height - 1).rowcount:
                 raise ValueError(f"height {height} does not follow the applied height")
-            schema_version, trigger_version = map(database.read_pragma, ["schema_version", "temp.schema_version"])
+            schema_version, trigger_version = versions = read_schema_versions(database)
+            apply_checked_message = functools.partial(self._apply_checked_message, versions)
+            apply_message = apply_checked_message if checks_each_message else self._apply_message
             if schema_version != self._listed_objects[0]:
                 self._listed_objects = schema_version, schema.read_schema_rows(database)
             reset_last_row_id(database)
             database.unguarded_tables.clear()
+            database.redefined_names.clear()
             outcomes = []
             for position in positions:
                 result = rejections.get(position) or apply_message(messages[position])
@@ -257,7 +264,7 @@ class State:
                 schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
-            unchecked_tables = () if checks_each_message else database.unguarded_tables
+            unchecked_tables = () if checks_each_message else list_unguarded_tables(database, self._committed)
             if (table := find_corrupted_table(database, self._committed, unchecked_tables)) is not None:
                 raise CorruptIndexError(f"block {height} corrupts an index of table {table!r}")
             if not is_last:
@@ -268,7 +275,7 @@ class State:
                 clear_partial_block(database)
             return outcomes
 
-    def _apply_checked_message(self, message: Message) -> bytes | RejectionError:
+    def _apply_checked_message(self, versions: tuple[object, object], message: Message) -> bytes | RejectionError:
         """Roll the transaction back if `message` corrupts an index, since SQLite may then refuse every write in it."""
         try:
             result = self._apply_message(message)
@@ -278,11 +285,14 @@ class State:
                 raise
             self._database.rollback()
             return RejectionError(f"{GUARD_ERROR_PREFIX}SQLite would corrupt an index")
+        # The guards cover the schema at `versions`, which is the committed one.
+        if not self._database.unguarded_tables and read_schema_versions(self._database) == versions:
+            return result
         return self._roll_back_corruption() or result
 
     def _roll_back_corruption(self) -> RejectionError | None:
         database = self._database
-        tables = database.unguarded_tables | list_corruptible_tables(database)
+        tables = list_unguarded_tables(database, self._committed) | list_corruptible_tables(database)
         if (table := find_corrupted_table(database, self._committed, tables)) is None:
             return None
         database.rollback()

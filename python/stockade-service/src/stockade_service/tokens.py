@@ -50,23 +50,6 @@ def normalize_whitespace(statement: str) -> str:
     return "".join(parts)
 
 
-def split_index(statement: str) -> tuple[list[str], str]:
-    """Return the indexed expressions and the predicate of the CREATE INDEX `statement`."""
-    tokens, depth, start = list_tokens(statement), 0, 0
-    expressions: list[str] = []
-    for index, token in enumerate(tokens):
-        if depth == 0 and token[0].lower() == "where":
-            return expressions, statement[token.end() : tokens[-1].end()]
-        depth += token[0] == "("
-        if depth == 1 and token[0] in (",", ")"):
-            has_direction = tokens[index - 1][0].lower() in ("asc", "desc")
-            expressions.append(statement[start : tokens[index - 1 - has_direction].end()])
-        if depth == 1 and token[0] in ("(", ","):
-            start = token.end()
-        depth -= token[0] == ")"
-    return expressions, "1"
-
-
 def find_column_type(statement: str, column_index: int) -> tuple[int, int]:
     """Return the span of the token after the column's name in the CREATE TABLE `statement`."""
     tokens, depth, separator_indexes = list_tokens(statement), 0, []
