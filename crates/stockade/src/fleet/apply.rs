@@ -105,8 +105,9 @@ impl Installer<'_> {
         self.state.update_file(&self.state.path.join("profile.toml"), &toml::to_string(&profile)?).map(drop)
     }
 
-    /// Returns the longer chain of the fleet's and the instance's group files. If it lacks `key`, the members
-    /// are asked for newer epochs, and `key` confirms the manifest's changes if their adoption waits for that.
+    /// Of the fleet's and the instance's group files, returns the chain with the later recovery, or else the longer one.
+    /// If it lacks `key`, the members are asked for newer epochs, and `key` confirms the manifest's changes
+    /// if their adoption waits for that.
     async fn load_epochs(
         &self,
         instance: &Instance<'_>,
@@ -123,7 +124,20 @@ impl Installer<'_> {
                 fleet_path.display(),
                 own_path.display()
             );
-            own_epochs.get_proofs().iter().try_for_each(|proof| epochs.append_proof(proof.clone()))?;
+            // A recovery can discard epochs of the other file.
+            if own_epochs.get_newest().last_recovery > epochs.get_newest().last_recovery {
+                epochs = own_epochs;
+            } else {
+                let mut proofs = own_epochs.get_proofs().iter();
+                proofs.try_for_each(|proof| epochs.append_proof(proof.clone())).with_context(|| {
+                        format!(
+                            "{} has epochs that {} has discarded; run `stockade recovery apply` for this replica, or \
+                             `stockade group update --group {0}`",
+                            own_path.display(),
+                            fleet_path.display()
+                        )
+})?;
+            }
         }
         let has_key = |epochs: &EpochChain| {
             epochs.get_newest().epoch.members.iter().any(|member| member.public_key == key.get_public_key())

@@ -408,6 +408,42 @@ fn keygen_publishes_a_rotated_key_that_only_the_replicas_group_file_has() {
 }
 
 #[test]
+fn apply_keeps_a_recovery_that_discarded_an_epoch_of_the_fleets_group_file() {
+    let mut fleet = Fleet::install();
+    let path = &fleet.get_path().to_owned();
+    let (group, profile) = ("--group fleet/groups/orders.toml", "--profile state/host0/profile.toml");
+    let format_config = |host| format!("--config state/host{host}/orders/config.toml");
+    let options = "--authority-directory private --name monitor --role monitor --output-directory monitor";
+    run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
+    (0..4).for_each(|host| fleet.start_host(host));
+    fleet.wait_until_healthy(0);
+    run_command(path, &format!("submit {group} {profile} hello"));
+    run_command(path, &format!("backup create {} --output-directory backup", format_config(0)));
+    fleet.edit_manifest("[groups.orders]", "[groups.orders]\nparameters.block_interval_ms = 30");
+    (0..3).for_each(|host| _ = fleet.run_on_host("approve", host));
+    let update = &format!("group update {group} {profile}");
+    wait_until("the epoch is stored", || run_json_command(path, update)["epoch"] == 1);
+    for host in 0..4 {
+        fleet.stop_host(host);
+        fs::remove_dir_all(path.join(format!("state/host{host}/orders/data"))).unwrap();
+    }
+    let plan = "--backup backup --plan recovery.plan";
+    run_command(path, &format!("recovery plan {group} {plan} --discard-later-epochs"));
+    for host in [0, 1, 2, 0, 1, 2] {
+        run_command(path, &format!("recovery sign {} {plan}", format_config(host)));
+    }
+    run_command(path, &format!("recovery apply {} {plan}", format_config(0)));
+    let recovered_text = fleet.read_file("state/host0/orders/group.toml");
+    assert_eq!(fleet.apply_manifest(0), ["unchanged"; 3]);
+    assert_eq!(fleet.read_file("state/host0/orders/group.toml"), recovered_text);
+
+    fleet.apply_manifest(1);
+    fs::write(path.join("fleet/groups/orders.toml"), recovered_text).unwrap();
+    let apply = format!("fleet apply {MANIFEST} --host host1 --unit-directory units/host1");
+    assert_command_fails(path, &apply, "run `stockade recovery apply` for this replica");
+}
+
+#[test]
 fn a_restored_key_gets_no_voting_disk_in_place_of_a_new_one() {
     let fleet = Fleet::install();
     let (path, key) = (fleet.get_path(), fleet.read_file("state/host0/orders/replica.key"));
