@@ -78,6 +78,7 @@ impl KeptBlocks {
 /// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
 /// A remaining member that is catching up or has a damaged block does not count.
 /// With `has_learner`, it returns a warning instead, unless the only copy is damaged: a learner can be an archive, but it starts only after the approvals.
+/// It also returns a warning for a departing member that does not answer, whose `retention_s` is unknown.
 pub async fn check_archives(
     client: &Client,
     members: MemberSet,
@@ -100,9 +101,23 @@ pub async fn check_archives(
         .into_iter()
         .flatten()
         .min_by_key(|kept| (kept.first_height, Reverse(kept.height), kept.replica));
+    let fetch_remaining = || (members - departing).iter().map(start_fetch).collect::<JoinSet<_>>();
     let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else {
         let ids = format_replicas(&silent.iter().collect::<Vec<_>>());
-        return Ok((has_learner && !silent.is_empty()).then(|| {
+        if !has_learner && !silent.is_empty() {
+            let mut fetches = fetch_remaining();
+            while let Some(answer) = fetches.join_next().await {
+                if answer?.is_some_and(|kept| kept.first_height == 1 && kept.is_intact && kept.is_ready) {
+                    return Ok(None);
+                }
+            }
+            return Ok(Some(format!(
+                "replicas {ids} do not answer, and no remaining member states that it is a ready and intact archive from height 1. \
+                 If one of them has no snapshots.retention_s, it may have the only copy of the old blocks: keep its disk, or start \
+                 it and let an archive sync first with --add-learner"
+            )));
+        }
+        return Ok((!silent.is_empty()).then(|| {
             format!(
                 "replicas {ids} do not answer. A learner without snapshots.retention_s waits for them unless another member has \
                  block 1. If their disks are lost, pass --set 'snapshots.lost_members=[{ids}]' to `replica init`"
@@ -110,7 +125,7 @@ pub async fn check_archives(
         }));
     };
     let KeptBlocks { replica: archive, first_height, is_intact, .. } = departing_blocks;
-    let mut fetches: JoinSet<_> = (members - departing).iter().map(start_fetch).collect();
+    let mut fetches = fetch_remaining();
     let (mut has_answer, mut has_damaged_copy) = (false, false);
     while let Some(answer) = fetches.join_next().await {
         match answer? {

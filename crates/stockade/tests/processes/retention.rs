@@ -181,6 +181,26 @@ fn only_archive_is_removed_only_by_force_and_drains_once_a_quorum_is_ready() {
     assert_command_fails(&path, arguments, "not safe to stop according to the members' APIs");
 }
 
+#[test]
+fn replacement_of_a_stopped_member_warns_unless_an_archive_remains() {
+    for (archive, expects_warning) in [(3, true), (2, false)] {
+        let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+        let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
+        let config_path = path.join(format!("replica-{archive}/config.toml"));
+        fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+            .unwrap();
+        group.start_all();
+        assert!(group.stop_replica(3, Signal::SIGTERM));
+        group.save_message(0, &create_request(b"without replica 3"));
+        wait_until("replica 2 is ready", || group.get(2, "/v1/status").1["is_ready"] == true);
+        let key = run_command(&path, "keygen --output-file 3.key");
+        let member = format!("3,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
+        let output =
+            run_command(&path, &format!("member propose --config replica-0/config.toml --replace {member}"));
+        assert_eq!(output.contains("the only copy of the old blocks"), expects_warning, "{output}");
+    }
+}
+
 /// Returns a group whose replica 3 runs in epoch 0, and that has removed it.
 fn start_group_with_unnoticed_removal() -> Group {
     let (mut group, port) = (Group::start(""), crate::harness::reserve_base_port());
