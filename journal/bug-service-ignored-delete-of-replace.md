@@ -34,3 +34,15 @@ Tests: `test_update_of_a_primary_key_keeps_the_index_intact_if_a_trigger_ignores
 
 **Fifth find.** A model tester renamed the table or an indexed column and updated it in one block, on real processes. The check took the rewritten index for a dropped one, and no snapshot could be restored.
 Every block with a rename now checks the guarded tables. Test: `test_corrupting_update_is_rejected_in_the_block_of_a_rename`.
+
+**Sixth find, and the current guard.** A model tester halted all services with an index on `NOT NULL` columns, on real processes: the new entry replaces the kept row's, so the count in that index was 1.
+The duplicate query and the key trackers are removed. The guard now pairs the BEFORE and AFTER events of deletes, and aborts an UPDATE during which one was suppressed. It reads no index and names no column, so it survives renames.
+SQLite itself refuses a trigger that undoes the delete. A scan decides if the events are ambiguous: an ignored nested update, `FAIL` in a foreign key action, or a temporary trigger, whose firing order is replica-local.
+The scan also covers a table that is renamed after its trigger was dropped, and a view with `RAISE(IGNORE)` that one block creates and drops.
+Cost: two function calls per updated or deleted row of a guarded table. An UPDATE whose own trigger or foreign key action runs an ignored delete in that table is refused too, although it corrupts nothing.
+Tests: `test_replace_guard.py`. The earlier guard fails 3 of its 100 random histories; the current one passed those and 1,100 more. The tester's four cases pass on real processes.
+
+**Open.** Finding a corrupting message took one scan per earlier message of its block. The messages before the block's first schema change or unguarded table are now skipped; a bisection of the others was not attempted.
+Test: `test_block_with_a_corrupting_message_does_not_scan_the_table_per_message`.
+A replay rejects a corrupting UPDATE that 66b9789 applied, and diverges. The log does not say which release applied a block, and accepting the UPDATE would corrupt the index again.
+Test: `test_replay_has_the_rows_of_a_corrupting_update_that_the_previous_release_applied`.

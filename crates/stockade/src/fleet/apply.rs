@@ -105,8 +105,8 @@ impl Installer<'_> {
         self.state.update_file(&self.state.path.join("profile.toml"), &toml::to_string(&profile)?).map(drop)
     }
 
-    /// Of the fleet's and the instance's group files, returns the chain with the later recovery, or else the longer one.
-    /// If it lacks `key`, the members are asked for newer epochs, and `key` confirms the manifest's changes
+    /// Returns the chain of the instance's group file if it has a later recovery than the fleet's, or else the longer
+    /// of the two. If it lacks `key`, the members are asked for newer epochs, and `key` confirms the manifest's changes
     /// if their adoption waits for that.
     async fn load_epochs(
         &self,
