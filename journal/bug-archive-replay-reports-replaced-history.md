@@ -16,3 +16,7 @@ The cost is that such a member turns a true loss into `unavailable` in a group w
 
 Tests: `subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a_recovery`, `subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_after_a_recovery` and
 `test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery`. In the tester's case on real processes, both clients now deliver all 8,000 messages.
+
+**Open.** A model's review noted that the error also follows a lossless recovery if every member has pruned the block. No member then holds the summaries that link it to the closing block, and
+`Epoch::kept_blocks` lists at most the last 256 blocks before the recovery. Continuing without a proof could skip messages, and `Pruned` would hide a true loss, so neither was built.
+`subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block` is expected to fail.

@@ -195,3 +195,20 @@ async fn subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_af
     let expected = ClientError::HistoryReplaced { height: 1, next_index: 1 };
     assert_eq!(subscription.receive_messages().await, Err(expected));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the recovery kept the block: HistoryReplaced")]
+async fn subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().append_block(1, &[]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+    {
+        let mut log = group.lock_log();
+        (0..4).for_each(|_| log.append_block(0, &[]));
+        log.recover_from_height(5);
+        log.append_block(2, &[]);
+        log.pruned_replicas = (0..4).collect();
+    }
+    assert_eq!(subscription.receive_messages().await.expect("the recovery kept the block").len(), 2);
+}
