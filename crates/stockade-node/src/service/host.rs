@@ -248,8 +248,9 @@ impl ServiceHost {
     /// Also tells the replica which blocks are stored, and which members the service has reported.
     pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
         self.reader.set_scrub_awaited(self.sync.blocker == Some(SyncBlocker::Scrub));
-        protocol.handle_input(now, Input::Service(self.describe_scrub()));
+        // In this order, the damage includes the omitted batches of the blocks in `history`.
         let history = self.describe_history();
+        protocol.handle_input(now, Input::Service(self.describe_scrub()));
         protocol.handle_input(now, Input::Service(ServiceInput::StoredHistory(history)));
         let status = ServiceStatus {
             snapshot_heights: self.store.list_ids().iter().map(|id| id.height).collect(),
