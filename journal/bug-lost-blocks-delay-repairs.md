@@ -5,6 +5,7 @@ Found by a model tester of storage, on real processes. Beside eight lost message
 **Cause.** Jobs got their share of `MAX_FETCHED_BYTES` in descending order of height, so the lost blocks used it up again after each timeout.
 
 **Fix.** Of the jobs that hold no batch, those with the most holders that have stated damage come last. A hostile member can only reorder the jobs.
-A lost block of which other batches were fetched keeps its share until its timeout, since they occupy memory.
+
+**Open.** A lost block of which other batches were fetched keeps its share until its timeout, since they occupy memory (`repairs_a_block_below_partly_lost_blocks_without_a_timeout`).
 
 **Test.** `repairs_a_block_below_lost_blocks_that_exceed_the_fetch_bound_without_a_timeout`.

@@ -417,6 +417,31 @@ mod tests {
     }
 
     #[test]
+    fn empty_archive_requests_no_block_before_the_inventory_of_its_holder() {
+        let (group, mut catch_up) = (TestGroup::new(4), crate::CatchUp::new(ReplicaId::from_index(0)));
+        let (context, mut backfill) = (create_context(&group, Instant(0), 0), Backfill::default());
+        backfill.record_restore(0);
+        catch_up.handle_input(
+            &context,
+            crate::ServiceInput::StoredHistory(backfill.get_stored_history().unwrap()),
+        );
+        for peer in context.peers.iter() {
+            catch_up.reset_link(context.now, peer, true);
+            catch_up.record_claim(peer, 100, 0);
+        }
+        catch_up.run_tick(&context);
+        assert!(catch_up.collect_needs(&context).is_empty());
+        let mut informed_peers = MemberSet::EMPTY;
+        catch_up.send_frames(context.now, |peer, frame| {
+            matches!(frame, crate::SyncFrame::Inventory(_)) && informed_peers.insert(peer)
+        });
+        assert_eq!(informed_peers, context.peers);
+        let inventory = Inventory { first_height: 1, ..Inventory::default() };
+        catch_up.handle_frame(context.now, ReplicaId::from_index(1), crate::SyncFrame::Inventory(inventory));
+        assert!(!catch_up.collect_needs(&context).is_empty());
+    }
+
+    #[test]
     fn empty_archive_waits_for_a_snapshot_above_a_record_that_no_peer_claims() {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [100, 200]));
         for peer in [1, 2, 3].map(ReplicaId::from_index) {

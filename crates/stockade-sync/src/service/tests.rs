@@ -101,6 +101,14 @@ fn keeps_two_uncertified_snapshots_if_f_plus_one_members_take_none() {
 }
 
 #[test]
+fn sends_an_empty_inventory_to_every_peer_once_any_peer_has_sent_one() {
+    let (mut certifier, peers) = (Certifier::default(), (1..5).map(to_id).collect());
+    assert_eq!(certifier.get_uninformed(Instant(0), peers), MemberSet::EMPTY);
+    certifier.handle_inventory(to_id(1), Inventory::default());
+    assert_eq!(certifier.get_uninformed(Instant(0), peers), peers);
+}
+
+#[test]
 fn single_confirmed_snapshot_allows_no_pruning() {
     let (mut fixture, id) =
         (CertifierFixture(TestGroup::new(7), Certifier::default(), 4), create_snapshot_id(16));

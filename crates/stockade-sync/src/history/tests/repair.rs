@@ -168,23 +168,38 @@ fn repairs_a_record_that_exceeds_a_frame_and_blames_each_corrupt_part() {
     assert!(*fixture.fetch_batches().unwrap().block == fixture.get_block());
 }
 
-#[test]
-fn repairs_a_block_below_lost_blocks_that_exceed_the_fetch_bound_without_a_timeout() {
+/// Returns whether block 2 is repaired below eight blocks with `lane_count` lanes of 2 MB, of which the first is lost.
+fn is_repaired_below_lost_blocks(lane_count: usize) -> bool {
     let mut fixture = Fixture::new(2);
-    fixture.history.append_blocks(8, 1, 2_000_000, 1);
+    fixture.history.append_blocks(8, lane_count, 2_000_000, 1);
     let create_damage =
         |height| DamagedBlock { height, summary_digest: None, is_record_readable: true, is_readable: false };
-    fixture.repair.set_damaged_blocks(&Vec::from_iter((2..=10).map(create_damage)));
-    for peer in [1, 2, 3].repeat(5) {
+    for (step, peer) in [1, 2, 3].repeat(5).into_iter().enumerate() {
+        let first_height = if step < 6 { 3 } else { 2 };
+        fixture.repair.set_damaged_blocks(&Vec::from_iter((first_height..=10).map(create_damage)));
         for (request, _) in fixture.repair.get_needs(Instant(0), MemberSet::EMPTY) {
             let body = match request {
-                HistoryRequest::Batches { height: 3.., .. } => Bytes::from_static(DAMAGED_ENTRY_BODY),
+                HistoryRequest::Batches { height: 3.., first_entry: 0, .. } => {
+                    Bytes::from_static(DAMAGED_ENTRY_BODY)
+                }
                 _ => fixture.history.serve_request(request, MAX_FRAME_BYTES).unwrap(),
             };
             fixture.send_response(peer, request, body);
         }
     }
-    assert_eq!(*fixture.repair.poll_block().expect("block 2 is repaired").block, fixture.get_block());
+    fixture.repair.poll_block().is_some_and(|repaired| *repaired.block == fixture.get_block())
+}
+
+#[test]
+fn repairs_a_block_below_lost_blocks_that_exceed_the_fetch_bound_without_a_timeout() {
+    assert!(is_repaired_below_lost_blocks(1));
+}
+
+/// Open, see `journal/bug-lost-blocks-delay-repairs.md`.
+#[test]
+#[should_panic(expected = "block 2 waits for a timeout")]
+fn repairs_a_block_below_partly_lost_blocks_without_a_timeout() {
+    assert!(is_repaired_below_lost_blocks(2), "block 2 waits for a timeout");
 }
 
 #[test]
