@@ -430,7 +430,14 @@ mod tests {
             catch_up.record_claim(peer, 100, 0);
         }
         catch_up.run_tick(&context);
-        assert!(catch_up.collect_needs(&context).is_empty());
+        let list_asked_peers = |catch_up: &mut crate::CatchUp| -> MemberSet {
+            catch_up
+                .collect_needs(&context)
+                .iter()
+                .flat_map(|(_, spec)| (spec.holders | spec.fallback).iter())
+                .collect()
+        };
+        assert_eq!(list_asked_peers(&mut catch_up), MemberSet::EMPTY);
         let mut informed_peers = MemberSet::EMPTY;
         catch_up.send_frames(context.now, |peer, frame| {
             matches!(frame, crate::SyncFrame::Inventory(_)) && informed_peers.insert(peer)
@@ -438,7 +445,7 @@ mod tests {
         assert_eq!(informed_peers, context.peers);
         let inventory = Inventory { first_height: 1, ..Inventory::default() };
         catch_up.handle_frame(context.now, ReplicaId::from_index(1), crate::SyncFrame::Inventory(inventory));
-        assert!(!catch_up.collect_needs(&context).is_empty());
+        assert_eq!(list_asked_peers(&mut catch_up), MemberSet::EMPTY.with(ReplicaId::from_index(1)));
     }
 
     #[test]

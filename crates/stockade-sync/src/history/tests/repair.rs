@@ -182,7 +182,7 @@ fn is_repaired_below_lost_blocks(lane_count: usize) -> bool {
                 HistoryRequest::Batches { height: 3.., first_entry: 0, .. } => {
                     Bytes::from_static(DAMAGED_ENTRY_BODY)
                 }
-                _ => fixture.history.serve_request(request, MAX_FRAME_BYTES).unwrap(),
+                _ => fixture.history.serve_request(request, 8 << 20).unwrap(),
             };
             fixture.send_response(peer, request, body);
         }
