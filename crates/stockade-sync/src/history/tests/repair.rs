@@ -168,10 +168,17 @@ fn repairs_a_record_that_exceeds_a_frame_and_blames_each_corrupt_part() {
     assert!(*fixture.fetch_batches().unwrap().block == fixture.get_block());
 }
 
-/// Returns whether block 2 is repaired below eight blocks with `lane_count` lanes of 800 kB, of which the first is lost.
+/// Returns whether block 2 is repaired below eight blocks with `lane_count` lanes, of which the first has 2 MB and is lost.
 fn is_repaired_below_lost_blocks(lane_count: usize) -> bool {
     let mut fixture = Fixture::new(2);
-    fixture.history.append_blocks(8, lane_count, 400_000, 1);
+    for _ in 0..8 {
+        let history = &fixture.history;
+        let seal_lane = |owner: usize| {
+            history.seal_chain(history.lane_tips[2 * owner], if owner == 0 { 40 } else { 1 }, 50_000)
+        };
+        let chains = (0..lane_count).map(seal_lane).collect();
+        fixture.history.append_block(chains, true, None);
+    }
     let create_damage =
         |height| DamagedBlock { height, summary_digest: None, is_record_readable: true, is_readable: false };
     for (step, peer) in [1, 2, 3].repeat(5).into_iter().enumerate() {
