@@ -114,6 +114,8 @@ pub(crate) struct Certifier {
     /// Each with the number of its signatures that were examined.
     inventories: BTreeMap<ReplicaId, (Inventory, usize)>,
     has_work: bool,
+    /// Whether an inventory without content is sent too, so that every peer replies with its own.
+    requests_inventories: bool,
     /// The peers that have the current inventory.
     informed: MemberSet,
     repeated_at: Instant,
@@ -386,12 +388,14 @@ impl Certifier {
         self.list_held(Standing::Confirmed).all(|id| id.height < height).then_some(height)
     }
 
-    /// Returns the members of `peers` that lack the current inventory. One without content only answers a peer's.
+    /// Returns the members of `peers` that lack the current inventory. One without content is sent only if a peer has
+    /// sent one, and then also to learners, whose own are ignored.
     pub fn get_uninformed(&mut self, now: Instant, peers: MemberSet) -> MemberSet {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        (if self.is_unused() { peers & self.select_peers(|_| true) } else { peers }) - self.informed
+        let is_silent = self.is_unused() && !self.requests_inventories && self.inventories.is_empty();
+        if is_silent { MemberSet::EMPTY } else { peers - self.informed }
     }
 
     /// Returns whether the inventory has nothing to state, so that it is sent only in reply to a peer's.
@@ -401,6 +405,12 @@ impl Certifier {
             && self.last_damaged_heights == (0, 0)
             && !self.is_space_low
             && self.space_report == SpaceReport::default()
+    }
+
+    /// Starts or ends the request, and returns the members of `peers` whose inventory it still waits for.
+    pub fn request_inventories(&mut self, is_requested: bool, peers: MemberSet) -> MemberSet {
+        self.requests_inventories = is_requested;
+        if is_requested { peers - self.select_peers(|_| true) } else { MemberSet::EMPTY }
     }
 
     pub fn mark_informed(&mut self, peer: ReplicaId) {
