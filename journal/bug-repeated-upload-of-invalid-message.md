@@ -20,4 +20,4 @@ Without a quorum among seven members, the same tester's valid message of 1 MB ca
 
 **Cost.** After an outage, a large message can be saved 1 s later, and 1 s more for each member that it tries and that still refuses.
 
-**Test.** `large_message_is_uploaded_once_per_second_during_an_outage` in both clients. On real processes, Python uploads 42 MB in 40 s.
+**Test.** `large_message_is_uploaded_once_per_second_during_an_outage` in both clients. On real processes, Python uploads 42 MB in 40 s, and Rust 41 MB.
