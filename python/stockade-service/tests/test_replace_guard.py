@@ -101,6 +101,15 @@ def test_replay_has_the_rows_of_a_corrupting_update_that_the_previous_release_ap
     assert replayed.answer_query(b"SELECT * FROM items") == upgraded.answer_query(b"SELECT * FROM items")
 
 
+@pytest.mark.parametrize(
+    "timing", ["AFTER", pytest.param("BEFORE", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+def test_update_whose_own_trigger_runs_an_ignored_delete_is_accepted(tmp_path, timing):
+    trigger = f"CREATE TRIGGER delete_child {timing} UPDATE ON items BEGIN DELETE FROM items WHERE owner = 2; END;"
+    state = State(ErrorCollector(TABLE + KEEP_TRIGGER("") + trigger), tmp_path / "state")
+    assert apply_statements(state, 1, "UPDATE items SET note = 1 WHERE owner = 1").results == [b""]
+
+
 class HistoryGenerator(random.Random):
     def create_write(self):
         column, other = self.choices("abcd", k=2)

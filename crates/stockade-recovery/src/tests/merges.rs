@@ -613,3 +613,31 @@ fn discards_an_epoch_above_a_damaged_block_only_on_request_although_the_group_fi
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
     fixture.check_recovery(&recovery, backup, &fixture.build_expiring_chain(2));
 }
+
+/// Returns the certified height after a merge of two backups of 9 blocks, with certificates at heights 3, 6 and 9.
+fn merge_backups_with_damaged_records(damaged_heights: [usize; 2]) -> u64 {
+    let fixture = Fixture::new();
+    let mut chain = fixture.build_expiring_chain(9);
+    for entry in chain.iter_mut().filter(|entry| entry.block.summary.height % 3 != 0) {
+        std::sync::Arc::make_mut(&mut entry.block).certificate = None;
+    }
+    let mut backups = Vec::from([0, 1].map(|index| {
+        let directory = fixture.write_disk(index, list_records(&chain, &[]), None).directory;
+        std::fs::remove_file(directory.join("summaries")).unwrap();
+        damage_pattern(&directory, &stockade_types::encode(&chain[damaged_heights[index] - 1].block.summary));
+        fixture.open_backup(index)
+    }));
+    backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
+    select_backup(&backups).unwrap().get_certified_height()
+}
+
+#[test]
+fn merges_a_backup_whose_damage_is_above_its_first_certificate() {
+    assert_eq!(merge_backups_with_damaged_records([5, 8]), 9);
+}
+
+#[test]
+#[should_panic(expected = "the merge omits intact blocks")]
+fn merges_a_backup_whose_damage_is_below_its_first_certificate() {
+    assert_eq!(merge_backups_with_damaged_records([2, 8]), 9, "the merge omits intact blocks");
+}
