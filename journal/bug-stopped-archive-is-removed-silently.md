@@ -10,3 +10,5 @@ It does not refuse: a group without archives looks the same, so each replacement
 **Cost.** A group without archives gets the warning too.
 
 **Test.** `replacement_of_a_stopped_member_warns_unless_an_archive_remains`.
+
+**Open.** The warning does not prevent the removal. Expected failure: `refuses_to_remove_a_stopped_only_archive`.

@@ -12,6 +12,3 @@ No receipt, backup check or sync depends on those signatures, and recoded bodies
 The tests are `inflated_heights_neither_delay_messages_nor_cause_an_expulsion` and the one after it.
 
 A second model read the code behind the last two, and found no counterexample: each status replaces a peer's height, so a restart leaves no overstated one. The first rests on one simulated load of 500 kB/s with seven members.
-
-**Seed 28276 fails the liveness check.** It is the only failure of seeds 20,000 to 32,000. A parameter change shortens the snapshot interval to 0.35 s, at round trips of 300 ms, so each snapshot of 600 kB
-is replaced before a new member has downloaded it. `docs/services.md` requires a download to finish within about one interval. The group itself continued. The scenario generator does not enforce that limit.

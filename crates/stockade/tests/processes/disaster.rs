@@ -707,9 +707,8 @@ fn change_listen_address(group: &Group, replica: u16) -> String {
 }
 
 /// Recovers replicas 0 to 2 at new peer addresses, and replaces member 3, whose replica dials the former ones.
-fn recover_at_new_addresses(group: &mut Group) {
-    let mut options =
-        format!("--discard-later-epochs --replace {}", create_member(group, 3, reserve_base_port()));
+fn recover_at_new_addresses(group: &mut Group, extra_options: &str) {
+    let mut options = format!("--replace {}{extra_options}", create_member(group, 3, reserve_base_port()));
     for replica in 0..3 {
         let new_address = change_listen_address(group, replica);
         options += &format!(" --address {replica},{new_address},127.0.0.1:{}", group.base_port + replica);
@@ -725,7 +724,7 @@ fn recover_at_new_addresses(group: &mut Group) {
 fn replaced_member_serves_no_abandoned_message_if_the_recovery_moved_the_other_members() {
     let (mut group, lost) = start_group_with_old_backup();
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
-    recover_at_new_addresses(&mut group);
+    recover_at_new_addresses(&mut group, "");
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
     wait_until("replica 3 stops", || group.get_path().join("replica-3/data/abandoned").exists());
 }
@@ -736,7 +735,7 @@ fn replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recove
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
     group.stop_replica(3, Signal::SIGTERM);
     let genesis_file = fs::read(group.get_path().join("group.toml")).unwrap();
-    recover_at_new_addresses(&mut group);
+    recover_at_new_addresses(&mut group, "");
     group.adopt_changes("--parameter block_interval_ms=11", 3);
     wait_until("replica 0 is in epoch 2", || group.get(0, "/v1/status").1["epoch"] == 2);
     group.save_message(0, &create_request(b"second"));
@@ -764,7 +763,7 @@ fn replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoc
     wait_until("replica 3 is in epoch 1", || group.get(3, "/v1/status").1["epoch"] == 1);
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
     run_command(group.get_path(), "group update --config replica-3/config.toml --group group.toml");
-    recover_at_new_addresses(&mut group);
+    recover_at_new_addresses(&mut group, " --discard-later-epochs");
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
@@ -794,7 +793,7 @@ fn replaced_member_serves_no_abandoned_message_while_it_is_cut_off() {
     change_listen_address(&group, 3);
     group.start_replica(3);
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
-    recover_at_new_addresses(&mut group);
+    recover_at_new_addresses(&mut group, "");
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 

@@ -201,6 +201,28 @@ fn replacement_of_a_stopped_member_warns_unless_an_archive_remains() {
     }
 }
 
+/// Open, see `journal/bug-stopped-archive-is-removed-silently.md`.
+#[test]
+#[should_panic(expected = "the only archive is removed without --force")]
+fn refuses_to_remove_a_stopped_only_archive() {
+    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    let (config_path, port) =
+        (group.get_path().join("replica-3/config.toml"), crate::harness::reserve_base_port());
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+        .unwrap();
+    group.start_all();
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    group.save_message(0, &create_request(b"without replica 3"));
+    let key = run_command(group.get_path(), "keygen --output-file 4.key");
+    let member = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_stockade"))
+        .current_dir(group.get_path())
+        .args(["member", "propose", "--config", "replica-0/config.toml", "--remove", "3", "--add", &member])
+        .output()
+        .unwrap();
+    assert!(!output.status.success(), "the only archive is removed without --force");
+}
+
 /// Returns a group whose replica 3 runs in epoch 0, and that has removed it.
 fn start_group_with_unnoticed_removal() -> Group {
     let (mut group, port) = (Group::start(""), crate::harness::reserve_base_port());
