@@ -9,5 +9,5 @@ The read for a repeated submission returns its replies instead of sending them, 
 
 **Cost.** A read that queues for 10 s fails, although it could have succeeded later.
 
-**Test.** `queued_reads_end_as_unavailable_while_storage_lacks_a_delivered_block` and `record_without_a_verdict_ends_as_outcome_unknown`. No test blocks a read system call.
+**Test.** `queued_reads_end_as_unavailable_while_storage_lacks_a_delivered_block`, `read_without_a_permit_ends_after_the_read_timeout` and `record_without_a_verdict_ends_as_outcome_unknown`. No test blocks a read system call.
 On real processes, the tester's reads get `unavailable` after 2.0 s.

@@ -217,8 +217,26 @@ impl Api {
         message_id: Digest,
         expires_at_ms: Option<u64>,
     ) -> Result<Lookup, ApiError> {
+        let is_admitted = || lock(&self.waiters).is_admitted(&message_id);
+        if is_admitted() {
+            let lookup = self.read_message_state(client, message_id, expires_at_ms, true).await?;
+            // A snapshot that is restored during the barrier may cover the message, and ends its admission.
+            if !matches!(lookup, Lookup::Pending) || is_admitted() {
+                return Ok(lookup);
+            }
+        }
+        self.read_message_state(client, message_id, expires_at_ms, false).await
+    }
+
+    /// With `is_admitted`, it assumes that no pruned block holds the message.
+    async fn read_message_state(
+        &self,
+        client: &ClientQuota,
+        message_id: Digest,
+        expires_at_ms: Option<u64>,
+        is_admitted: bool,
+    ) -> Result<Lookup, ApiError> {
         let is_pending = lock(&self.waiters).is_pending(&message_id);
-        let is_admitted = lock(&self.waiters).is_admitted(&message_id);
         let read = move |history: &History, evidence: Evidence| match history
             .locate_message(message_id, expires_at_ms)
         {

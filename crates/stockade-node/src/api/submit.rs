@@ -216,6 +216,8 @@ impl Api {
             }
             NodeEvent::Delivered(delivered) => {
                 let summary = &delivered.block.summary;
+                // A request that has seen the new head must not see the waiters of the earlier one.
+                let mut waiters = lock(&self.waiters);
                 // The head moves first, so that a client that has a receipt can read its message.
                 if delivered.block.certificate.is_some() {
                     self.head.send_replace(Head {
@@ -223,7 +225,7 @@ impl Api {
                         message_count: summary.get_end_index(),
                     });
                 }
-                lock(&self.waiters).handle_delivery(Instant::now(), &delivered, &self.latencies);
+                waiters.handle_delivery(Instant::now(), &delivered, &self.latencies);
             }
         }
     }

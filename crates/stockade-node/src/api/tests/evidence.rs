@@ -97,16 +97,11 @@ async fn read_includes_the_blocks_that_arrive_before_its_barrier() {
     let server = TestServer::start(ApiConfig::default());
     server.lock_replica().is_passing_barriers = false;
     let request = server.send_request(1, "GET /v1/messages", "").await;
-    let mut token = None;
-    wait_until(|| {
-        token = server.lock_replica().driver.take_barrier_request();
-        token.is_some()
-    })
-    .await;
+    let token = server.wait_for_barrier_request().await;
     let message = Message::new(server.epochs.get_group_id(), &[], LATE_EXPIRY_MS, b"").unwrap();
     server.lock_replica().admitted.push(message);
     server.lock_replica().deliver_block(true);
-    server.lock_replica().driver.push_event(NodeEvent::ReadBarrier { token: token.unwrap(), height: 1 });
+    server.lock_replica().driver.push_event(NodeEvent::ReadBarrier { token, height: 1 });
     assert_eq!(read_response(request).await.2["next_index"], 1);
 }
 
@@ -130,15 +125,10 @@ async fn rejected_message_is_judged_again_after_its_barrier() {
         server.lock_replica().refusal = Some(Admission::ExpiryTooFar { max_ahead: Duration::from_secs(1) });
         server.lock_replica().rejection = rejection;
         let request = server.send_request(1, SUBMIT, &create_body(b"", nonce, LATE_EXPIRY_MS)).await;
-        let mut token = None;
-        wait_until(|| {
-            token = server.lock_replica().driver.take_barrier_request();
-            token.is_some()
-        })
-        .await;
+        let token = server.wait_for_barrier_request().await;
         server.lock_replica().refusal = None;
         server.lock_replica().rejection = None;
-        server.lock_replica().driver.push_event(NodeEvent::ReadBarrier { token: token.unwrap(), height: 0 });
+        server.lock_replica().driver.push_event(NodeEvent::ReadBarrier { token, height: 0 });
         assert_eq!(read_response(request).await.0, 200);
     }
 }

@@ -367,6 +367,22 @@ async fn queued_reads_end_as_unavailable_while_storage_lacks_a_delivered_block()
     assert!(replies.iter().all(|(status, _)| *status == 503), "{replies:?}");
 }
 
+/// `client_max_reads = 0` has the effect of reads that hold every permit while they block in the disk.
+#[tokio::test]
+async fn read_without_a_permit_ends_after_the_read_timeout() {
+    let server = TestServer::start(ApiConfig { client_max_reads: 0, ..ApiConfig::default() });
+    let body = create_body(b"", 1, LATE_EXPIRY_MS);
+    assert_eq!(server.call_json(SUBMIT, &body).await.0, 200);
+    let calls =
+        async { tokio::join!(server.call_json("GET /v1/blocks/1", ""), server.call_json(SUBMIT, &body)) };
+    let ((_, read_reply), (_, retry_reply)) =
+        tokio::time::timeout(Duration::from_secs(60), calls).await.expect("the reads have no timeout");
+    for (reply, expected_code) in [(read_reply, "unavailable"), (retry_reply, "outcome_unknown")] {
+        assert_eq!(reply["error"]["code"], expected_code, "{reply}");
+        assert!(reply.to_string().contains("storage has not completed the read within 10s"), "{reply}");
+    }
+}
+
 #[tokio::test]
 async fn record_without_a_verdict_ends_as_outcome_unknown() {
     let server = TestServer::start(ApiConfig { submit_timeout_ms: 400, ..ApiConfig::default() });

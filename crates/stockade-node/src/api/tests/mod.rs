@@ -326,6 +326,17 @@ impl TestServer {
         self.replica.lock().unwrap()
     }
 
+    /// Returns the token of the next read barrier. It needs `is_passing_barriers = false`.
+    async fn wait_for_barrier_request(&self) -> u64 {
+        let mut token = None;
+        wait_until(|| {
+            token = self.lock_replica().driver.take_barrier_request();
+            token.is_some()
+        })
+        .await;
+        token.unwrap()
+    }
+
     /// Every member's address leads to this server.
     fn create_client_config(&self) -> ClientConfig {
         let members = self.epochs.get_newest().members.iter();

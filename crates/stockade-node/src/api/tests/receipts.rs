@@ -153,6 +153,36 @@ async fn admitted_message_is_not_pending_if_a_restored_snapshot_may_cover_it() {
 }
 
 #[tokio::test]
+async fn lookup_is_not_pending_if_a_snapshot_is_restored_during_its_barrier() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_delivering = false;
+    server.lock_replica().is_passing_barriers = false;
+    server.lock_replica().deliver_block(true);
+    let id = Message::new(server.epochs.get_group_id(), &[1], LATE_EXPIRY_MS, b"").unwrap().get_id();
+    let _submission = server.send_request(1, SUBMIT, &create_body(b"", 1, LATE_EXPIRY_MS)).await;
+    wait_until(|| server.lock_replica().admitted.pop().is_some()).await;
+    // The receipt of a later message shows that the API has handled the admission.
+    server.lock_replica().is_delivering = true;
+    server.verify_reply(&server.call_json(SUBMIT, &create_body(b"", 2, LATE_EXPIRY_MS)).await.1);
+
+    let lookup = server.send_request(1, &format!("GET /v1/messages/{id}"), "").await;
+    let token = server.wait_for_barrier_request().await;
+    restore_snapshot(&mut server.lock_replica());
+    let height = server.lock_replica().certified_height;
+    server.lock_replica().driver.push_event(NodeEvent::ReadBarrier { token, height });
+    server.lock_replica().is_passing_barriers = true;
+    let reply = read_response(lookup).await.2;
+    assert_eq!(reply["error"]["code"], "pruned", "{reply}");
+
+    // A message that is admitted after the restore cannot be in a skipped block.
+    server.lock_replica().is_delivering = false;
+    let id = Message::new(server.epochs.get_group_id(), &[3], LATE_EXPIRY_MS, b"").unwrap().get_id();
+    let _submission = server.send_request(1, SUBMIT, &create_body(b"", 3, LATE_EXPIRY_MS)).await;
+    let reply = call_until_status(&server, &format!("GET /v1/messages/{id}"), "", 200).await;
+    assert_eq!(reply["status"], "pending");
+}
+
+#[tokio::test]
 async fn timeout_names_the_generated_inputs_for_a_retry() {
     let server = TestServer::start(ApiConfig { submit_timeout_ms: 400, ..ApiConfig::default() });
     server.lock_replica().is_delivering = false;
