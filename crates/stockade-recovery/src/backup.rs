@@ -14,7 +14,7 @@ use stockade_storage::{
     CopyReport, LogCopy, ReadError, Reader, StorageConfig, UnreadEnds, copy_log_with_bad_sectors, open_copy,
 };
 use stockade_types::{
-    Batch, Digest, EpochChain, FinalBlock, HistoryReader, PrepareCertificate, RecoveredState,
+    Batch, Digest, EpochChain, EpochProof, FinalBlock, HistoryReader, PrepareCertificate, RecoveredState,
 };
 
 use crate::{
@@ -52,6 +52,8 @@ pub struct Backup {
     pub(crate) unread_ends: UnreadEnds,
     /// The epochs that the backup proves.
     pub(crate) epochs: EpochChain,
+    /// Unverified, and includes the proofs above the certified height.
+    pub(crate) stored_proofs: Vec<Arc<EpochProof>>,
     /// The epochs of the group file.
     pub(crate) known_epochs: EpochChain,
     /// Of a result of [`Self::copy_blocks_below`]: the epochs of its source, if they go beyond `known_epochs`.
@@ -138,6 +140,15 @@ pub(crate) fn read_intact_batches(reader: &Reader, block: &FinalBlock) -> Vec<Ar
 impl Backup {
     /// Opens a backup of the group of `known_epochs`. It fails if they show that a recovery abandoned its log.
     pub fn open(directory: &Path, known_epochs: &EpochChain) -> Result<Self, RecoveryError> {
+        let (backup, state_error) = Self::open_with_state_error(directory, known_epochs)?;
+        state_error.map_or(Ok(backup), Err)
+    }
+
+    /// Also returns an error beside the backup if no state of it reaches a certified block.
+    pub(crate) fn open_with_state_error(
+        directory: &Path,
+        known_epochs: &EpochChain,
+    ) -> Result<(Self, Option<RecoveryError>), RecoveryError> {
         let Description { heights, prepared, unread_ends } = read_description(directory)?;
         let LogCopy { recovered, reader, epoch_proofs, .. } =
             open_copy(directory, known_epochs.get_group_id())?;
@@ -149,6 +160,7 @@ impl Backup {
             rebuilt_blocks: BTreeMap::new(),
             adds_unusable_blocks: false,
             source_epochs: None,
+            stored_proofs: epoch_proofs.clone(),
             report: OnceLock::new(),
             known_epochs: known_epochs.clone(),
             recovered,
@@ -162,6 +174,10 @@ impl Backup {
         let next_height = backup.reader.get_final_height() + 1;
         let is_set_back = next_height < actual_heights.0
             || backup.reader.read_block(next_height).is_ok_and(|block| block.is_unconfirmed());
+        // No later record states the height of damaged last records, so the log ends below them.
+        let is_end_damaged = actual_heights.1 < heights.1 && backup.reader.find_record_bytes(heights.1)?;
+        backup.unread_ends.is_end_unread |= is_end_damaged;
+        let heights = (heights.0, if is_end_damaged { actual_heights.1 } else { heights.1 });
         if actual_heights != heights && !(is_set_back && heights == (1, actual_heights.1)) {
             let cause = format!(
                 "it was created with heights {heights:?}, but has {actual_heights:?}; files are missing"
@@ -177,14 +193,14 @@ impl Backup {
         }
         if is_set_back && backup.certified_height == 0 {
             let cause = "its log is pruned, and damage prevents a replay from each checkpoint and snapshot";
-            return Err(backup.report_invalid(actual_heights.0, cause));
+            let error = backup.report_invalid(actual_heights.0, cause);
+            return Ok((backup, Some(error)));
         }
         backup.check_history()?;
         let height = backup.recovered.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.height);
-        if height > backup.certified_height {
-            return Err(RecoveryError::NoCertifiedBlock { directory: backup.directory, height });
-        }
-        Ok(backup)
+        let error = (height > backup.certified_height)
+            .then(|| RecoveryError::NoCertifiedBlock { directory: directory.to_owned(), height });
+        Ok((backup, error))
     }
 
     fn check_history(&self) -> Result<(), RecoveryError> {

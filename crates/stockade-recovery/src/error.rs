@@ -45,7 +45,7 @@ pub enum RecoveryError {
     UnverifiedState { directory: PathBuf },
     #[error("the logs in {first} and {second} have different blocks at height {height}")]
     ConflictingLogs { first: PathBuf, second: PathBuf, height: u64 },
-    #[error("a recovery needs at least one backup")]
+    #[error("a recovery needs at least one backup whose checkpoint or snapshot reaches a certified block")]
     NoBackup,
     #[error(
         "the group file or a discarded block has epoch {known_epoch}, but the kept log ends in epoch {backup_epoch}; use a newer \

@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use stockade_storage::{LogImport, StorageConfig, StorageError};
-use stockade_types::{Checkpoint, DeliverySummary, LogRecord, RECOVERY_VIEW, RecoveredState, SigningState};
+use stockade_types::{
+    Checkpoint, DeliverySummary, EpochChain, LogRecord, RECOVERY_VIEW, RecoveredState, SigningState,
+};
 
 use crate::{
     Backup, RecoveryError,
@@ -42,10 +44,11 @@ pub(crate) fn has_records_above(recovered: &RecoveredState, height: u64) -> bool
 }
 
 /// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
-/// The epochs are those of the first source. With `first_summary`, the blocks below it are omitted.
+/// With `first_summary`, the blocks below it are omitted.
 pub(crate) fn stage_blocks(
     import: &LogImport,
     sources: &[&Backup],
+    epochs: &EpochChain,
     checkpoint: Option<Arc<Checkpoint>>,
     first_summary: Option<DeliverySummary>,
     last_height: u64,
@@ -66,7 +69,7 @@ pub(crate) fn stage_blocks(
         block.into_iter().chain(checkpoint).map(move |records| (height, records))
     };
     let records = (first_height - 1..=last_height).flat_map(read_records);
-    let proofs = sources[0].epochs.get_proofs();
+    let proofs = epochs.get_proofs();
     let proofs = &proofs[..proofs.partition_point(|proof| proof.closing_header.height <= last_height)];
     import.write_log((first_height, first_index), proofs, records)?;
     sources
@@ -114,7 +117,7 @@ pub(crate) fn import_backup(
         Some(snapshot) => Some(snapshot.read_checkpoint()?.into()),
         None => backup.recovered.checkpoint.clone(),
     };
-    stage_blocks(&import, &[backup], checkpoint, first_summary, last_height)?;
+    stage_blocks(&import, &[backup], &backup.epochs, checkpoint, first_summary, last_height)?;
     backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;

@@ -24,6 +24,7 @@ mod rebuild;
 mod recovery;
 mod snapshots;
 mod state_check;
+mod stateless_backup;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -35,7 +36,8 @@ pub use error::RecoveryError;
 pub use executor::LogExecutor;
 pub use import::{restore_backup, restore_trusted_backup};
 pub use member::{ApplyOutcome, LocalMember, adopt_key, apply_plan, sign_plan};
-pub use merge::merge_backups;
+pub use merge::{merge_backups, merge_with_stateless_backups};
 pub use plan::{Plan, create_plan, select_backup};
 pub use recovery::{Recovery, RecoveryReport, Round, RoundKind};
+pub use stateless_backup::{OpenedBackup, StatelessBackup};
 pub use verification::BackupReport;

@@ -1,30 +1,93 @@
 //! Combines backups of which each lacks something that another has.
 //!
-//! Invariant: the result has every block that is intact in a backup whose log overlaps the longest one.
+//! Invariant: the result has every block that is intact in a backup whose summaries link it to the longest one, directly
+//! or through other backups. Blocks above a source's certified height are verified only as a part of the result.
 //! Memory: one block with its batches.
 
-use std::path::Path;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use stockade_storage::{LogImport, StorageConfig, UnreadEnds};
-use stockade_types::{EpochChain, PublicKey};
+use stockade_types::{Checkpoint, Digest, EpochChain, PublicKey};
 
 use crate::{
-    Backup, BackupReport, RecoveryError,
+    Backup, BackupReport, RecoveryError, StatelessBackup,
     backup::{check_output_directory, write_description},
     combined_log::{CombinedLog, rank_damage},
     import::stage_blocks,
     plan::select_backup,
+    snapshots::{copy_snapshots, verify_snapshots},
     verification::UsableSnapshot,
 };
 
-/// Returns the height of the newest certified block that `sources` reach together. It exceeds that of the first source
-/// if they have a damaged block that ends the usable log of another.
-fn find_last_height(sources: &[&Backup]) -> u64 {
-    let certified_height = sources[0].get_certified_height();
-    let read_block = |height| sources.iter().find_map(|source| source.read_block(height).ok());
-    let later_blocks = (certified_height + 1..).map_while(read_block);
-    let newest = later_blocks.filter(|block| block.certificate.is_some()).last();
-    newest.map_or(certified_height, |block| block.header.height)
+/// Returns the digest of the summary at `height`, from its record or from the summary of the next block.
+fn read_summary_digest(backup: &Backup, height: u64) -> Option<Digest> {
+    let read_summary = |height| Some(backup.reader.read_block(height).ok()?.summary);
+    read_summary(height).map(|summary| summary.compute_digest()).or_else(|| {
+        let read_copy =
+            || backup.reader.read_range_proof(height + 1..=height + 1).ok()?.summaries.first().copied();
+        Some(read_summary(height + 1).or_else(read_copy)?.previous)
+    })
+}
+
+/// Returns whether both logs have the same summary at the newest height at which both state one.
+fn are_logs_linked(left: &Backup, right: &Backup) -> bool {
+    let first_height = left.reader.get_first_height().max(right.reader.get_first_height());
+    let heights =
+        first_height.max(2) - 1..=left.reader.get_stored_height().min(right.reader.get_stored_height());
+    let compare_digests =
+        |height| Some(read_summary_digest(left, height)? == read_summary_digest(right, height)?);
+    heights.rev().find_map(compare_digests) == Some(true)
+}
+
+/// Returns `longest`, and then the backups that are linked to it. The stateless ones are last.
+fn select_sources<'a>(
+    longest: &'a Backup,
+    backups: &'a [Backup],
+    stateless_backups: &'a [StatelessBackup],
+) -> Result<Vec<&'a Backup>, RecoveryError> {
+    let (mut sources, mut candidates) = (vec![longest], Vec::new());
+    let is_other = |&backup: &&Backup| !std::ptr::eq(backup, longest);
+    for backup in backups.iter().filter(is_other) {
+        if longest.compare_logs(backup)? { &mut sources } else { &mut candidates }.push(backup);
+    }
+    candidates.extend(stateless_backups.iter().map(|stateless| &stateless.backup).filter(is_other));
+    let mut index = 0;
+    while let Some(&source) = sources.get(index) {
+        sources.extend(candidates.extract_if(.., |candidate| are_logs_linked(source, candidate)));
+        index += 1;
+    }
+    sources.sort_by_key(|source| source.report.get().is_none());
+    Ok(sources)
+}
+
+/// Returns the height of the newest certified block that `sources` reach together from `start_height`.
+fn find_last_height(sources: &[&Backup], start_height: u64) -> u64 {
+    let read_records = |height| sources.iter().filter_map(move |source| source.read_block(height).ok());
+    let heights = (start_height + 1..).take_while(|&height| read_records(height).next().is_some());
+    let is_certified = |&height: &u64| read_records(height).any(|block| block.certificate.is_some());
+    heights.filter(is_certified).last().unwrap_or(start_height)
+}
+
+/// Returns the manifest paths of the certified snapshots at or above `min_height` from which `sources` reach a certificate.
+/// The merged backup continues from them, past a block that no source has.
+fn find_later_snapshots(sources: &[&Backup], min_height: u64) -> Result<Vec<PathBuf>, RecoveryError> {
+    let mut paths = Vec::new();
+    for source in sources {
+        for snapshot in verify_snapshots(&source.directory)?.into_iter().filter_map(|(_, snapshot)| snapshot)
+        {
+            let height = snapshot.manifest.height;
+            if height >= min_height
+                && sources.iter().any(|source| source.is_snapshot_certified(&snapshot))
+                && find_last_height(sources, height) > height
+            {
+                paths.push(snapshot.manifest_path);
+            }
+        }
+    }
+    Ok(paths)
 }
 
 /// Returns the newest readable height above `last_height` that follows a block which none of `sources` has. No plan keeps
@@ -35,6 +98,73 @@ fn find_unusable_height(sources: &[&Backup], last_height: u64) -> Option<u64> {
     (last_height + 1..=stored_height).skip_while(is_readable).filter(is_readable).last()
 }
 
+fn find_first_height(sources: &[&Backup]) -> u64 {
+    sources.iter().map(|source| source.reader.get_first_height()).fold(u64::MAX, u64::min)
+}
+
+/// Stages the blocks of `sources` up to `stored_height`, and the snapshots with `manifest_paths`.
+fn stage_merged_log(
+    sources: &[&Backup],
+    checkpoint: Option<Arc<Checkpoint>>,
+    stored_height: u64,
+    manifest_paths: &[PathBuf],
+    output_directory: &Path,
+) -> Result<LogImport, RecoveryError> {
+    check_output_directory(output_directory)?;
+    let target = StorageConfig::new(output_directory, sources[0].epochs.get_group_id(), PublicKey([0; 32]));
+    let import = LogImport::start(&target)?;
+    let mut epochs = sources[0].epochs.clone();
+    // A replay from such a snapshot needs the proofs of closing blocks that are pruned or lost.
+    if !manifest_paths.is_empty() {
+        let proofs = sources.iter().flat_map(|source| &source.stored_proofs);
+        proofs.for_each(|proof| _ = epochs.append_proof(proof.clone()));
+    }
+    stage_blocks(&import, sources, &epochs, checkpoint, None, stored_height)?;
+    for source in sources {
+        copy_snapshots(&source.directory, &import.staging.directory, false, |path| {
+            manifest_paths.iter().any(|selected| selected == path)
+        })?;
+    }
+    Ok(import)
+}
+
+/// Completes the backup that [`stage_merged_log`] has staged.
+fn install_merged_log(
+    import: LogImport,
+    sources: &[&Backup],
+    stored_height: u64,
+    output_directory: &Path,
+) -> Result<(), RecoveryError> {
+    import.install_log()?;
+    let first_height = find_first_height(sources);
+    let unread_ends = UnreadEnds {
+        is_start_unread: first_height > 1 && sources.iter().any(|source| source.unread_ends.is_start_unread),
+        is_end_unread: sources.iter().any(|source| source.unread_ends.is_end_unread),
+    };
+    write_description(output_directory, (first_height, stored_height), None, unread_ends)
+}
+
+/// Returns a merged backup if the blocks of `stateless_backups` link one of their certified snapshots to a certificate.
+fn merge_only_stateless_backups(
+    stateless_backups: &[StatelessBackup],
+    known_epochs: &EpochChain,
+    output_directory: &Path,
+) -> Result<Option<Backup>, RecoveryError> {
+    let backups = stateless_backups.iter().map(|stateless| &stateless.backup);
+    let Some(longest) = backups.max_by_key(|backup| backup.reader.get_stored_height()) else {
+        return Ok(None);
+    };
+    let (sources, stored_height) =
+        (select_sources(longest, &[], stateless_backups)?, longest.reader.get_stored_height());
+    let manifest_paths = find_later_snapshots(&sources, find_first_height(&sources) - 1)?;
+    if manifest_paths.is_empty() {
+        return Ok(None);
+    }
+    let import = stage_merged_log(&sources, None, stored_height, &manifest_paths, output_directory)?;
+    install_merged_log(import, &sources, stored_height, output_directory)?;
+    Backup::open(output_directory, known_epochs).map(Some)
+}
+
 /// Verifies `backups`. If the others add blocks, a needed or confirmed snapshot or a verified state to the longest, creates a backup with all of them
 /// in the new or empty `output_directory`.
 pub fn merge_backups(
@@ -42,15 +172,24 @@ pub fn merge_backups(
     known_epochs: &EpochChain,
     output_directory: &Path,
 ) -> Result<Option<Backup>, RecoveryError> {
-    let longest = select_backup(backups)?;
-    let (mut sources, mut reports) = (vec![longest], vec![longest.verify()?]);
-    for backup in backups.iter().filter(|&backup| !std::ptr::eq(backup, longest)) {
-        if longest.compare_logs(backup)? {
-            sources.push(backup);
-            reports.push(backup.verify()?);
-        }
+    merge_with_stateless_backups(backups, &[], known_epochs, output_directory)
+}
+
+/// Like [`merge_backups`], but also takes blocks from `stateless_backups`.
+pub fn merge_with_stateless_backups(
+    backups: &[Backup],
+    stateless_backups: &[StatelessBackup],
+    known_epochs: &EpochChain,
+    output_directory: &Path,
+) -> Result<Option<Backup>, RecoveryError> {
+    if backups.is_empty() {
+        return merge_only_stateless_backups(stateless_backups, known_epochs, output_directory);
     }
-    let first_height = reports.iter().map(|report| report.first_height).fold(u64::MAX, u64::min);
+    let longest = select_backup(backups)?;
+    let mut sources = select_sources(longest, backups, stateless_backups)?;
+    let reports: Vec<_> = sources.iter().map_while(|source| source.report.get().cloned()).collect();
+    let first_height = find_first_height(&sources);
+    let last_height = find_last_height(&sources, longest.get_certified_height());
     let has_omission = reports.iter().any(|report| {
         reports[0].count_omitted_blocks(report) > 0
             || reports[0].lacks_confirmed_record(report)
@@ -72,12 +211,17 @@ pub fn merge_backups(
     };
     // An edited checkpoint agrees with a snapshot that was edited to match, so both come from one backup.
     let needs_snapshot = reports[0].lacks_snapshot || longest.keeps_unconfirmed_snapshot(backups)?;
-    let confirmed_index = reports.iter().position(has_confirmed_state).filter(|_| needs_snapshot);
+    // A replay from a checkpoint below a block that no source has would end below the longest backup.
+    let find_state_index = |has_state: &dyn Fn(&BackupReport) -> bool| {
+        (reports.iter()).position(|report| {
+            has_state(report) && find_last_height(&sources, report.certified_height) == last_height
+        })
+    };
+    let confirmed_index = needs_snapshot.then(|| find_state_index(&has_confirmed_state)).flatten();
     // The first source supplies the checkpoint.
     let state_index =
-        confirmed_index.or_else(|| reports.iter().position(|report| report.is_state_replayed)).unwrap_or(0);
+        confirmed_index.or_else(|| find_state_index(&|report| report.is_state_replayed)).unwrap_or(0);
     sources.swap(0, state_index);
-    let last_height = find_last_height(&sources);
     let has_covering_snapshot = |report: &BackupReport| {
         report
             .usable_snapshots
@@ -116,7 +260,10 @@ pub fn merge_backups(
         || (reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot));
     let unusable_height = find_unusable_height(&sources, last_height);
     let adds_unusable_blocks = unusable_height > Some(longest.reader.get_stored_height());
+    let later_snapshots =
+        unusable_height.map_or(Ok(Vec::new()), |_| find_later_snapshots(&sources, last_height + 1))?;
     if !has_omission
+        && later_snapshots.is_empty()
         && !gains_snapshot
         && !adds_unusable_blocks
         && state_index == 0
@@ -125,11 +272,9 @@ pub fn merge_backups(
         return Ok(None);
     }
 
-    check_output_directory(output_directory)?;
-    let target = StorageConfig::new(output_directory, known_epochs.get_group_id(), PublicKey([0; 32]));
-    let import = LogImport::start(&target)?;
     let stored_height = unusable_height.unwrap_or(last_height);
-    stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), None, stored_height)?;
+    let checkpoint = sources[0].recovered.checkpoint.clone();
+    let import = stage_merged_log(&sources, checkpoint, stored_height, &later_snapshots, output_directory)?;
     sources.swap(0, state_index);
     let snapshot_index =
         preferred_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);
@@ -139,11 +284,6 @@ pub fn merge_backups(
             snapshot.allows_pruning
         })?;
     }
-    import.install_log()?;
-    let unread_ends = UnreadEnds {
-        is_start_unread: first_height > 1 && sources.iter().any(|source| source.unread_ends.is_start_unread),
-        is_end_unread: sources.iter().any(|source| source.unread_ends.is_end_unread),
-    };
-    write_description(output_directory, (first_height, stored_height), None, unread_ends)?;
+    install_merged_log(import, &sources, stored_height, output_directory)?;
     Ok(Some(Backup { adds_unusable_blocks, ..Backup::open(output_directory, known_epochs)? }))
 }

@@ -98,7 +98,7 @@ impl Backup {
         check_output_directory(output_directory)?;
         let target = StorageConfig::new(output_directory, self.epochs.get_group_id(), PublicKey([0; 32]));
         let import = LogImport::start(&target)?;
-        stage_blocks(&import, &[self], checkpoint, None, last_height)?;
+        stage_blocks(&import, &[self], &self.epochs, checkpoint, None, last_height)?;
         self.copy_usable_snapshots(&import.staging.directory, last_height, |_| true)?;
         import.install_log()?;
         let unread_ends = UnreadEnds { is_end_unread: false, ..self.unread_ends };

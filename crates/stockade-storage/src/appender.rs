@@ -134,6 +134,15 @@ impl Appender {
         Ok(())
     }
 
+    /// Leaves the block at `height` of an imported log damaged. The manifest of the next segment records that.
+    pub fn skip_block(&mut self, height: u64) -> Result<(), StorageError> {
+        self.sync_records(None)?;
+        self.recovered_state = self.get_signing_state().cloned();
+        (self.active, self.manifest.stored_height) = (None, height);
+        self.manifest.batches.clear();
+        Ok(())
+    }
+
     fn append_batch(&mut self, batch: &Batch) -> Result<(), StorageError> {
         let location = self.append_body(RecordKind::Batch, &[&batch.digest.0, &batch.encoding])?;
         self.manifest.add_batch(get_batch_key(&batch.to_tip()), location);

@@ -101,7 +101,7 @@ impl LogImport {
     }
 
     /// Stages a log that starts at `first_height` and `first_index`. `records_by_height` yields the records in
-    /// ascending order of height, and `None` for a block that stays damaged. No checkpoint may precede such a block.
+    /// ascending order of height, and `None` for a block that stays damaged.
     pub fn write_log(
         &self,
         (first_height, first_index): (u64, u64),
@@ -110,18 +110,15 @@ impl LogImport {
     ) -> Result<(), StorageError> {
         let blocks = Arc::new(BlockStore::open(Disk::open(&self.staging)?)?);
         let segment_bytes = self.staging.get_segment_bytes();
-        let create_appender = |stored_height| {
-            let mut manifest = Manifest { first_height, first_index, stored_height, ..Manifest::default() };
-            epoch_proofs.iter().for_each(|proof| manifest.add_epoch_proof(proof.clone()));
-            let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes)?;
-            Appender::new(blocks.clone(), segment_bytes, manifest, None, earlier_log)
-        };
+        let stored_height = first_height - 1;
+        let mut manifest = Manifest { first_height, first_index, stored_height, ..Manifest::default() };
+        epoch_proofs.iter().for_each(|proof| manifest.add_epoch_proof(proof.clone()));
         blocks.segments.set_end_position(0);
-        let mut appender = create_appender(first_height - 1)?;
+        let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes)?;
+        let mut appender = Appender::new(blocks.clone(), segment_bytes, manifest, None, earlier_log)?;
         for (height, records) in records_by_height {
             let Some(records) = records else {
-                appender.sync_records(None)?;
-                appender = create_appender(height)?;
+                appender.skip_block(height)?;
                 continue;
             };
             records.into_iter().try_for_each(|record| appender.append_record(record))?;

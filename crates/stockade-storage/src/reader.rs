@@ -127,6 +127,13 @@ impl Reader {
         Ok(self.shared.blocks.read_block(height)?.block.clone())
     }
 
+    /// Returns whether a segment has the byte range that the height index lists for `height`, whatever its content.
+    pub fn find_record_bytes(&self, height: u64) -> Result<bool, StorageError> {
+        let blocks = &self.shared.blocks;
+        let Some(entry) = blocks.heights.read_entry(height) else { return Ok(false) };
+        Ok(blocks.segments.read_unverified_record(entry.location)?.is_some())
+    }
+
     /// Returns the messages at `offsets` in the block at `height`, and reads only their batches. The result ends
     /// at the block's last message, or after the message with which the payloads reach `max_bytes`.
     pub fn read_messages(

@@ -313,17 +313,21 @@ fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<
     };
     for (index, stored) in manifest.checkpoints.iter().enumerate().rev() {
         // The usable log of a copy ends at a certified block, so its replay must not start above that block.
-        let is_proven = || {
+        let is_proven = |final_height: u64| {
             !blocks.disk.is_read_only
                 || (index == 0 && manifest.first_height > 1)
                 || (stored.height..=final_height).any(|height| is_certified(blocks, height))
         };
         if stored.height <= final_height
-            && is_proven()
+            && is_proven(final_height)
             && let Some(checkpoint) = read_checkpoint(blocks, stored).map(Arc::new)
         {
             verify_from(stored.replay_from_height, &mut final_height);
-            if stored.height <= final_height && !lacks_epoch_proof(blocks, manifest, stored.height) {
+            // Damage may have lowered `final_height` below the certificate.
+            if stored.height <= final_height
+                && is_proven(final_height)
+                && !lacks_epoch_proof(blocks, manifest, stored.height)
+            {
                 return (Some(checkpoint), final_height);
             }
         }

@@ -12,8 +12,8 @@ use serde_json::json;
 use stockade_client::{Client, ClientConfig};
 use stockade_node::{ABANDONED_FILE, generate_seed};
 use stockade_recovery::{
-    ApplyOutcome, Backup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind, apply_plan,
-    create_plan, merge_backups, select_backup, sign_plan,
+    ApplyOutcome, Backup, OpenedBackup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind,
+    StatelessBackup, apply_plan, create_plan, merge_with_stateless_backups, select_backup, sign_plan,
 };
 use stockade_types::{Change, Digest, EpochChain, Membership};
 use tokio::{net::TcpStream, task::JoinSet};
@@ -218,18 +218,24 @@ fn print_recovery(recovery: &Recovery, format: OutputFormat) -> anyhow::Result<(
     format.print_result(&report, describe_recovery(recovery, &report))
 }
 
-/// Skips the backups of replicas that had just restored a snapshot, from which no log can be continued.
-fn open_usable_backups(directories: &[PathBuf], epochs: &EpochChain) -> anyhow::Result<Vec<Backup>> {
-    let mut backups = Vec::new();
+/// Returns the backups from which a log can be continued, and those that can only add blocks to them.
+fn open_backups(
+    directories: &[PathBuf],
+    epochs: &EpochChain,
+) -> anyhow::Result<(Vec<Backup>, Vec<StatelessBackup>)> {
+    let (mut backups, mut stateless_backups) = (Vec::new(), Vec::new());
     for directory in directories {
-        match open_backup(directory, epochs) {
-            Err(error) if matches!(error.downcast_ref(), Some(RecoveryError::NoCertifiedBlock { .. })) => {
-                print_progress(format_args!("Skipped: {}", error.root_cause()));
+        match OpenedBackup::open(directory, epochs)
+            .with_context(|| format!("--backup {}", directory.display()))?
+        {
+            OpenedBackup::Usable(backup) => backups.push(backup),
+            OpenedBackup::Stateless(backup) => {
+                print_progress(format_args!("Used only to add blocks to another backup: {}", backup.cause));
+                stateless_backups.push(backup);
             }
-            result => backups.push(result?),
         }
     }
-    Ok(backups)
+    Ok((backups, stateless_backups))
 }
 
 /// Returns the copy that replaces `backup`, if `action` discards a damaged block.
@@ -259,7 +265,7 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     } = arguments;
     ensure!(!plan_path.exists(), "--plan {} already exists, and is not overwritten", plan_path.display());
     let epochs = group.read_epochs()?;
-    let mut backups = open_usable_backups(&backups, &epochs)?;
+    let (mut backups, stateless_backups) = open_backups(&backups, &epochs)?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let create_changes = |epochs: &EpochChain| {
         let changes = changes.into_changes(&epochs.get_newest().epoch)?;
@@ -274,7 +280,12 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     let backup_count = backups.len();
     let truncated_directory = plan_path.with_added_extension("truncated");
     let write_plan = || {
-        backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
+        backups.extend(merge_with_stateless_backups(
+            &backups,
+            &stateless_backups,
+            &epochs,
+            &merged_directory,
+        )?);
         let selected = select_backup(&backups)?;
         if damaged_blocks != Some(DamageAction::Keep) {
             selected.check_service_snapshot(&backups)?;
@@ -321,11 +332,25 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
                  the backups of f + 1 members, unless you trust that member\n";
     }
     let mut omissions = serde_json::Map::new();
+    let mut omitted_counts = Vec::new();
     for other in &backups {
-        let (directory, block_count) =
-            (other.get_directory().display(), backup_report.count_omitted_blocks(&other.verify()?));
-        let later_count = other.count_intact_blocks_above(report.kept_height);
-        let block_count = block_count + later_count;
+        let block_count = backup_report.count_omitted_blocks(&other.verify()?);
+        omitted_counts.push((
+            other.get_directory(),
+            block_count,
+            other.count_intact_blocks_above(report.kept_height),
+        ));
+    }
+    for other in &stateless_backups {
+        let block_count = other.count_omitted_blocks(&backup_report);
+        omitted_counts.push((
+            other.get_directory(),
+            block_count,
+            other.count_intact_blocks_above(report.kept_height),
+        ));
+    }
+    for (directory, block_count, later_count) in omitted_counts {
+        let (directory, block_count) = (directory.display(), block_count + later_count);
         if block_count > 0 {
             text += &format!(
                 "Omitted: {block_count} blocks that are intact in backup {directory}; keep that backup\n"

@@ -117,16 +117,31 @@ impl Fixture {
         self.build_blocks(contents, false)
     }
 
-    fn build_blocks(&self, contents: Vec<(u64, Option<BatchContent>)>, is_certified: bool) -> Vec<TestBlock> {
+    /// Returns one block per entry of `payloads`, with one batch per payload.
+    pub fn build_chain_with_batches(&self, payloads: &[&[&str]]) -> Vec<TestBlock> {
+        let create_batch = |payload: &&str| create_content(self.group.membership.group_id, payload);
+        self.build_blocks(
+            payloads.iter().map(|payloads| (0, payloads.iter().map(create_batch))).collect(),
+            true,
+        )
+    }
+
+    fn build_blocks<C: IntoIterator<Item = BatchContent>>(
+        &self,
+        contents: Vec<(u64, C)>,
+        is_certified: bool,
+    ) -> Vec<TestBlock> {
         let (group, group_id) = (&self.group, self.group.membership.group_id);
         let mut state =
             ChainState::replay(&group.membership, &RecoveredState::default(), std::iter::empty()).unwrap();
-        let build_block = |(view, content): (u64, Option<BatchContent>)| {
-            let (head, parent) = (state.ledger.get_head(), state.ledger.get_state().lane_tips[0]);
-            let next_epoch = state.governance.get_pending_epoch().filter(|_| content.is_none()).cloned();
-            let batches = Vec::from_iter(
-                content.map(|content| Arc::new(Batch::seal(group_id, &group.keys[0], 0, parent, content))),
-            );
+        let build_block = |(view, contents): (u64, C)| {
+            let (head, mut parent) = (state.ledger.get_head(), state.ledger.get_state().lane_tips[0]);
+            let batches = Vec::from_iter(contents.into_iter().map(|content| {
+                let batch = Batch::seal(group_id, &group.keys[0], 0, parent, content);
+                parent = batch.to_tip();
+                Arc::new(batch)
+            }));
+            let next_epoch = state.governance.get_pending_epoch().filter(|_| batches.is_empty()).cloned();
             let header = BlockHeader {
                 format_version: self.header_version,
                 group_id,
@@ -136,7 +151,7 @@ impl Fixture {
                 parent: head.digest,
                 timestamp_ms: head.timestamp_ms + 1_000,
                 backlog_bytes: 0,
-                cut: batches.iter().map(|batch| batch.to_tip()).collect(),
+                cut: Vec::from_iter(batches.last().map(|batch| batch.to_tip())),
                 next_epoch: next_epoch.as_ref().map(Epoch::compute_digest),
             };
             let block = BlockRef { epoch: 0, view, height: header.height, digest: header.compute_digest() };

@@ -637,7 +637,53 @@ fn merges_a_backup_whose_damage_is_above_its_first_certificate() {
 }
 
 #[test]
-#[should_panic(expected = "the merge omits intact blocks")]
 fn merges_a_backup_whose_damage_is_below_its_first_certificate() {
     assert_eq!(merge_backups_with_damaged_records([2, 8]), 9, "the merge omits intact blocks");
+}
+
+#[test]
+fn completes_a_block_of_which_each_backup_lacks_another_batch() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_chain_with_batches(&[&["first batch", "second batch"], &["later"]]);
+    let write_backup = |(index, payload): (usize, &str)| {
+        let directory = fixture.write_disk(index, list_records(&chain, &[]), None).directory;
+        damage_pattern(&directory, payload.as_bytes());
+        fixture.open_backup(index)
+    };
+    check_merged_recovery(
+        &fixture,
+        [(0, "first batch"), (1, "second batch")].map(write_backup).into(),
+        &chain,
+    );
+}
+
+#[test]
+fn continues_from_a_snapshot_above_a_closing_block_that_every_backup_has_lost() {
+    let fixture = Fixture::new();
+    // Each recovery appends two blocks, of which the second closes the epoch.
+    let mut backups = [fixture.write_disk(0, list_records(&fixture.build_expiring_chain(2), &[]), None)];
+    for index in 4..6 {
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        (0..3).for_each(|index| _ = std::fs::remove_dir_all(fixture.get_member(index).storage.directory));
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        apply_plan(&recovery, backup, &fixture.get_member(0)).unwrap();
+        create_backup(&fixture.get_member(0).storage, &fixture.get_backup_directory(index)).unwrap();
+        backups = [fixture.open_backup(index)];
+    }
+    let blocks = (1..=6).map(|height| backups[0].read_whole_block(height).unwrap());
+    let chain: Vec<_> = blocks.map(|(block, batches)| TestBlock { block, batches }).collect();
+    let backups = [(1, [1, 4, 5]), (2, [1, 3, 4])].map(|(index, damaged_heights)| {
+        let directory = fixture.get_backup_directory(index);
+        create_backup(&fixture.get_member(0).storage, &directory).unwrap();
+        for height in damaged_heights {
+            damage_pattern(&directory, &encode(&chain[height - 1].block.summary));
+        }
+        if index == 1 {
+            fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..4]), 2);
+        }
+        fixture.open_backup(index)
+    });
+    let merged = merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9));
+    let report = merged.unwrap().unwrap().verify().unwrap();
+    assert_eq!((report.certified_height, report.epoch), (6, 2));
 }

@@ -5,3 +5,4 @@ mod fixture;
 mod imports;
 mod merges;
 mod plans;
+mod random_merges;

@@ -516,6 +516,40 @@ fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
 }
 
 #[test]
+fn recovers_every_message_from_two_backups_of_which_one_lacks_its_first_block() {
+    let (mut group, payload) =
+        (Group::start("--parameter block_interval_ms=10"), b"payload of the damaged block");
+    let replies =
+        [&b"first"[..], payload, b"last"].map(|payload| group.save_message(0, &create_request(payload)));
+    let log = group.read_common_log(replies.len());
+    let synced_height = replies[2]["height"].as_u64().map(|height| height + 1);
+    wait_until("the blocks are synced", || {
+        (0..2).all(|replica| group.get(replica, "/v1/status").1["height"].as_u64() > synced_height)
+    });
+    let parse_digest = |value: &Value| serde_json::from_value::<Digest>(value.clone()).unwrap().0;
+    let group_id = parse_digest(&group.get(0, "/v1/status").1["group_id"]);
+    (0..REPLICA_COUNT).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
+    // The height and the parent of the first header, in its record and its proposal.
+    assert!(damage_pattern(&group, 0, &[&1u64.to_le_bytes()[..], &group_id].concat()) > 0);
+    assert!(damage_pattern(&group, 1, payload) > 0);
+    assert!(damage_pattern(&group, 1, &parse_digest(&replies[1]["message_id"])) > 0);
+    for replica in 0..2 {
+        let arguments = format!(
+            "backup create --config replica-{replica}/config.toml --output-directory backup-{replica}"
+        );
+        assert_command_fails(group.get_path(), &arguments, "usable except for damage");
+    }
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    let arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} backup-0 backup-1");
+    let report = run_json_command(group.get_path(), &arguments);
+    assert_eq!((&report["end_index"], &report["omitted_block_counts"]), (&json!(3), &json!({})));
+    complete_recovery(&group, report["backup"].as_str().unwrap());
+    group.start_all();
+    let recovered_log = group.read_common_log(log.len());
+    replies.iter().for_each(|reply| check_receipt(&group, &recovered_log, reply));
+}
+
+#[test]
 fn ends_the_recovered_log_below_a_lost_batch_on_request() {
     let (mut group, payload) =
         (Group::start("--parameter block_interval_ms=10"), b"payload of the lost batch");
