@@ -44,6 +44,26 @@ Until its repair, a damaged block thus still has unverified batches and record f
 
 **Test.** `completes_no_damaged_block_with_a_batch_of_an_earlier_record`.
 
+## A forged batch below a lost one
+
+A model developer reproduced it with edited backups, without processes. A header covers a lane's batches through their parent digests, so a lost batch leaves the earlier ones of its block unverified.
+If the lost batch delivers no message, every message is readable. A service then does not wait for the repair, and takes the entry replicas from unverified batches.
+
+**Fix.** `restore` refuses a backup with such a block.
+
+**Cost.** An honest backup that lost a batch of only duplicates, expired messages or a record can need `--allow-unverified-state`.
+
+**Still open.** If the lost batch has a message, the restored block keeps its unverified batches and record fields until its repair. No service applies it, and returned messages are verified.
+A recovery keeps both kinds of block unless another backup has them whole, since a refusal would lose the log. Two fixes were implemented and removed.
+
+- *Omit the batches below a lost one.* An honest backup's intact message became `Damaged`. The backup of an only archive has its last copy.
+- *Mark the record as unconfirmed.* No start replays such a record, so the log of an honest backup opened at height 1 of 3, and randomly damaged backups no longer recovered to their last block. The forged batch stayed too.
+
+No check separates the two cases: a lane's hostile owner can sign a batch with the same delivered messages and other duplicates, and only the lost batch names the true one.
+
+**Test.** `refuses_a_forged_batch_in_an_incomplete_block_that_a_service_could_apply`. `restores_the_messages_and_the_confirmed_record_beside_a_lost_batch` fails under both attempts.
+`restores_no_forged_batch_below_a_lost_batch_with_a_message` is expected to fail.
+
 ## A false `first_index` passed without the first record
 
 The same tester omitted that record. A merge with an honest backup took the index, and saved messages were reported as pruned.

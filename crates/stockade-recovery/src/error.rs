@@ -43,6 +43,12 @@ pub enum RecoveryError {
          member, pass --allow-unverified-state"
     )]
     UnverifiedState { directory: PathBuf },
+    #[error(
+        "block {height} of backup {directory} lacks a batch, so the entry replicas that a service would get for its \
+         messages cannot be verified; restore another backup, or start the replica on an empty directory. If you trust \
+         the backup's member, pass --allow-unverified-state"
+    )]
+    UnverifiedBlock { directory: PathBuf, height: u64 },
     #[error("the logs in {first} and {second} have different blocks at height {height}")]
     ConflictingLogs { first: PathBuf, second: PathBuf, height: u64 },
     #[error("a recovery needs at least one backup whose checkpoint or snapshot reaches a certified block")]

@@ -4,7 +4,10 @@
 //! The log is written from the records that verification has read. A copy of the segments would also have unverified ones,
 //! such as older checkpoints, which a start uses after damage.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use stockade_storage::{LogImport, StorageConfig, StorageError};
 use stockade_types::{
@@ -19,12 +22,35 @@ use crate::{
 };
 
 /// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
-/// Fails unless [`crate::BackupReport::is_state_verified`].
+/// Fails unless [`crate::BackupReport::is_state_verified`], or if a service could apply an unverified block.
 pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
-    if !backup.verify()?.is_state_verified {
+    let report = backup.verify()?;
+    if !report.is_state_verified {
         return Err(RecoveryError::UnverifiedState { directory: backup.directory.clone() });
     }
+    let mut damaged_heights = report.damaged_heights.into_iter().flatten();
+    if let Some(height) = damaged_heights
+        .find(|&height| height <= report.certified_height && has_unverified_lanes(backup, height))
+    {
+        return Err(RecoveryError::UnverifiedBlock { directory: backup.directory.clone(), height });
+    }
     restore_trusted_backup(backup, target)
+}
+
+/// Returns whether every message at `height` is readable, so that a service would not wait for the block's repair,
+/// although a lost batch separates the batch of one of them from the header.
+fn has_unverified_lanes(backup: &Backup, height: u64) -> bool {
+    let Ok((block, batches)) = backup.read_intact_parts(height) else { return false };
+    let intact_tips: BTreeSet<_> = batches.iter().map(|batch| batch.to_tip()).collect();
+    let lost_tips = (0..).zip(&block.batches).filter(|(_, tip)| !intact_tips.contains(tip));
+    let last_lost_indexes: BTreeMap<_, u32> = lost_tips.map(|(index, tip)| (tip.lane, index)).collect();
+    let has_unlinked_batch = block.messages.iter().any(|message| {
+        block.get_message_lane(message).and_then(|lane| last_lost_indexes.get(&lane))
+            >= Some(&message.batch_index)
+    });
+    has_unlinked_batch
+        && !block.is_unconfirmed()
+        && backup.reader.read_messages(height, 0..usize::MAX, usize::MAX).is_ok()
 }
 
 /// Like [`restore_backup`], but accepts a state that cannot be verified.

@@ -490,3 +490,65 @@ fn refuses_a_first_index_above_that_of_the_block_after_a_damaged_first_record() 
         }
     }
 }
+
+/// Returns a backup in which block 2 lacks its batch at `lost_index`, below a certified snapshot of `chain`.
+fn write_backup_with_lost_batch(fixture: &Fixture, chain: &[TestBlock], lost_index: usize) -> Backup {
+    let directory = fixture.write_disk(0, list_records(chain, &[]), None).directory;
+    fixture.certify_snapshot(&fixture.write_snapshot(&directory, chain), 2);
+    damage_pattern(&directory, &chain[1].batches[lost_index].encoding);
+    fixture.open_backup(0)
+}
+
+/// Restores a backup in which the first batch of block 2 is forged, and its child with `lost_payload` is damaged.
+/// Returns whether the restored log has the forged batch.
+fn restore_forged_batch(lost_payload: &str) -> Result<bool, RecoveryError> {
+    let fixture = Fixture::new();
+    let mut chain = fixture.build_chain_with_batches(&[&["a"], &["b", lost_payload], &["d"]]);
+    let messages = [&chain[1], &chain[0]].map(|block| block.batches[0].messages[0].clone());
+    let (group, parent) = (&fixture.group, chain[0].batches[0].to_tip());
+    let content = BatchContent::Messages(messages.into());
+    let forged = Arc::new(Batch::seal(group.membership.group_id, &group.keys[0], 0, parent, content));
+    Arc::make_mut(&mut chain[1].block).batches[0] = forged.to_tip();
+    chain[1].batches[0] = forged.clone();
+    let storage = fixture.get_member(1).storage;
+    restore_backup(&write_backup_with_lost_batch(&fixture, &chain, 1), &storage)?;
+    let reader = stockade_storage::open(&storage, drop).unwrap().reader;
+    Ok(reader.read_batches(2, 0..1) == Some(vec![forged.encoding.clone()]))
+}
+
+#[test]
+fn refuses_a_forged_batch_in_an_incomplete_block_that_a_service_could_apply() {
+    // The lost batch has only a duplicate, so every message of the block is readable.
+    let result = restore_forged_batch("a");
+    assert!(matches!(result, Err(RecoveryError::UnverifiedBlock { height: 2, .. })), "{result:?}");
+}
+
+#[test]
+fn restores_an_incomplete_block_whose_header_covers_the_batch_of_each_message() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_chain_with_batches(&[&["a"], &["a", "b"], &["d"]]);
+    let (backup, storage) =
+        (write_backup_with_lost_batch(&fixture, &chain, 0), fixture.get_member(1).storage);
+    restore_backup(&backup, &storage).unwrap();
+    let reader = stockade_storage::open(&storage, drop).unwrap().reader;
+    assert_eq!(reader.read_messages(2, 0..1, usize::MAX).unwrap(), chain[1].batches[1].messages);
+}
+
+#[test]
+fn restores_the_messages_and_the_confirmed_record_beside_a_lost_batch() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_chain_with_batches(&[&["a"], &["b", "c"], &["d"]]);
+    let (backup, storage) =
+        (write_backup_with_lost_batch(&fixture, &chain, 1), fixture.get_member(1).storage);
+    restore_backup(&backup, &storage).unwrap();
+    let reader = stockade_storage::open(&storage, drop).unwrap().reader;
+    assert_eq!(reader.read_messages(2, 0..1, usize::MAX), Ok(chain[1].batches[0].messages.clone()));
+    assert_eq!((reader.get_final_height(), reader.read_block(2).unwrap().is_unconfirmed()), (3, false));
+}
+
+/// Open, see `journal/bug-restore-copies-unverified-records.md`.
+#[test]
+#[should_panic(expected = "the restored log has the forged batch")]
+fn restores_no_forged_batch_below_a_lost_batch_with_a_message() {
+    assert!(!restore_forged_batch("c").unwrap_or(false), "the restored log has the forged batch");
+}
