@@ -101,13 +101,63 @@ def test_replay_has_the_rows_of_a_corrupting_update_that_the_previous_release_ap
     assert replayed.answer_query(b"SELECT * FROM items") == upgraded.answer_query(b"SELECT * FROM items")
 
 
-@pytest.mark.parametrize(
-    "timing", ["AFTER", pytest.param("BEFORE", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
+@pytest.mark.parametrize("timing", ["AFTER", "BEFORE"])
 def test_update_whose_own_trigger_runs_an_ignored_delete_is_accepted(tmp_path, timing):
     trigger = f"CREATE TRIGGER delete_child {timing} UPDATE ON items BEGIN DELETE FROM items WHERE owner = 2; END;"
     state = State(ErrorCollector(TABLE + KEEP_TRIGGER("") + trigger), tmp_path / "state")
     assert apply_statements(state, 1, "UPDATE items SET note = 1 WHERE owner = 1").results == [b""]
+
+
+DELETING_TRIGGER = "CREATE TRIGGER delete_child BEFORE UPDATE ON items BEGIN DELETE FROM {} WHERE owner = 2; END".format
+
+
+@pytest.mark.parametrize(
+    ("objects", "script"),
+    [
+        *[(DELETING_TRIGGER(name), "") for name in ("items", '"Items"', "[items]", "`items`", "/* table */ 'items'")],
+        ("", DELETING_TRIGGER("items")),
+        (
+            DELETING_TRIGGER("items"),
+            "ALTER TABLE items RENAME TO renamed\nUPDATE renamed SET note = 0\nALTER TABLE renamed RENAME TO items",
+        ),
+        (
+            """CREATE TABLE cards (key PRIMARY KEY REFERENCES items (value) ON UPDATE CASCADE) WITHOUT ROWID;
+            CREATE TRIGGER delete_items AFTER UPDATE ON cards BEGIN DELETE FROM items WHERE owner = 2; END;
+            INSERT INTO cards VALUES (1)""",
+            "",
+        ),
+        (
+            """CREATE TABLE decks (key PRIMARY KEY) WITHOUT ROWID; INSERT INTO decks VALUES (1);
+            ALTER TABLE items ADD deck REFERENCES decks ON DELETE CASCADE; UPDATE items SET deck = 1 WHERE owner = 2;
+            CREATE TRIGGER replace_deck BEFORE UPDATE ON items BEGIN REPLACE INTO decks VALUES (1); END""",
+            "",
+        ),
+    ],
+)
+def test_scan_tells_a_nested_ignored_delete_from_that_of_a_replace(tmp_path, objects, script):
+    service = ErrorCollector(f"PRAGMA foreign_keys = ON; {TABLE} {KEEP_TRIGGER('')} {objects}")
+    state = State(service, tmp_path / "state")
+    block = [f"{script}\nUPDATE items SET value = 3 WHERE owner = 1", COLLISION.replace("= 1", "= 3")]
+    result, refusal = apply_statements(state, 1, *block).results
+    assert result == b"" and refusal.startswith(REFUSAL_PREFIX)
+    assert state.answer_query(b"SELECT owner, value FROM items ORDER BY owner") == b"[(1, 3), (2, 2)]"
+    assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
+    check_copies(tmp_path, service, state, 1)
+
+
+@pytest.mark.parametrize(
+    ("objects", "script"), [("", KEEP_TRIGGER("")), (KEEP_TRIGGER("") + DELETING_TRIGGER("items"), "")]
+)
+def test_upsert_on_an_index_that_its_message_has_corrupted_rejects_that_message(tmp_path, objects, script):
+    state = State(service := ErrorCollector(TABLE + objects), tmp_path / "state")
+    script += """
+        UPDATE OR REPLACE items SET owner = 1, key = 1 WHERE owner = 2
+        UPDATE items SET owner = 3
+        INSERT INTO items VALUES (4, 4, 1, 0) ON CONFLICT DO UPDATE SET note = 1
+    """
+    refusal, result = apply_statements(state, 1, script, "SELECT 1").results
+    assert refusal.startswith(REFUSAL_PREFIX) and result == b""
+    check_copies(tmp_path, service, state, 1)
 
 
 class HistoryGenerator(random.Random):

@@ -14,6 +14,8 @@ from .connection import DIGEST_TRIGGER_PREFIX, Connection, quote_name
 from .tokens import normalize_statement
 
 GUARD_ERROR_PREFIX = "stockade-service refuses this UPDATE: "
+# An upsert reports an index entry without a row with this text. A damaged page has the same code, and another text.
+UPSERT_INDEX_ERROR = "corrupt database"
 INDEX_ERROR_PATTERN = re.compile(r"(row \d+ missing from|non-unique entry in|wrong # of entries in) index ")
 
 
@@ -22,7 +24,8 @@ class CorruptIndexError(sqlite3.DatabaseError):
 
 
 def is_corrupt_index_error(error: sqlite3.Error) -> bool:
-    return getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_CORRUPT_INDEX
+    code = getattr(error, "sqlite_errorcode", 0)
+    return code == sqlite3.SQLITE_CORRUPT_INDEX or (code, str(error)) == (sqlite3.SQLITE_CORRUPT, UPSERT_INDEX_ERROR)
 
 
 def format_guard(timing: str, table: str, conditions: list[str], cause: str) -> Iterator[str]:
@@ -66,6 +69,16 @@ def can_keep_deleted_row(database: Connection, table: str) -> bool:
     return any(map(has_raise_ignore, statements))
 
 
+def has_delete_action(statement: str, parent_table: str, table: str) -> bool:
+    """Return whether `statement`, which creates `parent_table` or a trigger on it, can delete rows of `table`."""
+    tokens, table = [token.lower() for token in normalize_statement(statement)], table.lower()
+    names = [table, f"[{table}]", *(quote_name(table, quote) for quote in "\"'`")]
+    actions = {("delete", "from", name) for name in names}
+    if parent_table.lower() == table:
+        actions.add(("on", "delete", "cascade"))
+    return not actions.isdisjoint(zip(tokens, tokens[1:], tokens[2:], strict=False))
+
+
 def install_delete_tracking(database: Connection) -> None:
     # The garbage collector cannot free a cycle through an SQL function.
     proxy = weakref.proxy(database)
@@ -73,6 +86,7 @@ def install_delete_tracking(database: Connection) -> None:
         "stockade_record_event", 2, lambda table, event: proxy.delete_trackers[table].record_event(event)
     )
     database.create_function("stockade_mark_unguarded", 1, database.unguarded_tables.add)
+    database.create_function("stockade_has_delete_action", 3, has_delete_action)
 
 
 def format_replace_guard(database: Connection, table: str, key_column_count: int) -> Iterator[str]:
@@ -96,9 +110,17 @@ def format_replace_guard(database: Connection, table: str, key_column_count: int
     has_temporary_trigger = (
         f"EXISTS (SELECT 1 FROM temp.sqlite_schema WHERE type = 'trigger' AND name NOT GLOB '{DIGEST_TRIGGER_PREFIX}*')"
     )
+    # The suppressed delete of a trigger or a foreign key action corrupts nothing, so a scan decides there too.
+    # The running block may have created that object, or renamed the table.
+    tracker_name = quote_name(f"{DIGEST_TRIGGER_PREFIX}{table} BEFORE UPDATE TRACKER", "'")
+    has_nested_delete = (
+        "EXISTS (SELECT 1 FROM temp.sqlite_schema AS tracker CROSS JOIN main.sqlite_schema AS object "
+        f"WHERE tracker.name = {tracker_name} AND object.sql GLOB '*[Dd][Ee][Ll][Ee][Tt][Ee]*' "
+        "AND stockade_has_delete_action(coalesce(object.sql, ''), object.tbl_name, tracker.tbl_name))"
+    )
     condition = (
         f"CASE WHEN NOT stockade_record_event({literal}, 'AFTER UPDATE') THEN 0 "
-        f"WHEN {has_temporary_trigger} THEN stockade_mark_unguarded({literal}) ELSE 1 END"
+        f"WHEN {has_temporary_trigger} OR {has_nested_delete} THEN stockade_mark_unguarded({literal}) ELSE 1 END"
     )
     cause = f"a DELETE trigger of {table} kept a row that the UPDATE replaces or deletes"
     yield from format_guard("AFTER", table, [condition], cause)
