@@ -7,7 +7,7 @@ members had pruned the block and too few had it, since neither answer had a quor
 
 **Fix.** `not_found`, `pruned` and another summary all count against the position, and `f + 1` of them end the subscription. Keeping it still needs a quorum.
 
-**Cost.** A position that `f + 1` members have pruned counts as lost, even if the others have it.
+**Cost.** A position that `f + 1` members have pruned counted as lost, even if the others had it, until `bug-archive-replay-reports-replaced-history.md`.
 
 **Test.** `subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its_height` in both clients, and
-`subscription_fails_after_a_recovery_if_half_of_the_members_have_pruned_its_block`.
+`subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_archive_proves_it`.

@@ -65,6 +65,18 @@ pub enum ClientError {
         /// The index that the subscription had reached.
         next_index: u64,
     },
+    /// A recovery from backups has happened, and every member has pruned the block that the subscription had reached.
+    /// If the recovery's plan lost no message, subscribe again at `next_index`. Otherwise see [`Self::HistoryReplaced`].
+    #[error(
+        "cannot verify that a recovery of the group kept the indexes below {next_index}, because every member has \
+         pruned the block at height {height}"
+    )]
+    HistoryUnverifiable {
+        /// The height of the pruned block.
+        height: u64,
+        /// The index that the subscription had reached.
+        next_index: u64,
+    },
     /// The group has no service, or its service offers no results or queries.
     #[error("not_found: {0}")]
     NotFound(Failures),

@@ -25,10 +25,18 @@ pub(crate) struct LogPosition {
 /// What the members of a recovered group show about a block.
 pub(crate) enum BlockStatus {
     Kept,
-    /// The recovery has abandoned it, or every member has pruned it.
+    /// The recovery has abandoned it.
     Replaced,
+    /// Every member has pruned it, so none can show whether the recovery kept it.
+    Pruned,
     /// Members have pruned it, and each of these failed members may be an archive.
     Undecided(Failures),
+}
+
+impl BlockStatus {
+    fn from_evidence(is_kept: bool) -> Self {
+        if is_kept { Self::Kept } else { Self::Replaced }
+    }
 }
 
 /// Asks whether the members have this summary. `None` stands for a pruned block.
@@ -89,24 +97,34 @@ impl LogPosition {
     }
 
     /// The block is kept if a quorum has it, or else members have pruned it and an archive proves it.
-    pub async fn confirm_block(self, group: Arc<Group>) -> Result<BlockStatus, ClientError> {
-        let result = match run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await?
-        {
-            Some(is_kept) => Ok(is_kept),
+    async fn confirm_block(self, group: Arc<Group>) -> Result<BlockStatus, ClientError> {
+        Ok(match run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await? {
+            Some(is_kept) => BlockStatus::from_evidence(is_kept),
             None => self.check_archives(group).await,
-        };
-        Ok(match result {
-            Ok(true) => BlockStatus::Kept,
-            Ok(false) => BlockStatus::Replaced,
-            Err(failures) => BlockStatus::Undecided(failures),
         })
     }
 
-    /// Returns whether a member proves that the block leads to the closing block of its epoch. Without a proof of either
-    /// answer, it fails unless every member has pruned the block.
-    async fn check_archives(self, group: Arc<Group>) -> Result<bool, Failures> {
+    /// Like [`Self::confirm_block`]. A pruned block is also kept if `descendant` is, which is a later block of its history.
+    pub async fn confirm_history(
+        self,
+        group: Arc<Group>,
+        descendant: Option<Self>,
+    ) -> Result<BlockStatus, ClientError> {
+        let status = self.confirm_block(group.clone()).await?;
+        if matches!(status, BlockStatus::Pruned | BlockStatus::Undecided(_))
+            && let Some(descendant) = descendant.filter(|block| !block.is_abandoned(&group.get_epochs()))
+            && let later_status @ (BlockStatus::Kept | BlockStatus::Undecided(_)) =
+                descendant.confirm_block(group).await?
+        {
+            return Ok(later_status);
+        }
+        Ok(status)
+    }
+
+    /// Asks every member to prove whether the block leads to the closing block of its epoch.
+    async fn check_archives(self, group: Arc<Group>) -> BlockStatus {
         let Some(proof) = group.get_epochs().get_proofs().get(self.epoch as usize).cloned() else {
-            return Ok(false);
+            return BlockStatus::Replaced;
         };
         let start_check = |replica| {
             let (group, proof) = (group.clone(), proof.clone());
@@ -115,12 +133,13 @@ impl LogPosition {
         let mut checks: JoinSet<_> = group.get_membership().members.iter().map(start_check).collect();
         let mut failures = Failures::default();
         while let Some(result) = checks.join_next().await {
-            match result.map_err(|_| failures.clone())? {
-                Ok(is_ancestor) => return Ok(is_ancestor),
+            let Ok(result) = result else { return BlockStatus::Undecided(failures) };
+            match result {
+                Ok(is_ancestor) => return BlockStatus::from_evidence(is_ancestor),
                 Err(failure) if failure.get_code() == ErrorCode::Pruned => {}
                 Err(failure) => failures.record_failure(failure),
             }
         }
-        if failures.iter().len() == 0 { Ok(false) } else { Err(failures) }
+        if failures.iter().len() == 0 { BlockStatus::Pruned } else { BlockStatus::Undecided(failures) }
     }
 }

@@ -158,6 +158,8 @@ pub struct Subscription {
     archive_deadline: Option<(u64, Instant)>,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
+    /// The newest block above `position` that an empty page has proved since `checked_recovery`.
+    descendant: Option<LogPosition>,
     /// The recoveries up to this one are known to have kept `position`.
     checked_recovery: Option<RecoveryId>,
     /// Returns the newest recovery at its start, and whether the log holds `position`.
@@ -196,6 +198,7 @@ impl Client {
             round_index: from_index,
             archive_deadline: None,
             position: None,
+            descendant: None,
             checked_recovery: membership.last_recovery,
             position_check: JoinSet::new(),
             source: None,
@@ -237,7 +240,7 @@ impl Subscription {
     /// Waits for at least one message. It is safe to cancel, and to call again after an error.
     ///
     /// # Errors
-    /// If the history is pruned, replaced, or served only without sufficient proof, `f + 1` members refuse the client, or every
+    /// If the history is pruned, replaced, unverifiable, or served only without sufficient proof, `f + 1` members refuse the client, or every
     /// member has failed and the group was never reached. History that members have pruned is unavailable once
     /// another member has failed for 72 s. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
@@ -285,23 +288,27 @@ impl Subscription {
                 self.checked_recovery = self.group.get_membership().last_recovery;
                 continue;
             };
-            let error =
-                ClientError::HistoryReplaced { height: position.summary.height, next_index: self.next_index };
+            let (height, next_index) = (position.summary.height, self.next_index);
+            let error = ClientError::HistoryReplaced { height, next_index };
             if position.is_abandoned(&self.group.get_epochs()) {
                 return Err(error);
             }
             if self.position_check.is_empty() {
                 let (group, recovery) = (self.group.clone(), self.group.get_membership().last_recovery);
+                let descendant = self.descendant;
                 self.position_check.spawn(async move {
                     tokio::time::sleep(ROUND_DELAY).await;
-                    (recovery, position.confirm_block(group).await)
+                    (recovery, position.confirm_history(group, descendant).await)
                 });
             }
             match self.position_check.join_next().await {
                 Some(Ok((recovery, Ok(BlockStatus::Kept)))) => {
-                    (self.checked_recovery, self.archive_deadline) = (recovery, None)
+                    (self.checked_recovery, self.archive_deadline, self.descendant) = (recovery, None, None)
                 }
                 Some(Ok((_, Ok(BlockStatus::Replaced)))) => return Err(error),
+                Some(Ok((_, Ok(BlockStatus::Pruned)))) => {
+                    return Err(ClientError::HistoryUnverifiable { height, next_index });
+                }
                 Some(Ok((_, Ok(BlockStatus::Undecided(failures))))) => {
                     self.check_archive_deadline(failures)?
                 }
@@ -329,8 +336,11 @@ impl Subscription {
         self.next_index += message_count as u64;
         let get_end_index =
             |position: Option<LogPosition>| position.map_or(0, |position| position.summary.get_end_index());
+        let get_height = |position: Option<LogPosition>| position.map(|position| position.summary.height);
         if message_count > 0 || get_end_index(position) > get_end_index(self.position) {
-            self.position = position;
+            (self.position, self.descendant) = (position, None);
+        } else if get_height(position) > get_height(self.descendant.or(self.position)) {
+            self.descendant = position;
         }
         if message_count == 0 && timestamp_ms <= self.timestamp_ms {
             return;

@@ -8,7 +8,7 @@ import grpc
 import pytest
 from test_retired_keys import refuse_as_pruned
 
-from stockade_client import Client, HistoryReplacedError, UnavailableError
+from stockade_client import Client, HistoryReplacedError, HistoryUnverifiableError, UnavailableError
 from stockade_client import stockade_pb2 as pb
 from stockade_client.reads import confirm_block, verify_page
 
@@ -23,6 +23,15 @@ def recover_group(group, backup):
         for replica in replicas:
             group.run_command("recovery", step, "--config", group.get_config_path(replica), *plan_options)
     group.start_replicas()
+
+
+def wait_for_recovery(group, client):
+    group.wait_until_ready()
+    deadline = time.monotonic() + 60
+    while client.group.last_recovery == (0, 0):
+        assert time.monotonic() < deadline, "the client did not learn the recovery"
+        with contextlib.suppress(UnavailableError):
+            client.refresh_epochs()
 
 
 def test_subscription_fails_if_recovery_abandons_its_messages(create_group, create_mocked_client, tmp_path):
@@ -168,7 +177,38 @@ def test_certificate_of_a_recovery_reveals_it_and_an_archive_proves_a_kept_block
     handlers = dict.fromkeys(["GetBlock", "GetBlockRange"], refuse_as_pruned)
     reader = create_mocked_client(handlers, range(4), group)
     reader.refresh_epochs()
-    assert not confirm_block(reader._connections, reader._checker, position)
+    with pytest.raises(HistoryUnverifiableError):
+        confirm_block(reader._connections, reader._checker, position)
+
+
+def test_subscription_at_a_block_that_every_member_has_pruned_continues_if_a_later_block_is_kept(
+    create_group, create_mocked_client, tmp_path
+):
+    def handle_block_call(forward, request, context):
+        return forward(request) if request.height > receipt.height else refuse_as_pruned(forward, request, context)
+
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    group.wait_until_ready()
+    handlers = dict.fromkeys(["GetBlock", "GetBlockRange"], handle_block_call)
+    handlers["GetResult"] = lambda *_: pb.ResultResponse(result=b"result")
+    reader = create_mocked_client(handlers, range(4), group)
+    subscription, paused_subscription = reader.subscribe(), reader.subscribe()
+    with Client(group.group_file) as writer:
+        receipt, deadline = writer.submit_message(b"kept", entry=0), time.monotonic() + 60
+        message = next(subscription)
+        assert next(paused_subscription) == message
+        while subscription._timestamp_ms <= message.timestamp_ms:
+            assert subscription.receive_messages(timeout_s=0.1) == [] and time.monotonic() < deadline
+        writer.submit_message(b"later", entry=0)
+    group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    recover_group(group, backup)
+    wait_for_recovery(group, reader)
+    assert subscription.receive_messages(timeout_s=60)[0].payload == b"later"
+    with pytest.raises(HistoryUnverifiableError):
+        paused_subscription.receive_messages(timeout_s=60)
+    with pytest.raises(HistoryUnverifiableError):
+        reader.wait_for_result(receipt)
 
 
 def test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery(
@@ -193,12 +233,7 @@ def test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery(
             pass
     group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
     recover_group(group, backup)
-    group.wait_until_ready()
-    deadline = time.monotonic() + 60
-    while reader.group.last_recovery == (0, 0):
-        assert time.monotonic() < deadline, "the client did not learn the recovery"
-        with contextlib.suppress(UnavailableError):
-            reader.refresh_epochs()
+    wait_for_recovery(group, reader)
     assert subscription.receive_messages(timeout_s=2) == [] and subscription.outage
     with pytest.raises(UnavailableError, match=r"replicas \[0\]"):
         next(subscription)

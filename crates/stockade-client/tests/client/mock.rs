@@ -49,6 +49,8 @@ pub enum Behavior {
     Lag,
     /// Proves the old empty blocks to a subscriber, a little faster than one per second.
     ReplayEmptyBlocks,
+    /// Ends a subscription after one page, which proves the newest block if it has no messages.
+    SinglePage,
     /// Opens submission streams and never reads them.
     IgnoreStream,
     /// Saves the message and ends the stream without a result.
@@ -80,6 +82,8 @@ pub struct Log {
     pub recovered_epoch_version: u16,
     /// The replicas that answer `GetBlock` and `GetBlockRange` with `pruned`.
     pub pruned_replicas: Vec<usize>,
+    /// The greatest height that `pruned_replicas` have pruned.
+    pub last_pruned_height: u64,
     /// The replicas that answer requests for pages and blocks with `unavailable`.
     pub unavailable_replicas: Vec<usize>,
     /// The error with which each replica answers `GetEpochs`.
@@ -276,6 +280,10 @@ impl Log {
     }
 
     /// Returns at most two blocks.
+    fn is_block_pruned(&self, replica: usize, height: u64) -> bool {
+        self.pruned_replicas.contains(&replica) && height <= self.last_pruned_height
+    }
+
     fn read_page(&self, replica: usize, from_index: u64) -> proto::Page {
         if let Some(newest) = self.blocks.last().filter(|_| from_index > u64::MAX / 2) {
             return proto::Page { block_proof: encode(&newest.proof).into(), ..Default::default() };
@@ -415,6 +423,13 @@ impl Stockade for MockReplica {
         if self.log.lock().unwrap().behaviors[self.index] == Behavior::Stall {
             return Ok(Response::new(Box::pin(tokio_stream::pending())));
         }
+        if let log = self.log.lock().unwrap()
+            && log.behaviors[self.index] == Behavior::SinglePage
+        {
+            let page = log.read_page(self.index, request.get_ref().from_index);
+            let page = if page.sections.is_empty() { log.read_page(self.index, u64::MAX) } else { page };
+            return Ok(Response::new(Box::pin(tokio_stream::once(Ok(page)))));
+        }
         let (replica, mut next_index) = (self.clone(), request.get_ref().from_index);
         let pages =
             tokio_stream::iter(0..).throttle(Duration::from_millis(10)).map(move |page_index: usize| {
@@ -501,7 +516,7 @@ impl Stockade for MockReplica {
 
     async fn get_block(&self, request: Request<proto::BlockRequest>) -> Reply<proto::BlockResponse> {
         self.check_retention()?;
-        if self.log.lock().unwrap().pruned_replicas.contains(&self.index) {
+        if self.log.lock().unwrap().is_block_pruned(self.index, request.get_ref().height) {
             return Err(create_refusal(ErrorCode::Pruned));
         }
         let index = request.get_ref().height as usize - 1;
@@ -517,7 +532,7 @@ impl Stockade for MockReplica {
         self.check_retention()?;
         let (proto::BlockRangeRequest { height, descendant_count }, mut log) =
             (request.into_inner(), self.log.lock().unwrap());
-        if log.pruned_replicas.contains(&self.index) {
+        if log.is_block_pruned(self.index, height) {
             return Err(create_refusal(ErrorCode::Pruned));
         }
         log.block_range_count += 1;
@@ -600,6 +615,7 @@ impl MockGroup {
             stale_replicas: Vec::new(),
             recovered_epoch_version: RECOVERED_EPOCH_VERSION,
             pruned_replicas: Vec::new(),
+            last_pruned_height: u64::MAX,
             unavailable_replicas: Vec::new(),
             epoch_refusals: Default::default(),
             epoch_delays: Default::default(),

@@ -6,7 +6,7 @@ use stockade_client::{ClientConfig, ClientError};
 use stockade_types::{FORMAT_VERSION, RECOVERED_EPOCH_VERSION, testing::TestGroup};
 
 use crate::{
-    mock::MockGroup,
+    mock::{Behavior, MockGroup},
     submitting::{assert_saved_once, submit_to_first_replica},
 };
 
@@ -114,7 +114,7 @@ async fn subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its
 
 #[tokio::test]
 async fn subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_archive_proves_it() {
-    for (pruned_count, is_replaced) in [(2, false), (2, true), (3, false), (3, true), (4, false)] {
+    for (pruned_count, is_replaced) in [(2, false), (2, true), (3, false), (3, true), (4, false), (4, true)] {
         let group = MockGroup::start(&[]);
         group.lock_log().append_block(1, &[]);
         let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
@@ -131,8 +131,11 @@ async fn subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_ar
             log.pruned_replicas = (0..pruned_count).collect();
         }
         let result = tokio::time::timeout(Duration::from_secs(60), subscription.receive_messages()).await;
-        let error = ClientError::HistoryReplaced { height: 1, next_index: 1 };
-        let expected = if is_replaced || pruned_count == 4 { Err(error) } else { Ok(2) };
+        let expected = match (pruned_count, is_replaced) {
+            (4, _) => Err(ClientError::HistoryUnverifiable { height: 1, next_index: 1 }),
+            (_, true) => Err(ClientError::HistoryReplaced { height: 1, next_index: 1 }),
+            (_, false) => Ok(2),
+        };
         assert_eq!(result.unwrap().map(|messages| messages.len()), expected, "pruned_count {pruned_count}");
     }
 }
@@ -197,18 +200,34 @@ async fn subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_af
 }
 
 #[tokio::test]
-#[should_panic(expected = "the recovery kept the block: HistoryReplaced")]
 async fn subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block() {
-    let group = MockGroup::start(&[]);
-    group.lock_log().append_block(1, &[]);
-    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
-    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
-    {
-        let mut log = group.lock_log();
-        (0..4).for_each(|_| log.append_block(0, &[]));
-        log.recover_from_height(5);
-        log.append_block(2, &[]);
-        log.pruned_replicas = (0..4).collect();
+    for (is_replaced, unavailable_replicas) in [(false, vec![]), (false, vec![3]), (true, vec![])] {
+        let group = MockGroup::start(&[Behavior::SinglePage; 4]);
+        group.lock_log().append_block(1, &[]);
+        let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+        assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+        (0..8).for_each(|_| group.lock_log().append_block(0, &[]));
+        // Each stream proves height 9 before the subscription opens the next one.
+        group.lock_log().subscription_limits.clear();
+        while group.lock_log().subscription_limits.len() < 4 {
+            tokio::time::timeout(Duration::from_millis(50), subscription.receive_messages())
+                .await
+                .unwrap_err();
+        }
+        {
+            let mut log = group.lock_log();
+            log.behaviors.fill(Behavior::Honest);
+            if is_replaced {
+                log.truncate_log(0);
+                (0..9).for_each(|_| log.append_block(0, &[]));
+            }
+            log.recover_from_height(9);
+            log.append_block(2, &[]);
+            (log.pruned_replicas, log.last_pruned_height) = ((0..4).collect(), 1);
+            log.unavailable_replicas = unavailable_replicas;
+        }
+        let result = subscription.receive_messages().await.map(|messages| messages.len());
+        let error = ClientError::HistoryUnverifiable { height: 1, next_index: 1 };
+        assert_eq!(result, if is_replaced { Err(error) } else { Ok(2) });
     }
-    assert_eq!(subscription.receive_messages().await.expect("the recovery kept the block").len(), 2);
 }

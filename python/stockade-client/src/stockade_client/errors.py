@@ -57,6 +57,10 @@ class HistoryReplacedError(StockadeError):
     """A recovery has abandoned a block of a receipt or a subscription. Its indexes may hold other messages."""
 
 
+class HistoryUnverifiableError(StockadeError):
+    """Every member has pruned the block of a receipt or a subscription, so none can show that a recovery kept it."""
+
+
 class NotFoundError(StockadeError):
     """The group has no service, or its service offers no results or queries."""
 

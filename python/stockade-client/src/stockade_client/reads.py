@@ -10,7 +10,7 @@ from .calls import CallSet
 from .codec import Epoch, Summary
 from .connections import Connections, LogPosition
 from .epochs import EpochChecker
-from .errors import ExpiredError, UnavailableError, VerificationError
+from .errors import ExpiredError, HistoryUnverifiableError, UnavailableError, VerificationError
 from .failures import REPLICA_ERRORS, ReplicaError, convert_error, describe_failures
 from .group import decode_block_proof
 from .hashing import verify_multiproof
@@ -131,7 +131,8 @@ class ArchiveUnavailableError(UnavailableError):
 def check_archives(connections: Connections, position: LogPosition) -> bool:
     """Return whether a member proves that the block leads to the closing block of its epoch.
 
-    Without a proof of either answer, raise `ArchiveUnavailableError` unless every member has pruned the block.
+    Without a proof of either answer, raise `HistoryUnverifiableError` if every member has pruned the block, and
+    otherwise `ArchiveUnavailableError`.
     """
     timeout_s, members = connections.options.timeout_s, connections.group.get_newest_epoch().members
     calls = CallSet(lambda replica: connections.check_descendants(replica, position, timeout_s, accepts_attested=False))
@@ -145,7 +146,10 @@ def check_archives(connections: Connections, position: LogPosition) -> bool:
         failures[replica] = result
     if any(error.code != "pruned" for error in failures.values()):
         raise ArchiveUnavailableError(f"block at height {position.summary.height}: {describe_failures(failures)}")
-    return False
+    raise HistoryUnverifiableError(
+        f"cannot verify that a recovery of the group kept the block at height {position.summary.height}, "
+        "because every member has pruned it"
+    )
 
 
 def confirm_block(connections: Connections, checker: EpochChecker, position: LogPosition) -> bool:
@@ -154,6 +158,18 @@ def confirm_block(connections: Connections, checker: EpochChecker, position: Log
         return False
     is_kept = QueryRun(connections, checker, SummaryQuery(position.summary), 0).collect_result()
     return check_archives(connections, position) if is_kept is None else is_kept
+
+
+def confirm_history(
+    connections: Connections, checker: EpochChecker, position: LogPosition, descendant: LogPosition | None
+) -> bool:
+    """Like `confirm_block`. A pruned block is also kept if `descendant` is, which is a later block of its history."""
+    try:
+        return confirm_block(connections, checker, position)
+    except (ArchiveUnavailableError, HistoryUnverifiableError):
+        if descendant and confirm_block(connections, checker, descendant):
+            return True
+        raise
 
 
 class LookupQuery(Query[Receipt | None, bool]):
