@@ -700,7 +700,8 @@ def test_partly_committed_block_that_a_recovery_lost_is_undone(tmp_path):
 
 
 @pytest.mark.parametrize("seed", [*range(40), 110, 118, 176, 195])
-def test_digest_equals_that_of_the_stored_rows_after_random_writes(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_digest_equals_that_of_the_stored_rows_after_random_writes(tmp_path, monkeypatch, seed, is_restored):
     choose = random.Random(seed).choice
     monkeypatch.setattr("stockade_service.digest.MAX_KEY_COUNT", choose([2, 1000, 1000]))
     values = ["'1001'", "'01001'", "'1e3'", "1001", "7", "7.0", "7.5", "'a'", "'A'", "''", "x''", "x'61'", "'é'"]
@@ -730,6 +731,8 @@ def test_digest_equals_that_of_the_stored_rows_after_random_writes(tmp_path, mon
         "INSERT OR ROLLBACK INTO cards VALUES ({0}, {1})",
     ]
     state = State(service, tmp_path / "state")
+    if is_restored:
+        state.restore_snapshot(0, io.BytesIO(encode_snapshot(state)))
     for height in range(1, 61):
         block = [choose(writes).format(choose(values), choose(values)) for _ in range(choose([1, 4]))]
         digest = apply_statements(state, height, *block).state_digest

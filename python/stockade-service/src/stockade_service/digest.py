@@ -118,14 +118,13 @@ def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[
     return missing
 
 
-def refresh_digest(database: Connection) -> list[str]:
+def refresh_digest(database: Connection, has_foreign_keys: bool) -> list[str]:
     """Discard the sum of each table whose triggers are absent or do not match it, and return those tables.
 
     It also creates the guards again, and adds the tables that lacked one to `unguarded_tables`.
     """
     columns = read_columns(database)
     collations = {table: read_key_collations(database, table) for table in columns}
-    has_foreign_keys = bool(database.read_pragma("foreign_keys"))
     triggers = {table: format_triggers(table, columns[table], collations[table], has_foreign_keys) for table in columns}
     existing = {statement for (statement,) in database.run_statement("SELECT sql FROM temp.sqlite_schema")}
     missing = drop_digest_triggers(database, (definition for own in triggers.values() for definition in own))

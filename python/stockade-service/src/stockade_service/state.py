@@ -83,6 +83,8 @@ class State:
         self._listed_objects: tuple[object, schema.SchemaRows] = None, {}
         self._database = database = self._open_connection(is_read_only=False, stores_pragmas=True)
         self._committed = self._open_connection(is_read_only=True)
+        # A restore turns the pragma off while it creates the digest's triggers.
+        self._has_foreign_keys = bool(database.read_pragma("foreign_keys"))
         install_digest(database)
         database.create_sequence_table()
         with database:
@@ -93,7 +95,7 @@ class State:
             database.run_statement(f"CREATE TABLE IF NOT EXISTS {UNDO_TABLE} (encoded_row, sign)")
             schema.check_schema(database, self._pragmas)
             schema.recreate_sentinel(database)
-            refresh_digest(database)
+            refresh_digest(database, self._has_foreign_keys)
             update_digest(database, self._committed)
             self._data_version = database.read_pragma("data_version")
         # Only some replicas run a query, so even one that writes must not use the connection of the messages.
@@ -151,7 +153,7 @@ class State:
             # The triggers miss the writes of another process.
             if (data_version := database.read_pragma("data_version")) != self._data_version:
                 drop_digest_triggers(database)
-                refresh_digest(database)
+                refresh_digest(database, self._has_foreign_keys)
             yield database
             if is_committed := database.in_transaction:
                 update_digest(database, self._committed, self._log_row if is_undoable else None)
@@ -260,10 +262,10 @@ class State:
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 schema.record_block_changes(database, self._initial_objects, self._listed_objects[1])
-                store_boolean_defaults(database, refresh_digest(database))
+                store_boolean_defaults(database, refresh_digest(database, self._has_foreign_keys))
                 schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
-                refresh_digest(database)
+                refresh_digest(database, self._has_foreign_keys)
             unchecked_tables = () if checks_each_message else list_unguarded_tables(database, self._committed)
             if (table := find_corrupted_table(database, self._committed, unchecked_tables)) is not None:
                 raise CorruptIndexError(f"block {height} corrupts an index of table {table!r}")
@@ -372,7 +374,6 @@ class State:
             raise ValueError(f"the snapshot starts with {header!r} instead of {SNAPSHOT_HEADER!r}")
         with self._lock:
             # Rows arrive in order of table name, and already reflect every foreign key action.
-            has_foreign_keys = self._database.read_pragma("foreign_keys")
             self._database.run_statement("PRAGMA foreign_keys = OFF")
             try:
                 with self._open_transaction() as database:
@@ -380,7 +381,7 @@ class State:
                     clear_partial_block(database)
                     database.run_statement(f"UPDATE {PROGRESS_TABLE} SET height = ?", height)
             finally:
-                self._database.run_statement(f"PRAGMA foreign_keys = {has_foreign_keys}")
+                self._database.run_statement(f"PRAGMA foreign_keys = {int(self._has_foreign_keys)}")
 
     def _restore_rows(self, snapshot: IO[bytes], initial_objects: schema.Objects | None) -> None:
         database, rows = self._database, map(decode_row, snapshot)
@@ -403,4 +404,4 @@ class State:
             if kind == "trigger":
                 database.run_statement(statement)
         schema.recreate_sentinel(database)
-        refresh_digest(database)
+        refresh_digest(database, self._has_foreign_keys)
