@@ -12,5 +12,6 @@ Found by a model tester's fuzzer, before the release: a restored state gave anot
 
 **Open.** A restore also creates the changed tables in the order of their names, which a query of `sqlite_schema` without `ORDER BY` shows. Sorting the live tables was rejected: a service that drops its first table would drop another one.
 Recording new tables in their order of creation passed the open test, but made upgraded and replayed services diverge after two blocks had each renamed an initial table, which is commoner
-(`test_upgraded_and_replayed_databases_agree_after_two_blocks_rename_initial_tables`). Recording every successor of a changed table would expose those tables to edits of `schema`, and was not tried.
+(`test_upgraded_and_replayed_databases_agree_after_two_blocks_rename_initial_tables`). Recording every successor of a changed table, as with foreign keys, passed the open test and the others of `test_sql.py` except the random writes, which were not run.
+It was not kept: after an edit of a later table in `schema`, an `ALTER TABLE` of the first table gave two digests, so services that agree now would be `diverged`.
 Expected failure: `test_restore_keeps_the_order_of_tables_in_the_schema_table`.
