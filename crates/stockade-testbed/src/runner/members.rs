@@ -101,7 +101,7 @@ async fn collect_approvals(
     let proposal = run_command(
         binary.clone(),
         config_paths[0].clone(),
-        vec!["member".into(), "propose".into(), option, value],
+        vec!["member".into(), "propose".into(), "--allow-unreachable".into(), option, value],
     )
     .await?;
     let proposal_id = proposal["id"].as_str().context("`member propose` printed no id")?;
@@ -109,7 +109,7 @@ async fn collect_approvals(
         let approval = run_command(
             binary.clone(),
             path.clone(),
-            vec!["member".into(), "approve".into(), proposal_id.into()],
+            vec!["member".into(), "approve".into(), "--allow-unreachable".into(), proposal_id.into()],
         );
         async { approval.await.map(drop) }
     });

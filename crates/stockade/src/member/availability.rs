@@ -75,15 +75,26 @@ impl KeptBlocks {
     }
 }
 
+/// Returns whether one of `fetches` yields a ready and intact archive from height 1.
+async fn has_complete_archive(mut fetches: JoinSet<Option<KeptBlocks>>) -> anyhow::Result<bool> {
+    while let Some(answer) = fetches.join_next().await {
+        if answer?.is_some_and(|kept| kept.first_height == 1 && kept.is_intact && kept.is_ready) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
 /// A remaining member that is catching up or has a damaged block does not count.
 /// With `has_learner`, it returns a warning instead, unless the only copy is damaged: a learner can be an archive, but it starts only after the approvals.
-/// It also returns a warning for a departing member that does not answer, whose `retention_s` is unknown.
+/// A departing member that does not answer counts as an archive from height 1, unless `allow_unreachable` is set.
 pub async fn check_archives(
     client: &Client,
     members: MemberSet,
     changes: &[Change],
     has_learner: bool,
+    allow_unreachable: bool,
 ) -> anyhow::Result<Option<String>> {
     let departing: MemberSet = (changes.iter())
         .filter_map(|change| match change {
@@ -102,34 +113,37 @@ pub async fn check_archives(
         .flatten()
         .min_by_key(|kept| (kept.first_height, Reverse(kept.height), kept.replica));
     let fetch_remaining = || (members - departing).iter().map(start_fetch).collect::<JoinSet<_>>();
+    let ids = format_replicas(&silent.iter().collect::<Vec<_>>());
+    let unreachable_warning = if silent.is_empty() {
+        None
+    } else if has_learner {
+        Some(format!(
+            "replicas {ids} do not answer. A learner without snapshots.retention_s waits for them unless another member has \
+             block 1. If their disks are lost, pass --set 'snapshots.lost_members=[{ids}]' to `replica init`"
+        ))
+    } else if has_complete_archive(fetch_remaining()).await? {
+        None
+    } else {
+        let warning = format!(
+            "replicas {ids} do not answer, and no remaining member states that it is a ready and intact archive from height 1. \
+             If one of them has no snapshots.retention_s, it may have the only copy of the old blocks: start it and let an \
+             archive sync first with --add-learner"
+        );
+        ensure!(
+            allow_unreachable,
+            "{warning}. If each has snapshots.retention_s, is backed up or has lost its disk, pass --allow-unreachable"
+        );
+        Some(warning)
+    };
     let Some(departing_blocks) = longest.filter(|kept| kept.first_height < u64::MAX) else {
-        let ids = format_replicas(&silent.iter().collect::<Vec<_>>());
-        if !has_learner && !silent.is_empty() {
-            let mut fetches = fetch_remaining();
-            while let Some(answer) = fetches.join_next().await {
-                if answer?.is_some_and(|kept| kept.first_height == 1 && kept.is_intact && kept.is_ready) {
-                    return Ok(None);
-                }
-            }
-            return Ok(Some(format!(
-                "replicas {ids} do not answer, and no remaining member states that it is a ready and intact archive from height 1. \
-                 If one of them has no snapshots.retention_s, it may have the only copy of the old blocks: keep its disk, or start \
-                 it and let an archive sync first with --add-learner"
-            )));
-        }
-        return Ok((!silent.is_empty()).then(|| {
-            format!(
-                "replicas {ids} do not answer. A learner without snapshots.retention_s waits for them unless another member has \
-                 block 1. If their disks are lost, pass --set 'snapshots.lost_members=[{ids}]' to `replica init`"
-            )
-        }));
+        return Ok(unreachable_warning);
     };
     let KeptBlocks { replica: archive, first_height, is_intact, .. } = departing_blocks;
     let mut fetches = fetch_remaining();
     let (mut has_answer, mut has_damaged_copy) = (false, false);
     while let Some(answer) = fetches.join_next().await {
         match answer? {
-            Some(kept) if kept.includes_blocks(&departing_blocks) => return Ok(None),
+            Some(kept) if kept.includes_blocks(&departing_blocks) => return Ok(unreachable_warning),
             Some(kept) => {
                 has_answer = true;
                 has_damaged_copy |= KeptBlocks { is_intact: true, ..kept }.includes_blocks(&departing_blocks);
@@ -138,7 +152,7 @@ pub async fn check_archives(
         }
     }
     if !has_answer {
-        return Ok(None);
+        return Ok(unreachable_warning);
     }
     ensure!(
         is_intact || has_damaged_copy,

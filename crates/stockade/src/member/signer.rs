@@ -39,6 +39,9 @@ pub struct ApprovalOptions {
     /// Sign even if the new epoch lacks a running quorum or the only archive, or exceeds this replica's limits
     #[arg(long)]
     pub force: bool,
+    /// Sign even if a departing member does not answer and may be the only archive; the other checks remain
+    #[arg(long)]
+    pub allow_unreachable: bool,
     /// Time to wait for the log to contain the approval
     #[arg(long = "timeout-s", value_name = "S", default_value = "30", value_parser = parse_seconds)]
     pub timeout: Duration,
@@ -46,7 +49,7 @@ pub struct ApprovalOptions {
 
 impl Default for ApprovalOptions {
     fn default() -> Self {
-        Self { dry_run: false, force: false, timeout: Duration::from_secs(30) }
+        Self { dry_run: false, force: false, allow_unreachable: false, timeout: Duration::from_secs(30) }
     }
 }
 
@@ -216,8 +219,11 @@ impl Signer {
             .with_context(|| format!("proposal {id} cannot be approved now; check this host's clock"))?;
         let learners: MemberSet = proposal.list_learners().map(|learner| learner.replica).collect();
         let (members, has_learner) = (self.epochs.get_newest().members, !learners.is_empty());
-        let archive_check = (check_archives(&self.client, members, &proposal.changes, has_learner).await)
-            .map(|warning| warning.into_iter().for_each(|warning| preview.add_warning(warning)));
+        let allow_unreachable = self.options.allow_unreachable;
+        let archive_check =
+            check_archives(&self.client, members, &proposal.changes, has_learner, allow_unreachable)
+                .await
+                .map(|warning| warning.into_iter().for_each(|warning| preview.add_warning(warning)));
         if let Err(error) = self.check_next_epoch(next.clone(), learners).await.and(archive_check) {
             // The other members' approvals may have completed the quorum meanwhile.
             let is_adopted =

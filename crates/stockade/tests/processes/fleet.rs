@@ -170,10 +170,16 @@ fn three_groups_come_up_with_tls_and_follow_the_manifest() {
     assert_eq!(run_json_command(path, CREATE)["groups"][0]["state"], "needs_approval");
     let apply = format!("fleet apply {MANIFEST} --host host4 --unit-directory units/host4");
     assert_command_fails(path, &apply, "run `stockade fleet approve`");
-    assert_eq!(list_states(&fleet.run_on_host("approve --dry-run", 0)), ["not_signed"; 3]);
+    assert_command_fails(path, &format!("fleet approve {MANIFEST} --host host0"), "pass --allow-unreachable");
+    assert_eq!(
+        list_states(&fleet.run_on_host("approve --allow-unreachable --dry-run", 0)),
+        ["not_signed"; 3]
+    );
     std::thread::scope(|scope| {
         let fleet = &fleet;
-        (0..3).for_each(|host| drop(scope.spawn(move || fleet.run_on_host("approve", host))));
+        (0..3).for_each(|host| {
+            drop(scope.spawn(move || fleet.run_on_host("approve --allow-unreachable", host)))
+        });
     });
     wait_until("the new host is a member", || {
         create_command(path, &apply).output().unwrap().status.success()

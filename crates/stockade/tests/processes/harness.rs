@@ -203,15 +203,23 @@ impl Group {
     /// Checks that `changes` take effect with the approval of the last of `quorum` members, and not before.
     #[track_caller]
     pub fn adopt_changes(&self, changes: &str, quorum: usize) {
+        self.adopt_changes_with_options(changes, "", quorum);
+    }
+
+    /// Every signer passes `options`.
+    #[track_caller]
+    pub fn adopt_changes_with_options(&self, changes: &str, options: &str, quorum: usize) {
         let path = self.get_path();
-        let mut result =
-            run_json_command(path, &format!("member propose --config replica-0/config.toml {changes}"));
+        let mut result = run_json_command(
+            path,
+            &format!("member propose --config replica-0/config.toml {changes} {options}"),
+        );
         for approver in 1..quorum {
             assert_eq!(result["state"], "pending", "{result}");
             let id = result["id"].as_str().unwrap();
             result = run_json_command(
                 path,
-                &format!("member approve --config replica-{approver}/config.toml {id}"),
+                &format!("member approve --config replica-{approver}/config.toml {id} {options}"),
             );
         }
         assert_eq!(result["state"], "adopted", "{result}");

@@ -195,15 +195,14 @@ fn replacement_of_a_stopped_member_warns_unless_an_archive_remains() {
         wait_until("replica 2 is ready", || group.get(2, "/v1/status").1["is_ready"] == true);
         let key = run_command(&path, "keygen --output-file 3.key");
         let member = format!("3,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
-        let output =
-            run_command(&path, &format!("member propose --config replica-0/config.toml --replace {member}"));
+        let option = if expects_warning { " --allow-unreachable" } else { "" };
+        let arguments = format!("member propose --config replica-0/config.toml --replace {member}{option}");
+        let output = run_command(&path, &arguments);
         assert_eq!(output.contains("the only copy of the old blocks"), expects_warning, "{output}");
     }
 }
 
-/// Open, see `journal/bug-stopped-archive-is-removed-silently.md`.
 #[test]
-#[should_panic(expected = "the only archive is removed without --force")]
 fn refuses_to_remove_a_stopped_only_archive() {
     let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
     let (config_path, port) =
@@ -215,12 +214,17 @@ fn refuses_to_remove_a_stopped_only_archive() {
     group.save_message(0, &create_request(b"without replica 3"));
     let key = run_command(group.get_path(), "keygen --output-file 4.key");
     let member = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
-    let output = std::process::Command::new(env!("CARGO_BIN_EXE_stockade"))
-        .current_dir(group.get_path())
-        .args(["member", "propose", "--config", "replica-0/config.toml", "--remove", "3", "--add", &member])
-        .output()
-        .unwrap();
-    assert!(!output.status.success(), "the only archive is removed without --force");
+    let (path, expected) = (group.get_path(), "the only copy of the old blocks");
+    let propose = format!("member propose --config replica-0/config.toml --remove 3 --add {member}");
+    assert_command_fails(path, &propose, expected);
+    let mut outcome = run_json_command(path, &format!("{propose} --allow-unreachable"));
+    for replica in 1..3 {
+        let id = outcome["id"].as_str().unwrap();
+        let approve = format!("member approve --config replica-{replica}/config.toml {id}");
+        assert_command_fails(path, &approve, expected);
+        outcome = run_json_command(path, &format!("{approve} --allow-unreachable"));
+    }
+    assert_eq!(outcome["state"], "adopted");
 }
 
 /// Returns a group whose replica 3 runs in epoch 0, and that has removed it.

@@ -222,7 +222,8 @@ fn replacement_member_cannot_silently_lack_the_service() {
     wait_until("only the service is missing", || {
         (0..3).all(|replica| group.get(replica, "/v1/status").1["problem"]["cause"] == "service_unavailable")
     });
-    group.adopt_changes(&format!("--replace {}", describe_new_member(&group, 3, &mut sockets)), 3);
+    let changes = format!("--replace {}", describe_new_member(&group, 3, &mut sockets));
+    group.adopt_changes_with_options(&changes, "--allow-unreachable", 3);
     wait_until("the epoch is stored", || {
         run_json_command(path, "group update --group group.toml")["epoch"] == 1
     });
