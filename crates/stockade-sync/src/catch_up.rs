@@ -344,8 +344,13 @@ impl CatchUp {
     }
 
     /// Handles a notice, which anyone may have sent, and returns the reply.
-    pub fn handle_notice(&mut self, context: &SyncContext, notice: &[u8]) -> Option<Vec<u8>> {
-        self.notices.handle_notice(context, self.replica, notice)
+    pub fn handle_notice(
+        &mut self,
+        context: &SyncContext,
+        state: crate::LocalState,
+        notice: &[u8],
+    ) -> Option<Vec<u8>> {
+        self.notices.handle_notice(context, self.replica, state, notice)
     }
 
     /// Sets what the replica states about its own disk.

@@ -4,17 +4,22 @@
 //! dial, and a member whose epochs contradict that block replies with its signature. The recovery may have moved the members,
 //! so they also prompt the dropped replicas for that query.
 //! Invariant: the log counts as abandoned only if `f + 1` members of the newest known epoch, and so a correct one, have
-//! signed for that very block and for the newest known recovery. A replayed signature is thus true or invalid.
-//! Memory: one statement and its signers.
+//! signed for that very block and for the newest known recovery, or if [`RecoveryVotes`] prove it. A replayed signature
+//! is thus true or invalid.
+//! Memory: one statement and its signers, and one vote per member.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
-    Digest, EpochChain, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Statement, encode,
+    Certificate, Digest, EpochChain, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Statement,
+    encode,
 };
 
-use crate::SyncContext;
+use crate::{
+    SyncContext,
+    recovery_votes::{LocalState, RecoveryVotes, select_recovery_votes},
+};
 
 /// The signer knows a recovery later than `known_recovery`, on whose history the block is not. It is signed under the
 /// group id, since the two histories share no other signing id.
@@ -65,15 +70,22 @@ enum Notice {
     Reply {
         signer: ReplicaId,
         signature: Signature,
+        /// Some of the votes that certified the recovery.
+        votes: Certificate,
     },
-    /// As large as the largest query, because no reply may exceed its notice.
     Prompt {
         group_id: Digest,
-        padding: [u8; PROMPT_PADDING_BYTES],
     },
 }
 
-const PROMPT_PADDING_BYTES: usize = 82;
+/// The size of the largest reply. Every notice is padded to it, because no reply may exceed its notice.
+const NOTICE_BYTES: usize = 356;
+
+fn encode_notice(notice: &Notice) -> Vec<u8> {
+    let mut encoding = encode(notice);
+    encoding.resize(NOTICE_BYTES.max(encoding.len()), 0);
+    encoding
+}
 
 /// Returns the notice that asks a replica for its query, and the distinct peer addresses at which the recoveries of
 /// `epochs` have left a key that the members do not dial. Only the newest [`MAX_MEMBERS`] are returned.
@@ -87,10 +99,13 @@ pub fn create_recovery_prompt(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
             })
         })
     });
-    let prompt = Notice::Prompt { group_id: epochs.get_group_id(), padding: [0; PROMPT_PADDING_BYTES] };
+    let prompt = Notice::Prompt { group_id: epochs.get_group_id() };
     let mut seen_addresses = BTreeSet::new();
     let addresses = dropped_members.map(|member| member.peer_address.as_str());
-    (encode(&prompt), addresses.filter(|&address| seen_addresses.insert(address)).take(MAX_MEMBERS).collect())
+    (
+        encode_notice(&prompt),
+        addresses.filter(|&address| seen_addresses.insert(address)).take(MAX_MEMBERS).collect(),
+    )
 }
 
 #[derive(Debug, Default)]
@@ -98,6 +113,7 @@ pub(crate) struct RecoveryNotices {
     /// What `signers` have signed, and the epoch whose members they are.
     subject: Option<(AbandonedStatement, u64)>,
     signers: MemberSet,
+    votes: RecoveryVotes,
 }
 
 impl RecoveryNotices {
@@ -105,24 +121,28 @@ impl RecoveryNotices {
     pub fn create_query(context: &SyncContext, replica: ReplicaId) -> Option<Vec<u8>> {
         let statement = AbandonedStatement::from_log_end(context)?;
         let is_listed = context.position.epochs.has_member_key(replica, context.key.get_public_key());
-        is_listed.then(|| encode(&Notice::Query(statement)))
+        is_listed.then(|| encode_notice(&Notice::Query(statement)))
     }
 
-    /// Returns the reply to the unauthenticated `notice`. It creates or verifies at most one signature.
+    /// Returns the reply to the unauthenticated `notice`. It creates or verifies at most four signatures.
     pub fn handle_notice(
         &mut self,
         context: &SyncContext,
         replica: ReplicaId,
-        notice: &[u8],
+        state: LocalState,
+        mut notice: &[u8],
     ) -> Option<Vec<u8>> {
-        match borsh::from_slice(notice).ok()? {
-            Notice::Query(statement) => statement.is_proven_by(context.position.epochs).then(|| {
+        match Notice::deserialize(&mut notice).ok()? {
+            Notice::Query(statement) if statement.is_proven_by(context.position.epochs) => {
+                let votes = select_recovery_votes(context, statement.known_recovery)?;
                 let signature = context.key.sign_statement(statement.group_id, &statement);
-                encode(&Notice::Reply { signer: replica, signature })
-            }),
-            Notice::Prompt { group_id, .. } => Self::create_query(context, replica)
+                Some(encode_notice(&Notice::Reply { signer: replica, signature, votes }))
+            }
+            Notice::Query(_) => None,
+            Notice::Prompt { group_id } => Self::create_query(context, replica)
                 .filter(|_| group_id == context.position.epochs.get_group_id()),
-            Notice::Reply { signer, signature } => {
+            Notice::Reply { signer, signature, votes } => {
+                self.votes.add_votes(context, state, &votes);
                 let (statement, newest) =
                     (AbandonedStatement::from_log_end(context)?, context.position.epochs.get_newest());
                 if newest.verify_signature(&(
@@ -143,13 +163,14 @@ impl RecoveryNotices {
 
     pub fn is_history_abandoned(&self, context: &SyncContext) -> bool {
         let newest = context.position.epochs.get_newest();
-        self.signers.len() >= newest.thresholds.one_honest
-            && self.subject == AbandonedStatement::from_log_end(context).zip(Some(newest.epoch.number))
+        self.votes.is_history_abandoned()
+            || self.signers.len() >= newest.thresholds.one_honest
+                && self.subject == AbandonedStatement::from_log_end(context).zip(Some(newest.epoch.number))
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::time::Duration;
 
     use stockade_types::testing::TestGroup;
@@ -162,9 +183,11 @@ mod tests {
 
     /// The parent of the closing block in [`create_recovered_epochs`], at height 1.
     const KEPT_DIGEST: Digest = Digest::ZERO;
+    /// A ready replica ignores the votes in a reply.
+    const READY: LocalState = LocalState { is_ready: true, has_pending_epoch: false };
     const LOST_DIGEST: Digest = Digest([1; 32]);
 
-    fn create_context<'a>(group: &'a TestGroup, index: usize, log_end: LogEnd<'a>) -> SyncContext<'a> {
+    pub fn create_context<'a>(group: &'a TestGroup, index: usize, log_end: LogEnd<'a>) -> SyncContext<'a> {
         let (epochs, height, digest) = log_end;
         SyncContext {
             now: stockade_types::Instant(0),
@@ -186,7 +209,7 @@ mod tests {
                 .unwrap();
         let create_reply = |&index| {
             let context = create_context(&group, index, (epochs, 0, Digest::ZERO));
-            RecoveryNotices::default().handle_notice(&context, ReplicaId::from_index(index), &query)
+            RecoveryNotices::default().handle_notice(&context, ReplicaId::from_index(index), READY, &query)
         };
         signers.iter().filter_map(create_reply).inspect(|reply| assert!(reply.len() <= query.len())).collect()
     }
@@ -195,7 +218,7 @@ mod tests {
         let (group, mut notices) = (TestGroup::new(7), RecoveryNotices::default());
         let context = create_context(&group, 0, log_end);
         for reply in replies {
-            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), reply), None);
+            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), READY, reply), None);
         }
         notices.is_history_abandoned(&context)
     }
@@ -226,12 +249,12 @@ mod tests {
             (create_context(&group, 0, (&recovered, 9, LOST_DIGEST)), ReplicaId::from_index(0));
         let (mut prompt, addresses) = create_recovery_prompt(&recovered);
         assert_eq!(addresses, [""; 0], "the recovery has dropped no member");
-        let query = RecoveryNotices::default().handle_notice(&context, replica, &prompt);
+        let query = RecoveryNotices::default().handle_notice(&context, replica, READY, &prompt);
         assert_eq!(query, RecoveryNotices::create_query(&context, replica));
         assert_eq!(query.unwrap().len(), prompt.len());
         // The group id follows the tag.
         prompt[1] ^= 1;
-        assert_eq!(RecoveryNotices::default().handle_notice(&context, replica, &prompt), None);
+        assert_eq!(RecoveryNotices::default().handle_notice(&context, replica, READY, &prompt), None);
     }
 
     #[test]
