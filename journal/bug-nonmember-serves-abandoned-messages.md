@@ -48,12 +48,17 @@ A model tester of the fixes showed that an epoch change and another recovery end
 
 **Cost.** Those packets continue after later recoveries.
 
-**Test.** `replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recovery`.
+**Test.** `replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recovery`, seen failing with the fix reverted.
 
-## Open: only a discarded epoch has the address
+## Only a discarded epoch has the address
 
 The same tester let a member join after the backup, and moved the others in a plan with `--discard-later-epochs`. Neither side then knows an address of the other.
-A fix must store the discarded addresses in the plan and on each disk. It was not built. `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch` is expected to fail.
+
+**Fix.** The plan lists the peer addresses that the newest epoch of the planner's group file has and the backup lacks. `apply` stores them in the data directory, and the replica prompts them too.
+
+**Cost.** The plan has one more field. A member that loses its disk, or joins later, does not prompt them. If the planner's group file lacks that epoch too, the replica is in effect cut off.
+
+**Test.** `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch`, seen failing without the prompts.
 
 ## Open: the replica is cut off
 
@@ -63,8 +68,17 @@ Its inputs are equal in both, so it serves its log in both or in neither. Servin
 
 A second model could not refute this. A lease on reads that the recovery awaits is the case in which it serves in neither, after a delay.
 
-## Open: at most `f` members keep their keys
+## At most `f` members keep their keys
 
 The argument first included this case, because `f` hostile members could send the same replies. The second model refuted that: they cannot forge the recovery's epoch proof, which a quorum of the
-former keys has signed. One reachable member could send it, and the replica could then verify the new keys' replies. The proof exceeds a notice's 256 bytes, so this needs the unauthenticated transfer
-in parts that [another fix](bug-removed-replica-stays-voter.md) rejected. It was not built. `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys` is expected to fail.
+former keys has signed.
+
+**Fix.** Each reply carries three votes of that proof's certificate. A vote verifies by itself under the keys that the replica knows, so no sender is authenticated and no buffer can be corrupted.
+With a quorum of them, a replica whose log cannot contain or precede the closing block stops. A ready replica ignores them, as it does votes of retired keys and of an earlier recovery.
+
+**Cost.** Every notice has 356 bytes instead of at most 117, and causes up to four signature checks.
+
+**Test.** `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys`, seen failing without the votes, and the tests of `recovery_votes.rs`.
+
+**Open.** The replica still needs `f + 1` kept keys if its newest epoch has retired a signer's key, if the backup predates a recovery that it knows or that one kept the signing id, or if its log ends among
+prepared blocks that the plan replaced, or just below the closing block with a pending epoch. No process test shows these cases.
