@@ -8,9 +8,13 @@ Found by a model tester of the operator's tools, on real processes without any f
 
 **Test.** `replica_that_does_not_know_of_its_removal_drains`.
 
-**Open.** The replica's own status says `no_quorum` until its group file is updated. An epoch proof is too large for the reply to a notice, and keeping links with removed keys was not attempted.
-Two more designs were rejected without being built. The members' APIs serve the proof, but with TLS a replica has neither their authority nor a client certificate. Notices could carry it in parts, but that is a new
-unauthenticated transfer with a buffer per member, and the only gain is the cause that an unready replica reports.
-`replica_learns_of_its_removal_without_an_updated_group_file` is expected to fail.
+## Its own status
 
-The prompt of [a later fix](bug-nonmember-serves-abandoned-messages.md) does not help. It only starts an exchange, which this replica's dials already do, and no notice can carry the epoch proof.
+It still said `no_quorum` until its group file was updated, because an epoch proof is too large for the reply to a notice.
+
+**Fix.** The notice of each dial also names the replica's key and newest epoch, and a member whose later epoch lacks the key signs that. With `f + 1` signatures the replica reports `not_voter`. Nothing else depends on them.
+
+**Cost.** One signature per dial of a removed replica, within the quota of notices. A replica with an empty log sends no notice, and still reports `no_quorum`.
+
+**Test.** `replica_learns_of_its_removal_without_an_updated_group_file` and `key_is_removed_only_if_f_plus_one_members_signed_for_it_and_the_newest_epoch`.
+As an expected failure, the first test required `epoch` 1. That field is the epoch of the delivered log, which needs the closing block, so the test now checks the reported cause.

@@ -235,6 +235,10 @@ fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cau
     let is_alone = status.peers.iter().filter(|peer| !peer.is_silent()).count() + 1 < quorum;
     match (cause, &snapshot.service.sync_error) {
         (UnreadyCause::Draining, _) => (Cause::Draining, "the replica is draining".into()),
+        _ if status.is_key_removed => (
+            Cause::NotVoter,
+            "the replica is not a member: a later epoch lacks its key; run `stockade group update`".into(),
+        ),
         (_, error)
             if status.role == Role::Observer
                 && !snapshot.epochs.get_newest().members.contains(status.replica) =>

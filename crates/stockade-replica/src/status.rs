@@ -34,6 +34,9 @@ pub struct ReplicaStatus {
     /// `None` if and only if the replica is ready.
     #[serde(default)]
     pub unready_cause: Option<UnreadyCause>,
+    /// Whether `f + 1` members state that an unknown epoch lacks this replica's key. Only the replica's own API reads it.
+    #[serde(skip)]
+    pub is_key_removed: bool,
     pub is_draining: bool,
     pub epoch: u64,
     pub view: u64,

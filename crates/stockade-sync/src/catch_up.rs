@@ -353,6 +353,11 @@ impl CatchUp {
         self.notices.handle_notice(context, self.replica, state, notice)
     }
 
+    /// Returns whether `f + 1` members have stated that an epoch after the newest known one lacks this replica's key.
+    pub fn is_key_removed(&self, context: &SyncContext) -> bool {
+        self.notices.is_key_removed(context)
+    }
+
     /// Sets what the replica states about its own disk.
     pub fn set_space_low(&mut self, is_space_low: bool) {
         self.certifier.set_space_low(is_space_low);

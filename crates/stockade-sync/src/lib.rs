@@ -9,6 +9,7 @@ mod protocol;
 mod recovery_claims;
 mod recovery_notices;
 mod recovery_votes;
+mod removal;
 mod service;
 mod state_sync;
 mod tuning;

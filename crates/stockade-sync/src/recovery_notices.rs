@@ -6,7 +6,7 @@
 //! Invariant: the log counts as abandoned only if `f + 1` members of the newest known epoch, and so a correct one, have
 //! signed for that very block and for the newest known recovery, or if [`RecoveryVotes`] prove it. A replayed signature
 //! is thus true or invalid.
-//! Memory: one statement and its signers, and one vote per member.
+//! Memory: two statements and their signers, and one vote per member.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +19,7 @@ use stockade_types::{
 use crate::{
     SyncContext,
     recovery_votes::{LocalState, RecoveryVotes, select_recovery_votes},
+    removal::RemovedStatement,
 };
 
 /// The signer knows a recovery later than `known_recovery`, on whose history the block is not. It is signed under the
@@ -66,7 +67,7 @@ impl AbandonedStatement {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Notice {
-    Query(AbandonedStatement),
+    Query(AbandonedStatement, RemovedStatement),
     Reply {
         signer: ReplicaId,
         signature: Signature,
@@ -75,6 +76,10 @@ enum Notice {
     },
     Prompt {
         group_id: Digest,
+    },
+    Removal {
+        signer: ReplicaId,
+        signature: Signature,
     },
 }
 
@@ -108,11 +113,45 @@ pub fn create_recovery_prompt(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
     )
 }
 
+/// The members of the newest known epoch that have signed one statement under the group id.
+#[derive(Debug, Default)]
+struct StatementSigners {
+    /// The signed bytes, and the epoch whose members `signers` are.
+    subject: (Vec<u8>, u64),
+    signers: MemberSet,
+}
+
+impl StatementSigners {
+    fn create_subject(epochs: &EpochChain, statement: &impl Statement) -> (Vec<u8>, u64) {
+        (statement.to_signed_bytes(epochs.get_group_id()), epochs.get_newest().epoch.number)
+    }
+
+    fn add_signature(
+        &mut self,
+        epochs: &EpochChain,
+        statement: &impl Statement,
+        signer: ReplicaId,
+        signature: Signature,
+    ) {
+        let subject = Self::create_subject(epochs, statement);
+        if epochs.get_newest().verify_signature(&(signer, &subject.0, signature)) {
+            if self.subject != subject {
+                *self = Self { subject, signers: MemberSet::EMPTY };
+            }
+            self.signers.insert(signer);
+        }
+    }
+
+    fn has_correct_signer(&self, epochs: &EpochChain, statement: &impl Statement) -> bool {
+        self.signers.len() >= epochs.get_newest().thresholds.one_honest
+            && self.subject == Self::create_subject(epochs, statement)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct RecoveryNotices {
-    /// What `signers` have signed, and the epoch whose members they are.
-    subject: Option<(AbandonedStatement, u64)>,
-    signers: MemberSet,
+    abandonment_signers: StatementSigners,
+    removal_signers: StatementSigners,
     votes: RecoveryVotes,
 }
 
@@ -121,7 +160,8 @@ impl RecoveryNotices {
     pub fn create_query(context: &SyncContext, replica: ReplicaId) -> Option<Vec<u8>> {
         let statement = AbandonedStatement::from_log_end(context)?;
         let is_listed = context.position.epochs.has_member_key(replica, context.key.get_public_key());
-        is_listed.then(|| encode_notice(&Notice::Query(statement)))
+        is_listed
+            .then(|| encode_notice(&Notice::Query(statement, RemovedStatement::from_newest_epoch(context))))
     }
 
     /// Returns the reply to the unauthenticated `notice`. It creates or verifies at most four signatures.
@@ -133,39 +173,46 @@ impl RecoveryNotices {
         mut notice: &[u8],
     ) -> Option<Vec<u8>> {
         match Notice::deserialize(&mut notice).ok()? {
-            Notice::Query(statement) if statement.is_proven_by(context.position.epochs) => {
+            Notice::Query(statement, _) if statement.is_proven_by(context.position.epochs) => {
                 let votes = select_recovery_votes(context, statement.known_recovery)?;
                 let signature = context.key.sign_statement(statement.group_id, &statement);
                 Some(encode_notice(&Notice::Reply { signer: replica, signature, votes }))
             }
-            Notice::Query(_) => None,
+            Notice::Query(_, statement) => statement.is_proven_by(context.position.epochs).then(|| {
+                let signature =
+                    context.key.sign_statement(context.position.epochs.get_group_id(), &statement);
+                encode_notice(&Notice::Removal { signer: replica, signature })
+            }),
+            Notice::Removal { signer, signature } => {
+                let statement = RemovedStatement::from_newest_epoch(context);
+                self.removal_signers.add_signature(context.position.epochs, &statement, signer, signature);
+                None
+            }
             Notice::Prompt { group_id } => Self::create_query(context, replica)
                 .filter(|_| group_id == context.position.epochs.get_group_id()),
             Notice::Reply { signer, signature, votes } => {
                 self.votes.add_votes(context, state, &votes);
-                let (statement, newest) =
-                    (AbandonedStatement::from_log_end(context)?, context.position.epochs.get_newest());
-                if newest.verify_signature(&(
+                let statement = AbandonedStatement::from_log_end(context)?;
+                self.abandonment_signers.add_signature(
+                    context.position.epochs,
+                    &statement,
                     signer,
-                    &statement.to_signed_bytes(statement.group_id),
                     signature,
-                )) {
-                    let subject = (statement, newest.epoch.number);
-                    if self.subject.replace(subject) != Some(subject) {
-                        self.signers = MemberSet::EMPTY;
-                    }
-                    self.signers.insert(signer);
-                }
+                );
                 None
             }
         }
     }
 
     pub fn is_history_abandoned(&self, context: &SyncContext) -> bool {
-        let newest = context.position.epochs.get_newest();
-        self.votes.is_history_abandoned()
-            || self.signers.len() >= newest.thresholds.one_honest
-                && self.subject == AbandonedStatement::from_log_end(context).zip(Some(newest.epoch.number))
+        let is_signed =
+            |statement| self.abandonment_signers.has_correct_signer(context.position.epochs, &statement);
+        self.votes.is_history_abandoned() || AbandonedStatement::from_log_end(context).is_some_and(is_signed)
+    }
+
+    pub fn is_key_removed(&self, context: &SyncContext) -> bool {
+        self.removal_signers
+            .has_correct_signer(context.position.epochs, &RemovedStatement::from_newest_epoch(context))
     }
 }
 
@@ -240,6 +287,25 @@ pub(crate) mod tests {
         {
             assert_eq!(collect_replies(log_end, &recovered, &[1]).len(), expected_count, "case {case}");
         }
+    }
+
+    #[test]
+    fn key_is_removed_only_if_f_plus_one_members_signed_for_it_and_the_newest_epoch() {
+        let (group, mut notices) = (TestGroup::new(7), RecoveryNotices::default());
+        let context = create_context(&group, 0, (&group.epochs, 1, KEPT_DIGEST));
+        let statement = RemovedStatement::from_newest_epoch(&context);
+        // Member 2 signs twice, and then in the name of member 3.
+        for (signer_index, key_index) in [(1, 1), (2, 2), (2, 2), (3, 2), (3, 3)] {
+            assert!(!notices.is_key_removed(&context));
+            let signature = group.keys[key_index].sign_statement(group.epochs.get_group_id(), &statement);
+            let reply =
+                encode_notice(&Notice::Removal { signer: ReplicaId::from_index(signer_index), signature });
+            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), READY, &reply), None);
+        }
+        assert!(notices.is_key_removed(&context) && !notices.is_history_abandoned(&context));
+        assert!(!notices.is_key_removed(&create_context(&group, 1, (&group.epochs, 1, KEPT_DIGEST))));
+        let later_epochs = create_recovered_epochs(100);
+        assert!(!notices.is_key_removed(&create_context(&group, 0, (&later_epochs, 1, KEPT_DIGEST))));
     }
 
     #[test]

@@ -230,6 +230,7 @@ fn refuses_to_remove_a_stopped_only_archive() {
 /// Returns a group whose replica 3 runs in epoch 0, and that has removed it.
 fn start_group_with_unnoticed_removal() -> Group {
     let (mut group, port) = (Group::start(""), crate::harness::reserve_base_port());
+    group.save_message(3, &create_request(b"with replica 3"));
     assert!(group.stop_replica(3, Signal::SIGTERM));
     group.save_message(0, &create_request(b"without replica 3"));
     let key = run_command(group.get_path(), "keygen --output-file 4.key");
@@ -256,13 +257,13 @@ fn replica_that_does_not_know_of_its_removal_drains() {
 }
 
 #[test]
-#[should_panic(expected = "the removed replica stays in epoch 0")]
 fn replica_learns_of_its_removal_without_an_updated_group_file() {
     let group = start_group_with_unnoticed_removal();
-    // An idle group makes a block per second, and the replica dials about as often.
-    let height = fetch_status_number(&group, 0, "height");
-    wait_until("the group makes blocks", || fetch_status_number(&group, 0, "height") >= height + 5);
-    assert_eq!(fetch_status_number(&group, 3, "epoch"), 1, "the removed replica stays in epoch 0");
+    wait_until("replica 3 reports its removal", || {
+        let problem = group.get(3, "/v1/status").1["problem"].clone();
+        problem["cause"] == "not_voter" && problem.to_string().contains("a later epoch lacks its key")
+    });
+    assert_eq!(group.get(3, "/v1/messages?from_index=0&limit=1").1["messages"][0]["index"], 0);
 }
 
 #[test]

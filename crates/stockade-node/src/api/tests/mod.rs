@@ -67,6 +67,7 @@ struct MockReplica {
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
     let status = ReplicaStatus {
+        is_key_removed: false,
         unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
         is_deduplication_full: false,
