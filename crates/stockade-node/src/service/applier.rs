@@ -156,7 +156,7 @@ impl Applier {
             // The required checkpoints are added before the applier is resumed.
             let is_paused = self.progress.is_paused();
             if self.progress.has_required_checkpoint(height - 1) {
-                self.create_due_snapshot(height - 1)?;
+                self.create_due_snapshot(height - 1, None)?;
                 lock(&self.progress.health).outage = None;
                 continue;
             }
@@ -249,15 +249,20 @@ impl Applier {
             let digest = Digest::of_parts("stockade/service-state", [&digest[..]]);
             self.notifier.send_service_input(ServiceInput::StateSample(StateSample { height, digest }));
         }
-        self.create_due_snapshot(height)
+        self.create_due_snapshot(height, Some(block.timestamp_ms))
     }
 
-    /// A diverged service's snapshot is not signed.
-    fn create_due_snapshot(&self, height: u64) -> Result<(), Outage> {
+    /// A diverged service's snapshot is not signed. A required snapshot needs no `timestamp_ms`.
+    fn create_due_snapshot(&self, height: u64, timestamp_ms: Option<u64>) -> Result<(), Outage> {
         let is_allowed =
             |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).sync.diverged_height.is_none();
         let checkpoint = self.progress.take_checkpoint(height);
         let is_required = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_required);
+        let is_selected = checkpoint.is_some()
+            && timestamp_ms.is_some_and(|ms| lock(&self.jobs.schedule).select_checkpoint(Instant::now(), ms));
+        if !is_required && !is_selected {
+            return Ok(());
+        }
         while is_required && self.jobs.is_creating() && self.progress.is_running() {
             thread::sleep(RETRY_DELAY);
         }
@@ -446,8 +451,12 @@ pub(super) mod tests {
         }
     }
 
-    /// Starts an applier without stored snapshots, and with a required snapshot at height 1.
-    fn list_snapshot_heights(applied_height: u64) -> Vec<u64> {
+    /// Starts an applier without stored snapshots, and with a checkpoint at height 1.
+    fn list_snapshot_heights(
+        applied_height: u64,
+        is_required: bool,
+        snapshot_duration: Duration,
+    ) -> Vec<u64> {
         let directory = tempfile::tempdir().unwrap();
         let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
         let storage = stockade_storage::open(&config, drop).unwrap();
@@ -455,12 +464,8 @@ pub(super) mod tests {
             storage.writer.append(LogRecord::Final(block.into()));
         }
         let progress = Arc::new(Progress::new(100, 2, Default::default()));
-        let source = SnapshotSource {
-            height: 1,
-            state: Default::default(),
-            replay_from_height: Some(1),
-            is_required: true,
-        };
+        let source =
+            SnapshotSource { height: 1, state: Default::default(), replay_from_height: Some(1), is_required };
         progress.add_checkpoint(source.into());
         let service = Arc::new(DurableService {
             applied_height,
@@ -483,13 +488,23 @@ pub(super) mod tests {
                 stockade_types::testing::TestGroup::new(4).epochs.get_genesis().clone(),
             ),
         };
+        let now = Instant::now();
+        (0..2).for_each(|_| lock(&applier.jobs.schedule).record_snapshot(now, now + snapshot_duration));
         applier.attach_service().and_then(|()| applier.apply_blocks()).unwrap();
         lock(&service.snapshot_heights).clone()
     }
 
     #[test]
     fn takes_a_required_snapshot_that_a_restart_interrupted() {
-        assert_eq!(list_snapshot_heights(0), [1]);
-        assert_eq!(list_snapshot_heights(1), [1], "no snapshot if applied_height is 1");
+        assert_eq!(list_snapshot_heights(0, true, Duration::ZERO), [1]);
+        assert_eq!(list_snapshot_heights(1, true, Duration::ZERO), [1], "no snapshot if applied_height is 1");
+    }
+
+    #[test]
+    fn slow_service_takes_only_required_snapshots_inside_a_window() {
+        let duration = Duration::from_secs(3600);
+        assert_eq!(list_snapshot_heights(0, false, Duration::ZERO), [1]);
+        assert_eq!(list_snapshot_heights(0, true, duration), [1]);
+        assert!(list_snapshot_heights(0, false, duration).is_empty());
     }
 }

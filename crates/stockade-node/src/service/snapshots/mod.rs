@@ -5,13 +5,14 @@
 //! Memory: one snapshot in creation, a standing per held snapshot, and the replica's window of downloaded chunks.
 
 mod retention;
+mod schedule;
 mod store;
 
 use std::{
     collections::BTreeMap,
     io::{self, Read},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering},
         mpsc,
     },
@@ -24,9 +25,9 @@ use stockade_replica::{
 use stockade_storage::Reader;
 
 pub(super) use self::retention::Retention;
-use self::store::PartialSnapshot;
 pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
-use super::spawn_thread;
+use self::{schedule::SnapshotSchedule, store::PartialSnapshot};
+use super::{lock, spawn_thread};
 use crate::driver::Notifier;
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
@@ -45,16 +46,25 @@ pub(super) struct SnapshotJobs {
     sender: mpsc::Sender<Job>,
     /// The snapshots that are queued or being written.
     pending_count: Arc<AtomicUsize>,
+    pub schedule: Arc<Mutex<SnapshotSchedule>>,
 }
 
 impl SnapshotJobs {
     /// Starts the thread, which ends when the last clone is dropped.
     pub fn start(store: Arc<SnapshotStore>, reader: Reader, notifier: Notifier) -> io::Result<Self> {
         let ((sender, jobs), pending_count) = (mpsc::channel(), Arc::<AtomicUsize>::default());
-        let worker = Worker { store, reader, notifier, download: None, unwritten_standings: BTreeMap::new() };
+        let schedule = Arc::<Mutex<_>>::default();
+        let worker = Worker {
+            store,
+            reader,
+            notifier,
+            schedule: schedule.clone(),
+            download: None,
+            unwritten_standings: BTreeMap::new(),
+        };
         let shared_count = pending_count.clone();
         spawn_thread("snapshots", move || worker.run_jobs(&jobs, &shared_count))?;
-        Ok(Self { sender, pending_count })
+        Ok(Self { sender, pending_count, schedule })
     }
 
     pub fn is_creating(&self) -> bool {
@@ -78,6 +88,7 @@ struct Worker {
     store: Arc<SnapshotStore>,
     reader: Reader,
     notifier: Notifier,
+    schedule: Arc<Mutex<SnapshotSchedule>>,
     download: Option<PartialSnapshot>,
     unwritten_standings: BTreeMap<SnapshotId, SnapshotStanding>,
 }
@@ -133,6 +144,7 @@ impl Worker {
         let write_state =
             |output: &mut dyn io::Write| write_replica_state(source, &self.reader, earlier_states, output);
         let manifest = self.store.create_snapshot(source.height, write_state, service_state)?;
+        lock(&self.schedule).record_snapshot(started_at, Instant::now());
         let (size_bytes, duration_ms) = (manifest.get_total_bytes(), started_at.elapsed().as_millis() as u64);
         tracing::info!(height = manifest.height, size_bytes, duration_ms, "created a snapshot");
         self.notifier.send_service_input(ServiceInput::SnapshotStored(manifest.compute_id()));
