@@ -1385,6 +1385,18 @@ def test_replay_keeps_the_digests_equal_if_the_schema_gained_the_index_of_an_ear
     assert apply_statements(earlier, 2) == apply_statements(later, 2)
 
 
+def test_trigger_depth_error_of_a_later_sqlite_has_the_same_result(tmp_path):
+    def raise_depth_error():
+        raise sqlite3.OperationalError("triggers nested too deep")
+
+    class DeepRecursion(ScriptRunner):
+        def apply_message(self, database, message):
+            database.run_in_transaction(database.cursor(), raise_depth_error, ())
+
+    outcome = apply_statements(State(DeepRecursion(), tmp_path / "state"), 1, "")
+    assert outcome.results == [b"rejected: too many levels of trigger recursion"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_restore_keeps_the_order_of_tables_in_the_schema_table(tmp_path):
     state, query = State(ScriptRunner(), tmp_path / "state"), b"SELECT name FROM sqlite_schema WHERE name GLOB 'new_*'"

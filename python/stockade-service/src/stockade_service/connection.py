@@ -27,6 +27,10 @@ DIGEST_TRIGGER_PREFIX = "stockade "
 # Also matches any RAISE with a comment before its first argument.
 RAISE_IGNORE_PATTERN = re.compile(r"raise\W*(ignore|--|/\*)", re.IGNORECASE)
 FAIL_PATTERN = re.compile(r"\bfail\b", re.IGNORECASE)
+# Like a constraint, and unlike a disk, endless recursion fails on every replica. It has no error code of its own.
+TRIGGER_DEPTH_ERROR = "too many levels of trigger recursion"
+# The text of the same error in SQLite 3.54.
+NEWER_TRIGGER_DEPTH_ERROR = "triggers nested too deep"
 
 RESERVED_NAMES = {
     PROGRESS_TABLE,
@@ -334,6 +338,8 @@ class Connection(sqlite3.Connection):
         try:
             method(*arguments)
         except sqlite3.Error as error:
+            if isinstance(error, sqlite3.OperationalError) and str(error) == NEWER_TRIGGER_DEPTH_ERROR:
+                error.args = (TRIGGER_DEPTH_ERROR,)
             if not self.in_transaction:
                 self.rollback_cause = error
             elif (self._trigger_tables or self.attempted_keys) and self._has_fail_keyword(statement):

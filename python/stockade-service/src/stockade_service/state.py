@@ -21,7 +21,15 @@ from typing import IO, NamedTuple
 
 from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
-from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, UNDO_TABLE, Connection
+from .connection import (
+    MESSAGE_SAVEPOINT,
+    PARTIAL_BLOCK_TABLE,
+    PROGRESS_TABLE,
+    SCHEMA_TABLE,
+    TRIGGER_DEPTH_ERROR,
+    UNDO_TABLE,
+    Connection,
+)
 from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, reset_last_row_id, update_digest
 from .guards import (
     GUARD_ERROR_PREFIX,
@@ -40,8 +48,6 @@ MAX_RESULT_BYTES = 64 << 10
 MAX_QUERY_COUNT = 4
 MAX_SPILL_THRESHOLD_PAGES = (1 << 31) - 1
 CANCELLATION_INTERVAL_INSTRUCTIONS = 100_000
-# Like a constraint, and unlike a disk, endless recursion fails on every replica. It has no error code of its own.
-TRIGGER_DEPTH_ERROR = "too many levels of trigger recursion"
 
 
 class BlockOutcome(NamedTuple):
