@@ -77,7 +77,7 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
 
     /// Returns whether `failure` justifies another round, even if no member has made a claim.
     fn is_transient(failure: &ReplicaFailure) -> bool {
-        failure.kind == FailureKind::Behind
+        matches!(failure.kind, FailureKind::Behind | FailureKind::Refused(ErrorCode::Busy))
     }
 
     /// Adjusts the query, before each round, to what the client has learned about the log.

@@ -162,3 +162,18 @@ def test_query_is_supported_unless_the_slowest_member_rejects_it(create_mocked_c
 def test_support_of_a_query_needs_the_answers_of_all_but_f_members(create_mocked_client):
     with pytest.raises(UnavailableError):
         create_mocked_client(create_service(), range(2), timeout_s=3).is_query_supported(b"key")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_busy_exact_round_is_not_followed_by_a_round_at_any_height(create_mocked_client):
+    def handle_query(forward, request, context):
+        requested_heights.append(request.min_height)
+        if request.min_height and sum(height > 0 for height in requested_heights) == 1:
+            abort_call(context, "busy", "the height has passed")
+        return create_service(applied_height=11)["Query"](forward, request, context)
+
+    requested_heights = []
+    handlers = {0: {"Query": handle_query}, 1: create_service(applied_height=12), 2: create_service(b"other", 13)}
+    handlers[3] = {"Query": lambda _forward, _request, context: abort_call(context, "unavailable", "stopped")}
+    create_mocked_client(handlers, range(4)).query_service(b"height")
+    assert requested_heights.count(0) == 1, requested_heights

@@ -160,6 +160,19 @@ async fn query_finds_a_common_height_if_many_blocks_pass_during_a_call() {
 }
 
 #[tokio::test]
+async fn read_retries_while_every_member_is_busy() {
+    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Busy); 4]);
+    group.lock_log().append_block(1, &[]);
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(60), ..Default::default() });
+    let end_overload = async {
+        sleep(Duration::from_millis(500)).await;
+        group.lock_log().behaviors.fill(Behavior::Honest);
+    };
+    assert_eq!(tokio::join!(client.read_messages(0, 1), end_overload).0.unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn busy_epoch_check_does_not_fail_a_query() {
     let group = MockGroup::start(&[]);
     group.lock_log().epoch_refusals.fill(Some(ErrorCode::Busy));
