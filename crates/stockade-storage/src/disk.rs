@@ -83,7 +83,14 @@ impl AttachedFile {
     }
 }
 
-/// Creates and locks `directory`. The lock lasts until the returned file is closed.
+impl Drop for AttachedFile {
+    /// Closing the file releases no lock while a child process, between its fork and its exec, shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
+/// Creates and locks `directory`. The lock lasts until the returned file is dropped.
 pub fn lock_directory(directory: &Path) -> Result<AttachedFile, StorageError> {
     create_directory(directory)?;
     let path = directory.join("lock");
@@ -451,5 +458,20 @@ pub fn read_exact(file: &File, path: &Path, buffer: &mut [u8], offset: u64) -> R
     match file.read_exact_at(buffer, offset) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
         result => result.map(|()| true).add_context("read", path),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropped_lock_is_released_although_a_copy_of_its_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = lock_directory(directory.path()).unwrap();
+        let _inherited_file = lock.file.try_clone().unwrap();
+        assert!(matches!(lock_directory(directory.path()), Err(StorageError::InUse { .. })));
+        drop(lock);
+        assert!(lock_directory(directory.path()).is_ok());
     }
 }
