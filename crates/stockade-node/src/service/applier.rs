@@ -451,16 +451,16 @@ pub(super) mod tests {
         }
     }
 
-    /// Starts an applier without stored snapshots, and with a checkpoint at height 1.
-    fn list_snapshot_heights(
+    /// Returns an applier of two blocks with a checkpoint at height 1, its service, and the writer of its storage.
+    fn create_applier(
+        directory: &tempfile::TempDir,
+        second_block: FinalBlock,
         applied_height: u64,
         is_required: bool,
-        snapshot_duration: Duration,
-    ) -> Vec<u64> {
-        let directory = tempfile::tempdir().unwrap();
+    ) -> (Applier, Arc<DurableService>, stockade_storage::Writer) {
         let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
         let storage = stockade_storage::open(&config, drop).unwrap();
-        for block in [create_first_block(), create_second_block()] {
+        for block in [create_first_block(), second_block] {
             storage.writer.append(LogRecord::Final(block.into()));
         }
         let progress = Arc::new(Progress::new(100, 2, Default::default()));
@@ -475,7 +475,7 @@ pub(super) mod tests {
         let store = Arc::new(SnapshotStore::open(directory.path().join("snapshots")).unwrap());
         let notifier =
             Notifier { sender: mpsc::channel().0, waker: Arc::default(), latencies: Default::default() };
-        let mut applier = Applier {
+        let applier = Applier {
             application: service.clone(),
             group_id: Digest::ZERO,
             reader: storage.reader.clone(),
@@ -488,6 +488,18 @@ pub(super) mod tests {
                 stockade_types::testing::TestGroup::new(4).epochs.get_genesis().clone(),
             ),
         };
+        (applier, service, storage.writer)
+    }
+
+    /// Starts an applier without stored snapshots, and with a checkpoint at height 1.
+    fn list_snapshot_heights(
+        applied_height: u64,
+        is_required: bool,
+        snapshot_duration: Duration,
+    ) -> Vec<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut applier, service, _writer) =
+            create_applier(&directory, create_second_block(), applied_height, is_required);
         let now = Instant::now();
         (0..2).for_each(|_| lock(&applier.jobs.schedule).record_snapshot(now, now + snapshot_duration));
         applier.attach_service().and_then(|()| applier.apply_blocks()).unwrap();
@@ -498,6 +510,20 @@ pub(super) mod tests {
     fn takes_a_required_snapshot_that_a_restart_interrupted() {
         assert_eq!(list_snapshot_heights(0, true, Duration::ZERO), [1]);
         assert_eq!(list_snapshot_heights(1, true, Duration::ZERO), [1], "no snapshot if applied_height is 1");
+    }
+
+    #[test]
+    #[should_panic(expected = "the service is current 60 s behind the log")]
+    fn service_that_is_a_minute_behind_is_lagging() {
+        let (directory, mut second_block) = (tempfile::tempdir().unwrap(), create_second_block());
+        (second_block.header.timestamp_ms, second_block.summary.timestamp_ms) = (60_000, 60_000);
+        second_block.summary.block = second_block.header.compute_digest();
+        let (mut applier, _, _writer) = create_applier(&directory, second_block, 0, false);
+        assert!(applier.reader.wait_for_height(2, Duration::from_secs(60)));
+        applier.attach_service().unwrap();
+        let (block, epoch) = applier.read_next_block(1).unwrap();
+        applier.apply_block(&block, epoch, None).unwrap();
+        assert!(applier.progress.find_outage().is_some(), "the service is current 60 s behind the log");
     }
 
     #[test]
