@@ -3,7 +3,10 @@
 //! Invariant: a height that a peer merely claims starts a request for a certificate and nothing else.
 //! Memory: that of the parts, and a claim and two quotas per member.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
@@ -22,7 +25,7 @@ use crate::tuning::state_sync::HISTORY_TIMEOUT;
 use crate::{
     BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SnapshotSource,
     SyncBlocker, SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
-    history::{Backfill, SingleHolderRepair},
+    history::{Backfill, SingleHolderRepair, encoding::DAMAGED_ENTRY_BODY},
     recovery_claims::RecoveryClaims,
     recovery_notices::RecoveryNotices,
     service::{ArtifactPool, Certifier, DivergenceMonitor},
@@ -90,7 +93,9 @@ pub struct CatchUp {
     lost_members: MemberSet,
     /// See [`ServiceInput::Scrub`].
     is_scrub_pending: bool,
-    last_damaged_height: Option<u64>,
+    /// By damaged height of this replica, whose count storage bounds: the departing members that have responded that their
+    /// copy is damaged too.
+    damaged_heights: BTreeMap<u64, MemberSet>,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
     /// See [`Self::request_covering_snapshot`].
@@ -130,7 +135,7 @@ impl CatchUp {
             departing_members: MemberSet::EMPTY,
             lost_members: MemberSet::EMPTY,
             is_scrub_pending: false,
-            last_damaged_height: None,
+            damaged_heights: BTreeMap::new(),
             recovery_snapshots: Vec::new(),
             has_download_failed: false,
             certifier: Certifier::default(),
@@ -266,12 +271,13 @@ impl CatchUp {
             return None;
         }
         let availability = self.certifier.get_availability(1);
-        let lacks_blocks = self.backfill.get_first_height() > 1 || self.last_damaged_height.is_some();
+        let lacks_blocks = self.backfill.get_first_height() > 1 || !self.damaged_heights.is_empty();
         let unlinked_member =
             (awaited_members - availability.holders - availability.non_holders).iter().next();
-        let repairable_height = self.last_damaged_height.filter(|&height| {
-            let holders = self.certifier.get_availability(height).get_all_holders() & awaited_members;
-            !(holders - self.certifier.get_damaged_peers(height)).is_empty()
+        let repairable_height = self.damaged_heights.iter().rev().find_map(|(&height, &responders)| {
+            let may_supply =
+                |member| self.certifier.may_have_intact_block(member, height, responders.contains(member));
+            awaited_members.iter().any(may_supply).then_some(height)
         });
         (unlinked_member.filter(|_| lacks_blocks).map(SyncBlocker::UnlinkedDepartingMember))
             .or(self.is_scrub_pending.then_some(SyncBlocker::Scrub))
@@ -394,8 +400,11 @@ impl CatchUp {
                 self.create_recovery_snapshots(context);
             }
             ServiceInput::LostMembers(members) => self.lost_members = members,
-            ServiceInput::Scrub { is_pending, last_damaged_height } => {
-                (self.is_scrub_pending, self.last_damaged_height) = (is_pending, last_damaged_height);
+            ServiceInput::Scrub { is_pending, damaged_heights } => {
+                let create_entry =
+                    |height| (height, self.damaged_heights.get(&height).copied().unwrap_or_default());
+                self.damaged_heights = damaged_heights.into_iter().map(create_entry).collect();
+                self.is_scrub_pending = is_pending;
             }
             ServiceInput::ServiceConfigured => self.state_sync.record_service(),
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
@@ -481,10 +490,13 @@ impl CatchUp {
                 .or_else(|| self.repair.handle_response(now, position.epochs, peer, request, &body))
                 .or_else(|| Some(self.history.as_mut()?.handle_response(position, peer, request, body)))
                 .unwrap_or(Outcome::Missing),
-            _ if self.single_holder_repair.owns_request(request) => self
-                .single_holder_repair
-                .handle_response(context, peer, request, &body)
-                .unwrap_or(Outcome::Missing),
+            _ if self.single_holder_repair.owns_request(request) => {
+                let outcome = self.single_holder_repair.handle_response(context, peer, request, &body);
+                if outcome.is_some() && body == DAMAGED_ENTRY_BODY {
+                    self.record_shared_damage(peer, request);
+                }
+                outcome.unwrap_or(Outcome::Missing)
+            }
             SyncRequest::RecordDigests { .. } | SyncRequest::RetainedBlocks { .. } => {
                 self.backfill.handle_response(context, peer, request, &body)
             }
@@ -492,6 +504,16 @@ impl CatchUp {
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.handle_response(now, peer, slot, digest, body)
             }
+        }
+    }
+
+    /// Only the first such response per height ends the attempt, so that a lost block is not requested in a busy loop.
+    fn record_shared_damage(&mut self, peer: ReplicaId, request: SyncRequest) {
+        if let SyncRequest::RetainedBlocks { height, .. } = request
+            && self.departing_members.contains(peer)
+            && self.damaged_heights.get_mut(&height).is_some_and(|responders| responders.insert(peer))
+        {
+            self.single_holder_repair.cancel_attempt();
         }
     }
 

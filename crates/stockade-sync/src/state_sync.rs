@@ -448,6 +448,30 @@ mod tests {
         assert_eq!(list_asked_peers(&mut catch_up), MemberSet::EMPTY.with(ReplicaId::from_index(1)));
     }
 
+    /// The replica has restored the snapshot at height 200, and two peers state a damaged record at height 202.
+    #[test]
+    fn replaces_a_snapshot_below_a_lost_record_unless_that_deletes_a_block_of_an_archive() {
+        let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [200, 300]));
+        for peer in [1, 2].map(ReplicaId::from_index) {
+            let inventory =
+                Inventory { first_height: 90, last_damaged_record_height: 202, ..Inventory::default() };
+            certifier.handle_inventory(peer, inventory);
+        }
+        let mut backfill = Backfill::default();
+        backfill.record_restore(200);
+        for case @ (has_retention, height, expected) in [
+            (false, 200, SyncBlocker::Download(300)),
+            (false, 201, SyncBlocker::CompleteHistory(201)),
+            (true, 201, SyncBlocker::Download(300)),
+        ] {
+            let mut state_sync = StateSync { has_retention, ..StateSync::default() };
+            for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
+                state_sync.select_snapshot(&create_context(&group, now, height), &certifier, &backfill);
+            }
+            assert_eq!(state_sync.get_blocker(), Some(expected), "case={case:?}");
+        }
+    }
+
     #[test]
     fn empty_archive_waits_for_a_snapshot_above_a_record_that_no_peer_claims() {
         let (group, mut certifier) = (TestGroup::new(4), create_certifier([90; 3], [100, 200]));

@@ -240,9 +240,9 @@ impl ServiceHost {
     }
 
     fn describe_scrub(&self) -> ServiceInput {
-        // In this order, the height includes all damage that a finished scrub has found.
+        // In this order, the heights include all damage that a finished scrub has found.
         let is_pending = !self.reader.has_finished_first_scrub();
-        ServiceInput::Scrub { is_pending, last_damaged_height: self.reader.get_damaged_heights().pop() }
+        ServiceInput::Scrub { is_pending, damaged_heights: self.reader.get_damaged_heights() }
     }
 
     /// Also tells the replica which blocks are stored, and which members the service has reported.

@@ -34,7 +34,7 @@ pub(super) const RETAINED_BLOCKS_PER_CHUNK: u64 = 16;
 
 /// The body of a `Batches` or `RetainedBlocks` response whose sender has the block's record, but cannot read the first
 /// requested entry or batch.
-pub(super) const DAMAGED_ENTRY_BODY: &[u8] = &[0xff];
+pub(crate) const DAMAGED_ENTRY_BODY: &[u8] = &[0xff];
 
 /// A block's height and an index into its cut.
 pub(super) type EntryId = (u64, u16);

@@ -47,6 +47,10 @@ impl SingleHolderRepair {
             && self.cursor.is_some_and(|cursor| cursor.0 == height)
     }
 
+    pub fn cancel_attempt(&mut self) {
+        self.attempt = None;
+    }
+
     fn start_next_attempt(&mut self, now: Instant, get_holders: impl Fn(u64) -> MemberSet) {
         let list_candidates = |first_height| {
             (self.damaged_blocks.range(first_height..))

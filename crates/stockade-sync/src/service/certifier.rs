@@ -53,6 +53,12 @@ pub struct Inventory {
     pub offers: Vec<SnapshotOffer>,
 }
 
+impl Inventory {
+    fn has_pruned(&self, height: u64) -> bool {
+        self.first_height.saturating_sub(self.unconfirmed_count) > height
+    }
+}
+
 /// What is known of a held snapshot, in any epoch. It never moves up this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Standing {
@@ -451,9 +457,7 @@ impl Certifier {
         Availability {
             holders: self.select_peers(|inventory| inventory.first_height <= height),
             non_holders: self.select_peers(|inventory| inventory.first_height > height),
-            pruners: self.select_peers(|inventory| {
-                inventory.first_height.saturating_sub(inventory.unconfirmed_count) > height
-            }),
+            pruners: self.select_peers(|inventory| inventory.has_pruned(height)),
         }
     }
 
@@ -472,6 +476,17 @@ impl Certifier {
     /// Returns the peers that state a damaged record or batch at `height` or above.
     pub fn get_damaged_peers(&self, height: u64) -> MemberSet {
         self.select_peers(|inventory| inventory.last_damaged_height >= height.max(1))
+    }
+
+    /// Returns whether `peer` claims the block at `height`, and has not stated that it is damaged. An inventory names only the
+    /// greatest damaged heights. Below them, `has_damage_response` is that statement.
+    pub fn may_have_intact_block(&self, peer: ReplicaId, height: u64, has_damage_response: bool) -> bool {
+        self.inventories.get(&peer).is_some_and(|(inventory, _)| {
+            let is_damaged = [inventory.last_damaged_height, inventory.last_damaged_record_height]
+                .contains(&height)
+                || (has_damage_response && height < inventory.last_damaged_height);
+            !is_damaged && !inventory.has_pruned(height)
+        })
     }
 
     /// Returns the greatest height whose record is damaged at one peer, and damaged or pruned at `quorum - 1` peers, or 0.

@@ -94,7 +94,9 @@ pub enum SyncBlocker {
     #[error("the learner is verifying its stored blocks, since its promotion may remove the only other copy")]
     Scrub,
     #[error(
-        "the learner is repairing the block at height {0}, since its promotion may remove the only intact copy"
+        "the learner is repairing the block at height {0}, since its promotion may remove the only intact copy; if the \
+         departing member cannot supply it, keep that member's disk, and restart the learner with its id in \
+         snapshots.lost_members"
     )]
     Repair(u64),
 }
@@ -128,7 +130,7 @@ pub enum ServiceInput {
     /// Sent at start and periodically. `is_pending` until the driver has read every block that it stored at the start.
     Scrub {
         is_pending: bool,
-        last_damaged_height: Option<u64>,
+        damaged_heights: Vec<u64>,
     },
     /// The replica has a service, which may be down.
     ServiceConfigured,

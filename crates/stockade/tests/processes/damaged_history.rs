@@ -277,6 +277,73 @@ fn learner_repairs_a_restored_block_before_it_replaces_the_only_archive() {
     wait_for_first_message(&learner, 0, message_id);
 }
 
+/// The learner's first message is damaged. A later block is damaged at both the learner and the only archive.
+fn initialize_learner_with_two_damaged_blocks(group: &Group) -> Group {
+    let learner = initialize_archive_learner(group);
+    assert_command_fails(
+        group.get_path(),
+        "backup create --config replica-3/config.toml --output-directory copy",
+        "is usable except for damage",
+    );
+    fs::rename(group.get_path().join("copy"), learner.get_path().join("copy")).unwrap();
+    run_command(learner.get_path(), "backup restore --config replica-0/config.toml --backup copy");
+    assert!(damage_pattern(&learner, 0, FIRST_PAYLOAD) > 0);
+    learner
+}
+
+#[test]
+fn learner_repairs_a_block_below_the_damage_of_the_only_archive_before_it_replaces_it() {
+    let (group, message_id) = start_group_with_damaged_only_archive(false);
+    let mut learner = initialize_learner_with_two_damaged_blocks(&group);
+    learner.start_replica(0);
+    wait_until("the learner is a ready member with the first message", || {
+        learner.get(0, "/readyz").0 == 200
+            && learner.get(0, FIRST_MESSAGE_PATH).1["messages"][0]["message_id"]
+                == serde_json::json!(message_id)
+    });
+}
+
+#[test]
+fn learner_replaces_an_only_archive_with_which_it_shares_two_damaged_blocks() {
+    let (mut group, _) = start_group_with_damaged_only_archive(false);
+    let mut learner = initialize_learner_with_two_damaged_blocks(&group);
+    restart_with_damage(&mut group, 3, FIRST_PAYLOAD);
+    learner.start_replica(0);
+    wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
+}
+
+/// Open, see `journal/bug-learner-is-promoted-with-damage.md`.
+#[test]
+#[should_panic(expected = "the learner has no link with the running archive")]
+fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {
+    let (mut group, message_id) = start_pruned_group(3);
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    // The archive can have stored blocks that were not final yet.
+    let height = fetch_status_number(&group, 0, "height") + 32;
+    wait_until("the other members have pruned the archive's next block", || {
+        post_large_message(&group);
+        (0..3).all(|replica| fetch_status_number(&group, replica, "first_height") > height)
+    });
+    let mut learner = initialize_archive_learner(&group);
+    group.start_replica(3);
+    let has_sync_error = |group: &Group, replica, pattern: &str| {
+        group.get(replica, "/v1/status").1["sync_error"].as_str().is_some_and(|text| text.contains(pattern))
+    };
+    wait_until("the archive refuses a snapshot", || has_sync_error(&group, 3, "would delete"));
+    learner.start_replica(0);
+    let height = fetch_status_number(&group, 0, "height") + 200;
+    wait_until("the learner is a ready member", || {
+        post_expiring_message(&group, b"later");
+        assert!(
+            learner.get(0, "/v1/status").1["height"].as_u64() < Some(height)
+                || !has_sync_error(&learner, 0, "has no link with replica 3"),
+            "the learner has no link with the running archive"
+        );
+        learner.get(0, "/readyz").0 == 200
+    });
+    wait_for_first_message(&learner, 0, message_id);
+}
+
 #[test]
 fn learner_fetches_the_blocks_below_a_damaged_batch_of_the_only_archive() {
     let (group, message_id) = start_group_with_damaged_only_archive(false);

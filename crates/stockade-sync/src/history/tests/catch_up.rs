@@ -9,7 +9,7 @@ use stockade_types::*;
 use super::fixture::{History, MAX_FRAME_BYTES};
 use crate::{
     history::{
-        encoding::{BLOCKS_PER_CERTIFICATE, RecordDigests, RetainedItem},
+        encoding::{BLOCKS_PER_CERTIFICATE, DAMAGED_ENTRY_BODY, RecordDigests, RetainedItem},
         record_parts,
         serving::RESPONSE_PREFIX_BYTES,
     },
@@ -407,20 +407,34 @@ fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
     assert!(!fixture.catch_up.has_retained_history(), "the learner may join without block 1");
 }
 
-/// The learner stores blocks 1 to 3. It replaces replica 6, which states damage up to `peer_damaged_height`.
-fn find_blocker_of_learner(scrub: ServiceInput, peer_damaged_height: u64) -> Option<SyncBlocker> {
+/// The learner stores blocks 1 to 3. It replaces replica 6, the only archive, which states damage up to `peer_damaged_height`.
+fn create_learner(is_pending: bool, damaged_heights: &[u64], peer_damaged_height: u64) -> Fixture {
     let mut history = History::new(7);
     history.append_blocks(3, 2, 100, 1);
     let (mut fixture, departing) = (Fixture::from_snapshot(history, &[1; 6]), ReplicaId::from_index(6));
     fixture.run_steps(20, |_, _, body| body);
-    let inventory =
-        Inventory { first_height: 1, last_damaged_height: peer_damaged_height, ..Inventory::default() };
-    fixture.catch_up.handle_frame(fixture.now, departing, SyncFrame::Inventory(inventory));
+    for peer in (1..7).map(ReplicaId::from_index) {
+        let (first_height, last_damaged_height) =
+            if peer == departing { (1, peer_damaged_height) } else { (4, 0) };
+        let inventory = Inventory { first_height, last_damaged_height, ..Inventory::default() };
+        fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
+    }
     fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
-    fixture.inputs.push(scrub);
+    fixture.catch_up.set_damaged_blocks(&Vec::from_iter(damaged_heights.iter().map(|&height| {
+        DamagedBlock {
+            height,
+            summary_digest: fixture
+                .history
+                .read_final_block(height)
+                .map(|block| block.summary.compute_digest()),
+            is_record_readable: true,
+            is_readable: false,
+        }
+    })));
+    fixture.inputs.push(ServiceInput::Scrub { is_pending, damaged_heights: damaged_heights.to_vec() });
     fixture.run_steps(1, |_, _, _| None);
     assert_eq!(fixture.catch_up.has_retained_history(), fixture.blocker.is_none());
-    fixture.blocker
+    fixture
 }
 
 #[test]
@@ -432,17 +446,57 @@ fn learner_waits_for_its_scrub_and_for_repairs_that_the_departing_member_can_sup
         (false, Some(2), 2, None),
         (false, None, 0, None),
     ] {
-        let scrub = ServiceInput::Scrub { is_pending, last_damaged_height };
-        assert_eq!(find_blocker_of_learner(scrub, peer_damaged_height), expected, "case={case:?}");
+        let fixture = create_learner(is_pending, last_damaged_height.as_slice(), peer_damaged_height);
+        assert_eq!(fixture.blocker, expected, "case={case:?}");
     }
 }
 
-/// Open, see `journal/bug-learner-is-promoted-with-damage.md`.
 #[test]
-#[should_panic(expected = "the learner is promoted without block 2")]
 fn learner_waits_for_a_repair_below_the_damage_of_the_departing_member() {
-    let scrub = ServiceInput::Scrub { is_pending: false, last_damaged_height: Some(2) };
-    assert!(find_blocker_of_learner(scrub, 3).is_some(), "the learner is promoted without block 2");
+    for damaged_heights in [&[2][..], &[2, 3]] {
+        let mut fixture = create_learner(false, damaged_heights, 3);
+        fixture.run_steps(1_000, |_, _, _| None);
+        assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(2)), "damaged_heights={damaged_heights:?}");
+    }
+}
+
+/// Edits a response as a holder does whose item `damaged_index` of each block is damaged. Item 0 is the record.
+fn damage_item(damaged_index: u32, request: SyncRequest, body: Option<Bytes>) -> Option<Bytes> {
+    let SyncRequest::RetainedBlocks { height, first_item, .. } = request else { return body };
+    if first_item == damaged_index {
+        return Some(Bytes::from_static(DAMAGED_ENTRY_BODY));
+    }
+    let mut items: Vec<RetainedItem> = borsh::from_slice(&body?).unwrap();
+    items.retain(|item| item.height == height && (item.index < damaged_index || first_item > damaged_index));
+    Some(borsh::to_vec(&items).unwrap().into())
+}
+
+#[test]
+fn learner_does_not_wait_for_blocks_while_they_are_damaged_at_the_departing_member() {
+    let mut fixture = create_learner(false, &[1, 2, 3], 3);
+    fixture.run_steps(80, |_, request, body| damage_item(1, request, body));
+    assert!(fixture.catch_up.has_retained_history(), "blocker={:?}", fixture.blocker);
+    fixture.inputs.push(ServiceInput::Scrub { is_pending: false, damaged_heights: vec![1, 2] });
+    fixture.run_steps(1, |_, _, _| None);
+    assert_eq!(fixture.blocker, None);
+
+    let inventory = Inventory { first_height: 1, ..Inventory::default() };
+    fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(6), SyncFrame::Inventory(inventory));
+    fixture.run_steps(1, |_, _, _| None);
+    assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(2)));
+}
+
+/// Open, see `journal/bug-learner-is-promoted-with-damage.md`. The departing member has every batch of block 2 but the last.
+#[test]
+#[should_panic(expected = "the learner is promoted without the intact batches of block 2")]
+fn learner_fetches_the_intact_batches_of_a_block_that_is_also_damaged_at_the_departing_member() {
+    let mut fixture = create_learner(false, &[2], 2);
+    let last_index = fixture.history.blocks[1].1.len() as u32;
+    fixture.run_steps(1_000, |_, request, body| damage_item(last_index, request, body));
+    assert!(
+        fixture.blocker.is_some() || !fixture.repaired.is_empty(),
+        "the learner is promoted without the intact batches of block 2"
+    );
 }
 
 #[test]
