@@ -12,8 +12,18 @@ or has no link and is not in `snapshots.lost_members`.
 
 **Tests.** `learner_repairs_a_restored_block_before_it_replaces_the_only_archive`, `learner_waits_for_its_scrub_and_for_repairs_that_the_departing_member_can_supply`.
 
-**Open.** An inventory states only the highest damaged height, so the learner waits for no repair at or below the departing member's (`learner_waits_for_a_repair_below_the_damage_of_the_departing_member`).
-Waiting for every damaged block would never promote a learner that shares that damage. That proposal needs `--force`.
+**Second fix.** An inventory states only the highest damaged height, so the learner waited for no repair at or below the departing member's. It also considered only its own highest damaged height.
+It now waits for each damaged height that a departing member claims, until that member's inventory names the height, or its response to the repair states the damage. Such a response counts only while the inventory states damage above it.
+
+**Cost.** Two or more shared damaged blocks delay the promotion by at least 5 s. The learner waits until `snapshots.lost_members` lists the member if a shared damaged record is not that member's highest, since no response states it,
+or if the record after a damaged block is lost, since no repair from one holder starts. Its status names that setting.
+
+**Tests.** `learner_repairs_a_block_below_the_damage_of_the_only_archive_before_it_replaces_it` failed on real processes without the fix. `learner_waits_for_a_repair_below_the_damage_of_the_departing_member`,
+`learner_does_not_wait_for_blocks_while_they_are_damaged_at_the_departing_member`, `learner_replaces_an_only_archive_with_which_it_shares_two_damaged_blocks`.
+
+**Open.** If both copies of one block have different damage, the learner is promoted without the batches that only the departing member has
+(`learner_fetches_the_intact_batches_of_a_block_that_is_also_damaged_at_the_departing_member`). A repair fetches a whole block, and merging it with the local batches was not attempted. That proposal needs `--force`.
 
 **A departing archive that cannot catch up.** The same tester found that an archive that was down for longer than `retention_s` never learns of the learner, which waited and advised starting it.
 The wait protects the only copy, so it stays. The error and the runbook now name `snapshots.lost_members` for that case too.
+`learner_links_with_a_departing_archive_whose_next_block_is_pruned` is an expected failure.
