@@ -23,7 +23,7 @@ A model developer then read the merge for siblings, and compared it with a model
 
 **Cost.** `plan` writes a merged copy in more cases. A forged block in a newly accepted source makes `plan` fail with the merged directory's name; plan again without that backup.
 
-**Limit.** Logs that no summary links could be of different histories, so they are not merged. `plan` reports their blocks as `Omitted`.
+**Limit.** Logs that no summary links are [not merged](bug-merge-omits-unlinked-backup.md). `plan` reports their blocks as `Omitted`.
 
 **Tests.** `merges_a_backup_whose_damage_is_below_its_first_certificate`, and `recovers_every_message_from_two_backups_of_which_one_lacks_its_first_block` on real processes.
 The siblings' tests are in `tests/random_merges.rs`, with `completes_a_block_of_which_each_backup_lacks_another_batch` and `continues_from_a_snapshot_above_a_closing_block_that_every_backup_has_lost`.

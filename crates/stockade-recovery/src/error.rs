@@ -8,7 +8,7 @@ use std::{
 
 use stockade_accountability::ChangeError;
 use stockade_storage::{ReadError, StorageError};
-use stockade_types::{Digest, EpochChainError, ReceiptError, ReplicaId};
+use stockade_types::{Digest, EpochChainError, MAX_RECORD_BYTES, ReceiptError, ReplicaId};
 
 /// Why a backup or a recovery step failed.
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +103,10 @@ pub enum RecoveryError {
     Change(#[from] ChangeError),
     #[error("the group's governance did not adopt the approved change; plan again with fewer changes")]
     NotAdopted,
+    #[error(
+        "the changes do not fit in an approval: it has {0} bytes, which exceeds the limit of {MAX_RECORD_BYTES}; plan with fewer changes or shorter addresses"
+    )]
+    OversizedChanges(usize),
     #[error(transparent)]
     Epochs(#[from] EpochChainError),
     #[error("the key of replica {replica} is not the key of a member that may sign in epoch {epoch}")]

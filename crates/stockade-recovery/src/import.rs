@@ -16,12 +16,15 @@ use stockade_types::{
 
 use crate::{
     Backup, RecoveryError,
+    backup::read_intact_batches,
     combined_log::CombinedLog,
     locked_disk::{LockedDisk, list_block_records},
+    snapshots::verify_snapshots,
     verification::UsableSnapshot,
 };
 
 /// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
+/// A repetition succeeds, and leaves the log unchanged.
 /// Fails unless [`crate::BackupReport::is_state_verified`], or if a service could apply an unverified block.
 pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
     let report = backup.verify()?;
@@ -55,11 +58,42 @@ fn has_unverified_lanes(backup: &Backup, height: u64) -> bool {
 
 /// Like [`restore_backup`], but accepts a state that cannot be verified.
 pub fn restore_trusted_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
+    let disk = LockedDisk::open(target)?;
     // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
-    let recovery_vote = (LockedDisk::open(target)?.storage.recovered.signing_state)
+    let recovery_vote = (disk.storage.recovered.signing_state.clone())
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
+    let is_repeated =
+        disk.storage.recovered.signing_state == recovery_vote && has_restored_content(&disk, backup)?;
+    drop(disk);
+    if is_repeated {
+        // This deletes the staging directory of a killed import, and syncs the data directory.
+        return Ok(LogImport::start(target).map(drop)?);
+    }
     // The running members supply a certified snapshot in place of one without signatures.
     import_backup(backup, target, recovery_vote, false, None, |snapshot| snapshot.is_certified)
+}
+
+/// Returns whether `disk` has exactly the certified blocks of `backup`, and each of its certified snapshots.
+fn has_restored_content(disk: &LockedDisk, backup: &Backup) -> Result<bool, RecoveryError> {
+    let (reader, report) = (&disk.storage.reader, backup.verify()?);
+    let mut heights = reader.get_first_height()..=reader.get_stored_height();
+    if heights.is_empty() || heights != (report.first_height..=report.certified_height) {
+        return Ok(false);
+    }
+    let snapshots = verify_snapshots(&disk.directory)?.into_iter().filter_map(|(_, snapshot)| snapshot);
+    let stored_ids: Vec<_> = snapshots.map(|snapshot| snapshot.manifest.compute_id()).collect();
+    let has_snapshots = (report.usable_snapshots.iter())
+        .filter(|snapshot| snapshot.is_certified && snapshot.id.height <= report.certified_height)
+        .all(|snapshot| stored_ids.contains(&snapshot.id));
+    let is_block_equal = |height| {
+        let stored =
+            reader.read_block(height).ok().map(|block| (block.clone(), read_intact_batches(reader, &block)));
+        stored == backup.read_intact_parts(height).ok()
+    };
+    let is_equal = has_snapshots && heights.all(is_block_equal);
+    // A failed read would otherwise pass for damage.
+    backup.reader.check_reads()?;
+    Ok(is_equal && !disk.has_bad_sector)
 }
 
 /// Returns whether the log has an unreplayed checkpoint, epoch proof or block above `height`. The first two outlast a

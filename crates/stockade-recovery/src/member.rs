@@ -47,6 +47,11 @@ impl LocalMember {
         stockade_storage::list_replaced_logs(&self.storage.directory)
     }
 
+    /// Returns the first height of the member's log.
+    pub fn read_first_height(&self) -> Result<u64, RecoveryError> {
+        Ok(LockedDisk::open(&self.storage)?.storage.reader.get_first_height())
+    }
+
     /// Returns the member's entry in the newest of `epochs`, which must have its key.
     fn require_entry<'a>(&self, epochs: &'a EpochChain) -> Result<&'a Member, RecoveryError> {
         let (epoch, replica) = (&epochs.get_newest().epoch, self.replica);
@@ -238,8 +243,16 @@ pub fn apply_plan(
     if is_recovered && has_run {
         return Ok(ApplyOutcome::Unchanged);
     }
-    let has_unusable_blocks = disk.check_prefix(backup, &digests, stored_height).is_err()
-        && disk.check_coverage(backup, &digests[..recovery.get_tail().len()])?;
+    // A replica that started before this command may have restored a snapshot of one of the plan's own blocks.
+    let has_only_recovered_snapshot = reader.get_first_height() > stored_height
+        && (is_recovered
+            || recovered
+                .unreplayed_headers
+                .iter()
+                .any(|header| Some(&header.compute_digest()) == digests.last()));
+    let has_unusable_log = disk.check_prefix(backup, &digests, stored_height).is_err()
+        && (has_only_recovered_snapshot
+            || disk.check_coverage(backup, &digests[..recovery.get_tail().len()])?);
     // A later block is unreadable, and may be of the abandoned history.
     let shared_height = (base_height + 1..=stored_height)
         .rfind(|&height| reader.read_block(height).is_ok())
@@ -261,7 +274,7 @@ pub fn apply_plan(
     // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
     let first_retained_summary =
         retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
-    let replaces_blocks = has_unusable_blocks
+    let replaces_blocks = has_unusable_log
         || disk.has_bad_sector
         || first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1)
         || has_records_above(recovered, shared_height)

@@ -19,8 +19,8 @@ use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
     ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, LaneId,
-    MAX_KEPT_BLOCKS, Member, MemberSet, Membership, RECOVERED_EPOCH_VERSION, RECOVERY_VIEW, RULES_VERSION,
-    Record, ReplicaId, SecretKey, Signature, encode,
+    MAX_KEPT_BLOCKS, MAX_RECORD_BYTES, Member, MemberSet, Membership, RECOVERED_EPOCH_VERSION, RECOVERY_VIEW,
+    RULES_VERSION, Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -252,6 +252,13 @@ impl Recovery {
         ApprovalStatement { approver, proposal: self.create_proposal(proposer) }
     }
 
+    /// Fails if governance would ignore an approval because it exceeds [`MAX_RECORD_BYTES`].
+    fn check_approval_size(&self, approver: ReplicaId) -> Result<(), RecoveryError> {
+        let (statement, signature) = (self.create_approval_statement(approver), Signature([0; 64]));
+        let record_bytes = encode(&Record::Approval(Approval { statement, signature })).len();
+        (record_bytes <= MAX_RECORD_BYTES).then_some(()).ok_or(RecoveryError::OversizedChanges(record_bytes))
+    }
+
     /// Returns the signature of `key` for the current round, if there is one.
     pub(crate) fn create_signature(&self, signer: ReplicaId, key: &SecretKey) -> Option<Signature> {
         let signing_id = self.state.epochs.get_newest().signing_id;
@@ -357,6 +364,9 @@ impl Recovery {
         let prepared_block = self.unexecuted_blocks.pop_front();
         if prepared_block.as_ref().is_some_and(|(header, _)| header.next_epoch != pending_digest) {
             return Err(RecoveryError::InvalidPlan("its closing block does not name the pending epoch"));
+        }
+        if !self.is_change_ordered {
+            self.check_approval_size(membership.get_leader(0))?;
         }
         self.step = if self.is_change_ordered && has_closed {
             Step::Complete

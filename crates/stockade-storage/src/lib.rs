@@ -157,7 +157,9 @@ pub fn rebind_key(config: &StorageConfig, former_keys: &[PublicKey]) -> Result<b
                 .write_identity(config)
                 .map(|()| true)
         }
-        result => result.map(|_| false),
+        Err(error) => Err(error),
+        // An earlier call may have been killed between the rename of the identity file and its sync.
+        Ok(_) => disk::sync_parent_directory(&config.directory.join(disk::IDENTITY_FILE)).map(|()| false),
     }
 }
 

@@ -479,7 +479,14 @@ fn run_apply(
     let replacement_notes = replaced_logs.iter().map(|path| {
         format!("Replaced: an earlier log of this member is in {path}, and may have blocks that the backup lacks\n")
     });
-    let replacement_notes: String = replacement_notes.collect();
+    let first_height = member.read_first_height()?;
+    let pruning_note = (member.retention_s.is_none() && first_height > 1).then(|| {
+        format!(
+            "Pruned: this member has no snapshots.retention_s, but lacks the blocks below height {first_height}. It fetches \
+             them only from a running archive, so keep every disk and backup that has them until its first_height is 1\n"
+        )
+    });
+    let notes: String = replacement_notes.chain(pruning_note).collect();
     let service_step = format!(
         "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
     );
@@ -502,7 +509,8 @@ fn run_apply(
     (result["epoch"], result["is_changed"]) = (epoch.into(), (outcome != ApplyOutcome::Unchanged).into());
     result["must_rejoin"] = (outcome == ApplyOutcome::RecoveredWithoutSigningState).into();
     result["replaced_logs"] = json!(replaced_logs);
-    options.format.print_result(&result, replacement_notes + &text)
+    result["first_height"] = first_height.into();
+    options.format.print_result(&result, notes + &text)
 }
 
 pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {

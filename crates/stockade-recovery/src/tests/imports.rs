@@ -552,3 +552,59 @@ fn restores_the_messages_and_the_confirmed_record_beside_a_lost_batch() {
 fn restores_no_forged_batch_below_a_lost_batch_with_a_message() {
     assert!(!restore_forged_batch("c").unwrap_or(false), "the restored log has the forged batch");
 }
+
+#[test]
+fn keeps_the_vote_of_a_signer_that_has_restored_only_a_snapshot_of_the_plan() {
+    // The snapshot is that of the approvals' block, or of the closing block.
+    for snapshot_height in [2, 3] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(1);
+        let backups = [fixture.write_disk(0, list_records(&chain, &[]), None)];
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        let checkpoint = Arc::new(Checkpoint {
+            height: snapshot_height,
+            replay_from_height: snapshot_height + 1,
+            ..fixture.create_checkpoint(&chain)
+        });
+        for (index, proofs) in [(1, recovery.get_epochs().get_proofs().to_vec()), (3, Vec::new())] {
+            let writer = stockade_storage::open(&fixture.get_member(index).storage, drop).unwrap().writer;
+            writer.install_checkpoint(checkpoint.clone(), proofs, 1);
+        }
+        // Without the plan's epoch proof, the snapshot may be of the abandoned history.
+        let error = apply_plan(&recovery, backup, &fixture.get_member(3)).unwrap_err();
+        assert!(matches!(error, RecoveryError::UncoveredBlock { .. }), "{error}");
+        fixture.delete_disk(3);
+        fixture.check_recovery(&recovery, backup, &chain);
+    }
+}
+
+#[test]
+fn repeated_restore_succeeds_only_if_the_directory_has_the_intact_content_of_the_backup() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(4);
+    let backup = fixture.write_disk(0, list_records(&chain[..3], &[]), None);
+    fixture.certify_snapshot(&fixture.write_snapshot(backup.get_directory(), &chain[..2]), 2);
+    let longer = fixture.write_disk(2, list_records(&chain, &[]), None);
+    let fork = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c")]);
+    let forked = fixture.write_disk(3, list_records(&fork, &[]), None);
+    let assert_refusal = |backup: &Backup, index| {
+        let error = restore_backup(backup, &fixture.get_member(index).storage).unwrap_err();
+        assert!(error.to_string().contains("already holds blocks"), "{error}");
+    };
+    assert_refusal(&backup, 0);
+    for is_snapshot_lost in [false, true] {
+        let storage = fixture.get_member(1).storage;
+        restore_backup(&backup, &storage).unwrap();
+        restore_backup(&backup, &storage).expect("the repeated restore fails");
+        assert_refusal(&longer, 1);
+        assert_refusal(&forked, 1);
+        if is_snapshot_lost {
+            fs::remove_dir_all(storage.directory.join("snapshots")).unwrap();
+        } else {
+            damage_pattern(&storage.directory, b"message-2");
+        }
+        assert_refusal(&backup, 1);
+        fixture.delete_disk(1);
+    }
+}

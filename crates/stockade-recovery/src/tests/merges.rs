@@ -687,3 +687,24 @@ fn continues_from_a_snapshot_above_a_closing_block_that_every_backup_has_lost() 
     let report = merged.unwrap().unwrap().verify().unwrap();
     assert_eq!((report.certified_height, report.epoch), (6, 2));
 }
+
+/// Open, see `journal/bug-merge-omits-unlinked-backup.md`.
+#[test]
+#[should_panic(expected = "the recovered archive lacks a certified block")]
+fn keeps_the_certified_blocks_of_a_backup_that_ends_below_a_pruned_one() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(9);
+    let mut backups = vec![
+        fixture.write_pruned_disk(0, &chain, 6),
+        fixture.write_disk(1, list_records(&chain[..3], &[]), None),
+    ];
+    (0..2).for_each(|index| fixture.delete_disk(index));
+    backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    recovery.get_epochs().verify_certificate(chain[2].block.certificate.as_ref().unwrap()).unwrap();
+    let archive = LocalMember { retention_s: None, ..fixture.get_member(1) };
+    apply_plan(&recovery, backup, &archive).unwrap();
+    let reader = stockade_storage::open(&archive.storage, drop).unwrap().reader;
+    assert!(reader.read_block(3).is_ok(), "the recovered archive lacks a certified block");
+}

@@ -460,3 +460,19 @@ fn counts_the_same_intact_disks_if_the_second_round_is_signed_again() {
         assert!(report.is_lossless);
     }
 }
+
+#[test]
+fn refuses_changes_that_exceed_a_record_before_the_first_signature() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let create_change = |index: u8| Change::Add {
+        replica: ReplicaId::from_index(index.into()),
+        public_key: SecretKey::from_seed([100 + index; 32]).get_public_key(),
+        peer_address: format!("{0}.{0}.host-{index}:7000", "a".repeat(50)),
+        api_address: format!("{0}.{0}.host-{index}:7001", "a".repeat(50)),
+    };
+    let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>((4..40).map(create_change).collect());
+    let result = create_plan(&backups, &fixture.group.epochs, false, 0, create_changes)
+        .and_then(|(plan, backup)| Recovery::resume(backup, plan).map(drop));
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains("limit of 8192")), "{result:?}");
+}

@@ -9,6 +9,7 @@ use stockade_types::Digest;
 use crate::{
     harness::*,
     recovery::{compile_library, damage_pattern, list_segments},
+    retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_large_message},
 };
 
 const PLAN_OPTIONS: &str = "--plan recovery.plan --backup";
@@ -607,6 +608,34 @@ fn plans_from_a_pruned_log_without_the_snapshot_of_its_service_only_on_request()
 }
 
 #[test]
+fn apply_reports_the_pruned_blocks_that_an_archive_lacks() {
+    let mut group = Group::start(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    let path = group.get_path().to_owned();
+    wait_until("the first message is pruned", || {
+        post_large_message(&group);
+        fetch_status_number(&group, 0, "first_index") > 0
+    });
+    (0..REPLICA_COUNT).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
+    let first_height = back_up_replica(&group, 0, "pruned")["first_height"].clone();
+    (1..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    let config_path = path.join("replica-3/config.toml");
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+        .unwrap();
+    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} pruned"));
+    for replica in [1, 2, 3, 1, 2, 3] {
+        run_command(&path, &format_step("sign", replica, "pruned"));
+    }
+    for (replica, expected) in [(2, false), (3, true)] {
+        let output = run_command(&path, &format_step("apply", replica, "pruned"));
+        assert_eq!(
+            output.contains(&format!("lacks the blocks below height {first_height}")),
+            expected,
+            "{output}"
+        );
+    }
+}
+
+#[test]
 fn member_that_was_marked_as_abandoned_starts_after_applying_the_plan() {
     let mut group = Group::start("");
     let path = group.get_path().to_owned();
@@ -962,4 +991,16 @@ fn backup_and_restore_sync_the_parent_of_each_new_directory() {
             assert!(text.contains(&format!("synced inode {inode}\n")), "{arguments} does not sync {parent}");
         }
     }
+}
+
+#[test]
+fn adopt_key_syncs_a_data_directory_that_already_has_the_key() {
+    let group = Group::initialize("");
+    let (path, library) = (group.get_path(), compile_library(&group, include_str!("logged_sync.c")));
+    let arguments = "replica adopt-key --config replica-0/config.toml";
+    let output = create_command(path, arguments).env("LD_PRELOAD", &library).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(text.contains("already belongs"), "{text}");
+    let inode = std::os::unix::fs::MetadataExt::ino(&fs::metadata(path.join("replica-0/data")).unwrap());
+    assert!(text.contains(&format!("synced inode {inode}\n")), "the data directory is not synced: {text}");
 }
