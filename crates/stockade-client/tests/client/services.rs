@@ -122,3 +122,23 @@ async fn query_of_a_common_height_does_not_wait_for_an_epoch_check() {
         result = tokio::time::timeout(Duration::from_secs(60), wait_for_second_round) => result.unwrap(),
     }
 }
+
+/// Open, see `journal/bug-rust-service-calls-fail-during-restart.md`.
+#[tokio::test]
+#[should_panic(expected = "both calls fail before submit_timeout")]
+async fn service_calls_wait_for_submit_timeout_while_every_member_refuses_connections() {
+    // A bound socket that does not listen refuses connections, and no other test can take its port.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut group = MockGroup::start(&[]);
+    group.api_addresses.values_mut().for_each(|address| *address = socket.local_addr().unwrap().to_string());
+    let submit_timeout = Duration::from_secs(60);
+    let client = group.create_client(ClientConfig { submit_timeout, ..Default::default() });
+    let started_at = std::time::Instant::now();
+    let results = tokio::join!(client.wait_for_result(7), client.query_service("key", None));
+    assert!(
+        matches!(results, (Err(ClientError::Unavailable(_)), Err(ClientError::Unavailable(_)))),
+        "{results:?}"
+    );
+    assert!(started_at.elapsed() >= submit_timeout, "both calls fail before submit_timeout");
+}

@@ -312,10 +312,8 @@ fn learner_replaces_an_only_archive_with_which_it_shares_two_damaged_blocks() {
     wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
 }
 
-/// Open, see `journal/bug-learner-is-promoted-with-damage.md`.
-#[test]
-#[should_panic(expected = "the learner has no link with the running archive")]
-fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {
+/// Replica 3, the only archive, is stopped, and the others have pruned its next block.
+fn start_group_with_outdated_archive() -> (Group, Digest) {
     let (mut group, message_id) = start_pruned_group(3);
     assert!(group.stop_replica(3, Signal::SIGTERM));
     // The archive can have stored blocks that were not final yet.
@@ -324,11 +322,36 @@ fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {
         post_large_message(&group);
         (0..3).all(|replica| fetch_status_number(&group, replica, "first_height") > height)
     });
+    (group, message_id)
+}
+
+fn has_sync_error(group: &Group, replica: usize, pattern: &str) -> bool {
+    group.get(replica, "/v1/status").1["sync_error"].as_str().is_some_and(|text| text.contains(pattern))
+}
+
+/// Open, see `journal/bug-outdated-archive-stays-behind.md`.
+#[test]
+#[should_panic(expected = "the archive refuses the snapshot and stays behind")]
+fn only_archive_catches_up_after_the_others_have_pruned_its_next_block() {
+    let (mut group, message_id) = start_group_with_outdated_archive();
+    group.start_replica(3);
+    wait_until("the archive is ready", || {
+        assert!(
+            !has_sync_error(&group, 3, "would delete"),
+            "the archive refuses the snapshot and stays behind"
+        );
+        group.get(3, "/readyz").0 == 200
+    });
+    wait_for_first_message(&group, 3, message_id);
+}
+
+/// Open, see `journal/bug-learner-is-promoted-with-damage.md`.
+#[test]
+#[should_panic(expected = "the learner has no link with the running archive")]
+fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {
+    let (mut group, message_id) = start_group_with_outdated_archive();
     let mut learner = initialize_archive_learner(&group);
     group.start_replica(3);
-    let has_sync_error = |group: &Group, replica, pattern: &str| {
-        group.get(replica, "/v1/status").1["sync_error"].as_str().is_some_and(|text| text.contains(pattern))
-    };
     wait_until("the archive refuses a snapshot", || has_sync_error(&group, 3, "would delete"));
     learner.start_replica(0);
     let height = fetch_status_number(&group, 0, "height") + 200;
