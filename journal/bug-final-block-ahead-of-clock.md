@@ -33,7 +33,7 @@ correction, the hostile member submits `m`. Take a third, in which `m` was saved
 delivery decides about `m` is the same in all three. Saving it contradicts `expired` in the second, and delivers it twice in the third. A longer deduplication would repair only the third.
 
 **Tests.** `block_time.rs` in the simulator, which has the open case as an expected failure, the tests of `group_clock.rs`, and
-`expiry_counts_from_...` in both clients.
+`expiry_counts_from_a_block_time_that_is_ahead_of_the_clock` and `test_expiry_counts_from_a_block_time_that_is_a_year_ahead_of_the_clock` in the clients.
 
 **Second review.** The argument for the expected failure holds. The certificate of block `T` already proves `expired` to any client, and no member knows who has received it, so no later rule may save `m`.
 A reply of `unavailable` would pass the test's assertion, and would save nothing. `CLOCK_BOOTTIME` distinguishes a suspension from a step, but not a correct step from a wrong one.
