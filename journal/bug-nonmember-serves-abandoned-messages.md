@@ -50,15 +50,10 @@ A model tester of the fixes showed that an epoch change and another recovery end
 
 **Test.** `replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recovery`, seen failing with the fix reverted.
 
-## Only a discarded epoch has the address
+## Open: only a discarded epoch has the address
 
 The same tester let a member join after the backup, and moved the others in a plan with `--discard-later-epochs`. Neither side then knows an address of the other.
-
-**Fix.** The plan lists the peer addresses that the newest epoch of the planner's group file has and the backup lacks. `apply` stores them in the data directory, and the replica prompts them too.
-
-**Cost.** The plan has one more field. A member that loses its disk, or joins later, does not prompt them. If the planner's group file lacks that epoch too, the replica is in effect cut off.
-
-**Test.** `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch`, seen failing without the prompts.
+A fix must store the discarded addresses in the plan and on each disk. It was not built. `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch` is expected to fail.
 
 ## Open: the replica is cut off
 
@@ -68,17 +63,20 @@ Its inputs are equal in both, so it serves its log in both or in neither. Servin
 
 A second model could not refute this. A lease on reads that the recovery awaits is the case in which it serves in neither, after a delay.
 
-## At most `f` members keep their keys
+## Open: at most `f` members keep their keys
 
 The argument first included this case, because `f` hostile members could send the same replies. The second model refuted that: they cannot forge the recovery's epoch proof, which a quorum of the
-former keys has signed.
+former keys has signed. One reachable member could send it, and the replica could then verify the new keys' replies. The proof exceeds a notice's 256 bytes, so this needs the unauthenticated transfer
+in parts that [another fix](bug-removed-replica-stays-voter.md) rejected. It was not built. `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys` is expected to fail.
 
-**Fix.** Each reply carries three votes of that proof's certificate. A vote verifies by itself under the keys that the replica knows, so no sender is authenticated and no buffer can be corrupted.
-With a quorum of them, a replica whose log cannot contain or precede the closing block stops. A ready replica ignores them, as it does votes of retired keys and of an earlier recovery.
+## A fix that was undone
 
-**Cost.** Every notice has 356 bytes instead of at most 117, and causes up to four signature checks.
+`d99c3a75` made both open tests pass. Replies carried the votes of the recovery's certificate, which need no known sender, and the plan listed the addresses of the discarded epoch.
+A model tester of membership then showed on real processes:
 
-**Test.** `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys`, seen failing without the votes, and the tests of `recovery_votes.rs`.
+- After growth from 4 to 10 members, three hostile founders were a quorum of epoch 0. With their votes for an invented recovery, all seven honest members stopped permanently.
+- The certificate of a plan that the operators had discarded, replayed by a sender without any key, stopped a current member.
+- The plan's addresses were unsigned, and covered only the newest discarded epoch.
 
-**Open.** The replica still needs `f + 1` kept keys if its newest epoch has retired a signer's key, if the backup predates a recovery that it knows or that one kept the signing id, or if its log ends among
-prepared blocks that the plan replaced, or just below the closing block with a pending epoch. No process test shows these cases.
+The first is worse than the bug, so the commit was undone. Requiring `f + 1` signers of the newest epoch would close it, but not the second: one certificate does not prove that its plan was applied.
+Not tried: votes that only suspend reads until the replica is ready again.

@@ -97,7 +97,6 @@ pub(crate) struct Driver<P> {
     pub api: DriverHandle,
     pub notifications: mpsc::Receiver<Notification>,
     pub epochs: EpochChain,
-    pub discarded_addresses: Vec<String>,
     pub latencies: StageLatencies,
     pub state: DriverState,
 }
@@ -361,8 +360,7 @@ impl<P: Protocol> Driver<P> {
             address: member.peer_address.clone(),
         });
         self.transport.set_dial_notice(self.protocol.create_dial_notice());
-        let (prompt, mut addresses) = create_recovery_prompt(&self.epochs);
-        addresses.extend(self.discarded_addresses.iter().map(String::as_str));
+        let (prompt, addresses) = create_recovery_prompt(&self.epochs);
         self.transport.set_prompt(prompt, &addresses);
         self.transport.set_peers(&configs.collect::<Vec<_>>());
         for member in &peers {

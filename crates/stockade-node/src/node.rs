@@ -235,9 +235,6 @@ pub fn run_wrapped_service<P: Protocol>(
         height,
         "started"
     );
-    let discarded_addresses = crate::read_discarded_addresses(&config.data_directory)
-        .inspect_err(|error| tracing::warn!(%error, file = crate::DISCARDED_ADDRESSES_FILE, "ignoring an unreadable file"))
-        .unwrap_or_default();
     let state = DriverState::default();
     let result = Driver {
         protocol,
@@ -249,7 +246,6 @@ pub fn run_wrapped_service<P: Protocol>(
         api,
         notifications,
         epochs,
-        discarded_addresses,
         latencies,
         state,
     }

@@ -30,8 +30,6 @@ pub(crate) struct PlanContent {
     pub timestamp_ms: u64,
     /// Applied after every member has got a new incarnation.
     pub changes: Vec<Change>,
-    /// The peer addresses of the members that the newest epoch of the planner's group file has and the backup's lacks.
-    pub discarded_addresses: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,11 +60,6 @@ impl Plan {
         let recovery = epochs.get_newest().last_recovery;
         (recovery.filter(|_| recovery > self.content.known_recovery))
             .map_or(Ok(()), |recovery| Err(RecoveryError::AlreadyRecovered { epoch: recovery.epoch }))
-    }
-
-    /// Returns the peer addresses at which a discarded epoch may have left a running replica.
-    pub fn get_discarded_addresses(&self) -> &[String] {
-        &self.content.discarded_addresses
     }
 
     /// Creates or replaces the file at `path` atomically.
@@ -135,12 +128,6 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
     let mut candidates = Candidates::default();
     backups.iter().for_each(|backup| candidates.add_disk(&backup.recovered, backup.prepared.clone()));
     let tail = candidates.select_tail(state.ledger.get_state(), membership);
-    let discarded_members = known_epochs.get_newest().epoch.members.iter().filter(|member| {
-        !is_known(known_epoch)
-            && (membership.epoch.get_member(member.replica)).is_none_or(|kept| {
-                (kept.public_key, &kept.peer_address) != (member.public_key, &member.peer_address)
-            })
-    });
     let content = PlanContent {
         group_id: membership.group_id,
         base: (head.height, head.summary),
@@ -150,7 +137,6 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
         known_recovery: known_epochs.get_newest().last_recovery.max(membership.last_recovery),
         timestamp_ms,
         changes: create_changes(&state.epochs)?,
-        discarded_addresses: discarded_members.map(|member| member.peer_address.clone()).collect(),
     };
     Ok((Plan { content, signatures: Vec::new() }, selected))
 }

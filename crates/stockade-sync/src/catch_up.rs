@@ -350,13 +350,8 @@ impl CatchUp {
     }
 
     /// Handles a notice, which anyone may have sent, and returns the reply.
-    pub fn handle_notice(
-        &mut self,
-        context: &SyncContext,
-        state: crate::LocalState,
-        notice: &[u8],
-    ) -> Option<Vec<u8>> {
-        self.notices.handle_notice(context, self.replica, state, notice)
+    pub fn handle_notice(&mut self, context: &SyncContext, notice: &[u8]) -> Option<Vec<u8>> {
+        self.notices.handle_notice(context, self.replica, notice)
     }
 
     /// Returns whether `f + 1` members have stated that an epoch after the newest known one lacks this replica's key.

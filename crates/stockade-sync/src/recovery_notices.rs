@@ -4,23 +4,17 @@
 //! dial, and a member whose epochs contradict that block replies with its signature. The recovery may have moved the members,
 //! so they also prompt the dropped replicas for that query.
 //! Invariant: the log counts as abandoned only if `f + 1` members of the newest known epoch, and so a correct one, have
-//! signed for that very block and for the newest known recovery, or if [`RecoveryVotes`] prove it. A replayed signature
-//! is thus true or invalid.
-//! Memory: two statements and their signers, and one vote per member.
+//! signed for that very block and for the newest known recovery. A replayed signature is thus true or invalid.
+//! Memory: two statements and their signers.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
-    Certificate, Digest, EpochChain, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Statement,
-    encode,
+    Digest, EpochChain, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Statement, encode,
 };
 
-use crate::{
-    SyncContext,
-    recovery_votes::{LocalState, RecoveryVotes, select_recovery_votes},
-    removal::RemovedStatement,
-};
+use crate::{SyncContext, removal::RemovedStatement};
 
 /// The signer knows a recovery later than `known_recovery`, on whose history the block is not. It is signed under the
 /// group id, since the two histories share no other signing id.
@@ -68,23 +62,13 @@ impl AbandonedStatement {
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Notice {
     Query(AbandonedStatement, RemovedStatement),
-    Reply {
-        signer: ReplicaId,
-        signature: Signature,
-        /// Some of the votes that certified the recovery.
-        votes: Certificate,
-    },
-    Prompt {
-        group_id: Digest,
-    },
-    Removal {
-        signer: ReplicaId,
-        signature: Signature,
-    },
+    Reply { signer: ReplicaId, signature: Signature },
+    Prompt { group_id: Digest },
+    Removal { signer: ReplicaId, signature: Signature },
 }
 
-/// The size of the largest reply. Every notice is padded to it, because no reply may exceed its notice.
-const NOTICE_BYTES: usize = 356;
+/// The size of the largest query. Every notice is padded to it, because no reply may exceed its notice.
+const NOTICE_BYTES: usize = 187;
 
 fn encode_notice(notice: &Notice) -> Vec<u8> {
     let mut encoding = encode(notice);
@@ -152,7 +136,6 @@ impl StatementSigners {
 pub(crate) struct RecoveryNotices {
     abandonment_signers: StatementSigners,
     removal_signers: StatementSigners,
-    votes: RecoveryVotes,
 }
 
 impl RecoveryNotices {
@@ -164,19 +147,17 @@ impl RecoveryNotices {
             .then(|| encode_notice(&Notice::Query(statement, RemovedStatement::from_newest_epoch(context))))
     }
 
-    /// Returns the reply to the unauthenticated `notice`. It creates or verifies at most four signatures.
+    /// Returns the reply to the unauthenticated `notice`. It creates or verifies at most one signature.
     pub fn handle_notice(
         &mut self,
         context: &SyncContext,
         replica: ReplicaId,
-        state: LocalState,
         mut notice: &[u8],
     ) -> Option<Vec<u8>> {
         match Notice::deserialize(&mut notice).ok()? {
             Notice::Query(statement, _) if statement.is_proven_by(context.position.epochs) => {
-                let votes = select_recovery_votes(context, statement.known_recovery)?;
                 let signature = context.key.sign_statement(statement.group_id, &statement);
-                Some(encode_notice(&Notice::Reply { signer: replica, signature, votes }))
+                Some(encode_notice(&Notice::Reply { signer: replica, signature }))
             }
             Notice::Query(_, statement) => statement.is_proven_by(context.position.epochs).then(|| {
                 let signature =
@@ -190,8 +171,7 @@ impl RecoveryNotices {
             }
             Notice::Prompt { group_id } => Self::create_query(context, replica)
                 .filter(|_| group_id == context.position.epochs.get_group_id()),
-            Notice::Reply { signer, signature, votes } => {
-                self.votes.add_votes(context, state, &votes);
+            Notice::Reply { signer, signature } => {
                 let statement = AbandonedStatement::from_log_end(context)?;
                 self.abandonment_signers.add_signature(
                     context.position.epochs,
@@ -207,7 +187,7 @@ impl RecoveryNotices {
     pub fn is_history_abandoned(&self, context: &SyncContext) -> bool {
         let is_signed =
             |statement| self.abandonment_signers.has_correct_signer(context.position.epochs, &statement);
-        self.votes.is_history_abandoned() || AbandonedStatement::from_log_end(context).is_some_and(is_signed)
+        AbandonedStatement::from_log_end(context).is_some_and(is_signed)
     }
 
     pub fn is_key_removed(&self, context: &SyncContext) -> bool {
@@ -217,7 +197,7 @@ impl RecoveryNotices {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use std::time::Duration;
 
     use stockade_types::testing::TestGroup;
@@ -230,11 +210,9 @@ pub(crate) mod tests {
 
     /// The parent of the closing block in [`create_recovered_epochs`], at height 1.
     const KEPT_DIGEST: Digest = Digest::ZERO;
-    /// A ready replica ignores the votes in a reply.
-    const READY: LocalState = LocalState { is_ready: true, has_pending_epoch: false };
     const LOST_DIGEST: Digest = Digest([1; 32]);
 
-    pub fn create_context<'a>(group: &'a TestGroup, index: usize, log_end: LogEnd<'a>) -> SyncContext<'a> {
+    fn create_context<'a>(group: &'a TestGroup, index: usize, log_end: LogEnd<'a>) -> SyncContext<'a> {
         let (epochs, height, digest) = log_end;
         SyncContext {
             now: stockade_types::Instant(0),
@@ -256,7 +234,7 @@ pub(crate) mod tests {
                 .unwrap();
         let create_reply = |&index| {
             let context = create_context(&group, index, (epochs, 0, Digest::ZERO));
-            RecoveryNotices::default().handle_notice(&context, ReplicaId::from_index(index), READY, &query)
+            RecoveryNotices::default().handle_notice(&context, ReplicaId::from_index(index), &query)
         };
         signers.iter().filter_map(create_reply).inspect(|reply| assert!(reply.len() <= query.len())).collect()
     }
@@ -265,7 +243,7 @@ pub(crate) mod tests {
         let (group, mut notices) = (TestGroup::new(7), RecoveryNotices::default());
         let context = create_context(&group, 0, log_end);
         for reply in replies {
-            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), READY, reply), None);
+            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), reply), None);
         }
         notices.is_history_abandoned(&context)
     }
@@ -300,7 +278,7 @@ pub(crate) mod tests {
             let signature = group.keys[key_index].sign_statement(group.epochs.get_group_id(), &statement);
             let reply =
                 encode_notice(&Notice::Removal { signer: ReplicaId::from_index(signer_index), signature });
-            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), READY, &reply), None);
+            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), &reply), None);
         }
         assert!(notices.is_key_removed(&context) && !notices.is_history_abandoned(&context));
         assert!(!notices.is_key_removed(&create_context(&group, 1, (&group.epochs, 1, KEPT_DIGEST))));
@@ -315,12 +293,12 @@ pub(crate) mod tests {
             (create_context(&group, 0, (&recovered, 9, LOST_DIGEST)), ReplicaId::from_index(0));
         let (mut prompt, addresses) = create_recovery_prompt(&recovered);
         assert_eq!(addresses, [""; 0], "the recovery has dropped no member");
-        let query = RecoveryNotices::default().handle_notice(&context, replica, READY, &prompt);
+        let query = RecoveryNotices::default().handle_notice(&context, replica, &prompt);
         assert_eq!(query, RecoveryNotices::create_query(&context, replica));
         assert_eq!(query.unwrap().len(), prompt.len());
         // The group id follows the tag.
         prompt[1] ^= 1;
-        assert_eq!(RecoveryNotices::default().handle_notice(&context, replica, READY, &prompt), None);
+        assert_eq!(RecoveryNotices::default().handle_notice(&context, replica, &prompt), None);
     }
 
     #[test]

@@ -22,7 +22,7 @@ use crate::{
 
 /// Neither a QUIC packet nor a datagram packet starts with the first byte, and the second is no replica id.
 const PREFIX: [u8; 2] = [0x3f, 0xff];
-const MAX_BODY_BYTES: usize = 384;
+const MAX_BODY_BYTES: usize = 256;
 /// A member dials at most twice per second, and replies to as many dials.
 const PEER_NOTICES_PER_S: u64 = 4;
 const LISTEN_NOTICES_PER_S: u64 = 100;

@@ -258,12 +258,12 @@ impl Transport {
         self.context.events.pop_front()
     }
 
-    /// Sets the packet, of at most 384 bytes, that accompanies each dial to a member without a link.
+    /// Sets the packet, of at most 256 bytes, that accompanies each dial to a member without a link.
     pub fn set_dial_notice(&mut self, notice: Option<Vec<u8>>) {
         self.notices.set_dial_notice(notice);
     }
 
-    /// Sends `notice`, of at most 384 bytes, to each of `addresses` now, and then at intervals that grow to 30 s.
+    /// Sends `notice`, of at most 256 bytes, to each of `addresses` now, and then at intervals that grow to 30 s.
     pub fn set_prompt(&mut self, notice: Vec<u8>, addresses: &[&str]) {
         self.notices.set_prompt(notice, addresses, Instant::now());
     }

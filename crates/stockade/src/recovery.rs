@@ -10,19 +10,18 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use stockade_client::{Client, ClientConfig};
-use stockade_node::{ABANDONED_FILE, DISCARDED_ADDRESSES_FILE, generate_seed, read_discarded_addresses};
+use stockade_node::{ABANDONED_FILE, generate_seed};
 use stockade_recovery::{
     ApplyOutcome, Backup, OpenedBackup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind,
     StatelessBackup, apply_plan, create_plan, merge_with_stateless_backups, select_backup, sign_plan,
 };
-use stockade_types::{Change, Digest, EpochChain, MAX_MEMBERS, Membership};
+use stockade_types::{Change, Digest, EpochChain, Membership};
 use tokio::{net::TcpStream, task::JoinSet};
 
 use crate::{
     backup::{describe_damage, fill_backup_directory, format_time, load_member, open_backup},
     client::{TlsOptions, block_on},
     diagnosis::format_ids,
-    files::update_file,
     group_update::store_recovered_epochs,
     member::{ChangeOptions, describe_change, format_replicas},
     options::GroupOption,
@@ -438,19 +437,6 @@ async fn find_listener(addresses: impl Iterator<Item = &String>, timeout: Durati
     connections.join_all().await.into_iter().flatten().flatten().next()
 }
 
-/// Prepends the plan's discarded addresses to those that earlier recoveries stored in `data_directory`.
-fn store_discarded_addresses(plan: &Plan, data_directory: &Path) -> anyhow::Result<()> {
-    let (addresses, path) = (plan.get_discarded_addresses(), data_directory.join(DISCARDED_ADDRESSES_FILE));
-    if !addresses.is_empty() {
-        let mut stored = read_discarded_addresses(data_directory)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        stored.retain(|address| !addresses.contains(address));
-        let lines = addresses.iter().chain(&stored).take(MAX_MEMBERS).map(|address| format!("{address}\n"));
-        update_file(&path, &lines.collect::<String>())?;
-    }
-    Ok(())
-}
-
 fn run_apply(
     config_path: &Path,
     options: &PlanOptions,
@@ -470,7 +456,6 @@ fn run_apply(
         fs::remove_file(&abandoned_path)
             .with_context(|| format!("cannot delete {}", abandoned_path.display()))?;
     }
-    store_discarded_addresses(recovery.get_plan(), &config.data_directory)?;
     let report = recovery.build_report();
     let (mut loss, kept_height) = (describe_loss(&report), report.kept_height);
     loss.extend(damage.map(|damage| format!("\nExcept for damage in the backup: {damage}")));

@@ -742,11 +742,7 @@ impl Protocol for Replica {
     }
 
     fn handle_notice(&mut self, notice: &[u8]) -> Option<Vec<u8>> {
-        let state = stockade_sync::LocalState {
-            is_ready: self.get_unready_cause(self.group.now).is_none(),
-            has_pending_epoch: self.group.governance.get_pending_epoch().is_some(),
-        };
-        self.catch_up.handle_notice(&self.group.to_sync_context(&self.orderer), state, notice)
+        self.catch_up.handle_notice(&self.group.to_sync_context(&self.orderer), notice)
     }
 
     fn get_deadline(&self) -> Instant {
