@@ -27,3 +27,8 @@ or if the record after a damaged block is lost, since no repair from one holder 
 **A departing archive that cannot catch up.** The same tester found that an archive that was down for longer than `retention_s` never learns of the learner, which waited and advised starting it.
 The wait protects the only copy, so it stays. The error and the runbook now name `snapshots.lost_members` for that case too.
 `learner_links_with_a_departing_archive_whose_next_block_is_pruned` is an expected failure.
+
+**Open regression of the second fix.** Found by a model tester of snapshots, on real processes. A learner that is restored from the only archive's backup with two or more damaged records is not promoted,
+because a holder returns an empty body for an unreadable record (`learner_does_not_wait_for_records_that_are_damaged_at_the_departing_member`). Shared batch damage can also cost a repair timeout of 10 s per block (seen once, no test).
+The second fix stays: the old bug lost readable messages, while this wait loses none, and `snapshots.lost_members` ends it. That setting also ends the wait for possible repairs.
+Skipping every height below `last_damaged_record_height` would restore the loss. A fix needs a response that states a damaged record, which was not built.

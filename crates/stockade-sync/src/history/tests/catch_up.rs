@@ -991,3 +991,19 @@ fn serves_an_unconfirmed_record_only_if_the_request_allows_it() {
         assert_eq!(has_bodies, [allows_unconfirmed, allows_unconfirmed, false, false, true]);
     }
 }
+
+/// Open, see `journal/bug-learner-is-promoted-with-damage.md`. A holder returns an empty body for an unreadable record.
+#[test]
+#[should_panic(expected = "the learner waits for a lost record: Some(Repair(1))")]
+fn learner_does_not_wait_for_records_that_are_damaged_at_the_departing_member() {
+    let mut fixture = create_learner(false, &[1, 2], 2);
+    let inventory = Inventory {
+        first_height: 1,
+        last_damaged_height: 2,
+        last_damaged_record_height: 2,
+        ..Inventory::default()
+    };
+    fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(6), SyncFrame::Inventory(inventory));
+    fixture.run_steps(1_000, |_, _, _| Some(Bytes::new()));
+    assert!(fixture.blocker.is_none(), "the learner waits for a lost record: {:?}", fixture.blocker);
+}
