@@ -53,7 +53,7 @@ A model tester of the fixes showed that an epoch change and another recovery end
 ## Open: only a discarded epoch has the address
 
 The same tester let a member join after the backup, and moved the others in a plan with `--discard-later-epochs`. Neither side then knows an address of the other.
-A fix must store the discarded addresses in the plan and on each disk. It was not built. `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch` is expected to fail.
+A fix must store the discarded addresses in the plan and on each disk; see the attempt below. `replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch` is expected to fail.
 
 ## Open: the replica is cut off
 
