@@ -18,12 +18,13 @@ Tests: `subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a_
 `test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery`. In the tester's case on real processes, both clients now deliver all 8,000 messages.
 
 **Third find.** A model's review noted that the error also followed a lossless recovery if every member had pruned the block, as after a long time without messages.
-A subscription now also keeps the newest block that an empty page has proved, and continues if the recovery kept that one. The loss of that block says nothing about the last message.
-Otherwise it fails with the new `HistoryUnverifiable`, as does Python's `wait_for_result` for a receipt. `Pruned` was not used, because programs answer it by skipping ahead, which would hide a true loss.
+A subscription now fails with the new `HistoryUnverifiable`, as does Python's `wait_for_result` for a receipt. `Pruned` was not used, because programs answer it by skipping ahead, which would hide a true loss.
 
-Continuing without either block would be a guess. No member holds the summaries that link it to the closing block, and a recovery can put other blocks at its height, so
+Continuing without that block would be a guess. No member holds the summaries that link it to the closing block, and a recovery can put other blocks at its height, so
 all that the members hold is consistent with both outcomes. `Epoch::kept_blocks` lists only the prepared blocks that a recovery appended, and is not used as a proof.
 
-Tests: `subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block`, whose subscriber now reads the empty pages, and
-`test_subscription_at_a_block_that_every_member_has_pruned_continues_if_a_later_block_is_kept`. The earlier case of a subscriber that reads none is in
-`subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_archive_proves_it`, and expects the new error.
+**Reverted attempt.** The subscription stored the newest block that an empty page had proved, and continued if the recovery kept it. Nothing linked that block to the one of its last message.
+A model tester rolled back all disks before the recovery, and the subscription continued on the replaced history without an error. The attempt also rarely helped, since a live subscriber's newest block is above the backup.
+Tests: `subscription_at_a_pruned_block_does_not_accept_an_empty_block_of_a_fork_as_proof` and `test_subscription_at_a_block_that_every_member_has_pruned_is_unverifiable_even_if_a_later_block_is_kept`.
+
+**Open.** `subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block` is expected to fail.

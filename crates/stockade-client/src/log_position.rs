@@ -97,28 +97,11 @@ impl LogPosition {
     }
 
     /// The block is kept if a quorum has it, or else members have pruned it and an archive proves it.
-    async fn confirm_block(self, group: Arc<Group>) -> Result<BlockStatus, ClientError> {
+    pub async fn confirm_block(self, group: Arc<Group>) -> Result<BlockStatus, ClientError> {
         Ok(match run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await? {
             Some(is_kept) => BlockStatus::from_evidence(is_kept),
             None => self.check_archives(group).await,
         })
-    }
-
-    /// Like [`Self::confirm_block`]. A pruned block is also kept if `descendant` is, which is a later block of its history.
-    pub async fn confirm_history(
-        self,
-        group: Arc<Group>,
-        descendant: Option<Self>,
-    ) -> Result<BlockStatus, ClientError> {
-        let status = self.confirm_block(group.clone()).await?;
-        if matches!(status, BlockStatus::Pruned | BlockStatus::Undecided(_))
-            && let Some(descendant) = descendant.filter(|block| !block.is_abandoned(&group.get_epochs()))
-            && let later_status @ (BlockStatus::Kept | BlockStatus::Undecided(_)) =
-                descendant.confirm_block(group).await?
-        {
-            return Ok(later_status);
-        }
-        Ok(status)
     }
 
     /// Asks every member to prove whether the block leads to the closing block of its epoch.

@@ -158,8 +158,6 @@ pub struct Subscription {
     archive_deadline: Option<(u64, Instant)>,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
-    /// The newest block above `position` that an empty page has proved since `checked_recovery`.
-    descendant: Option<LogPosition>,
     /// The recoveries up to this one are known to have kept `position`.
     checked_recovery: Option<RecoveryId>,
     /// Returns the newest recovery at its start, and whether the log holds `position`.
@@ -198,7 +196,6 @@ impl Client {
             round_index: from_index,
             archive_deadline: None,
             position: None,
-            descendant: None,
             checked_recovery: membership.last_recovery,
             position_check: JoinSet::new(),
             source: None,
@@ -295,15 +292,14 @@ impl Subscription {
             }
             if self.position_check.is_empty() {
                 let (group, recovery) = (self.group.clone(), self.group.get_membership().last_recovery);
-                let descendant = self.descendant;
                 self.position_check.spawn(async move {
                     tokio::time::sleep(ROUND_DELAY).await;
-                    (recovery, position.confirm_history(group, descendant).await)
+                    (recovery, position.confirm_block(group).await)
                 });
             }
             match self.position_check.join_next().await {
                 Some(Ok((recovery, Ok(BlockStatus::Kept)))) => {
-                    (self.checked_recovery, self.archive_deadline, self.descendant) = (recovery, None, None)
+                    (self.checked_recovery, self.archive_deadline) = (recovery, None)
                 }
                 Some(Ok((_, Ok(BlockStatus::Replaced)))) => return Err(error),
                 Some(Ok((_, Ok(BlockStatus::Pruned)))) => {
@@ -336,11 +332,8 @@ impl Subscription {
         self.next_index += message_count as u64;
         let get_end_index =
             |position: Option<LogPosition>| position.map_or(0, |position| position.summary.get_end_index());
-        let get_height = |position: Option<LogPosition>| position.map(|position| position.summary.height);
         if message_count > 0 || get_end_index(position) > get_end_index(self.position) {
-            (self.position, self.descendant) = (position, None);
-        } else if get_height(position) > get_height(self.descendant.or(self.position)) {
-            self.descendant = position;
+            self.position = position;
         }
         if message_count == 0 && timestamp_ms <= self.timestamp_ms {
             return;

@@ -181,7 +181,7 @@ def test_certificate_of_a_recovery_reveals_it_and_an_archive_proves_a_kept_block
         confirm_block(reader._connections, reader._checker, position)
 
 
-def test_subscription_at_a_block_that_every_member_has_pruned_continues_if_a_later_block_is_kept(
+def test_subscription_at_a_block_that_every_member_has_pruned_is_unverifiable_even_if_a_later_block_is_kept(
     create_group, create_mocked_client, tmp_path
 ):
     def handle_block_call(forward, request, context):
@@ -204,7 +204,8 @@ def test_subscription_at_a_block_that_every_member_has_pruned_continues_if_a_lat
     group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
     recover_group(group, backup)
     wait_for_recovery(group, reader)
-    assert subscription.receive_messages(timeout_s=60)[0].payload == b"later"
+    with pytest.raises(HistoryUnverifiableError):
+        subscription.receive_messages(timeout_s=60)
     with pytest.raises(HistoryUnverifiableError):
         paused_subscription.receive_messages(timeout_s=60)
     with pytest.raises(HistoryUnverifiableError):

@@ -279,11 +279,11 @@ impl Log {
         });
     }
 
-    /// Returns at most two blocks.
     fn is_block_pruned(&self, replica: usize, height: u64) -> bool {
         self.pruned_replicas.contains(&replica) && height <= self.last_pruned_height
     }
 
+    /// Returns at most two blocks.
     fn read_page(&self, replica: usize, from_index: u64) -> proto::Page {
         if let Some(newest) = self.blocks.last().filter(|_| from_index > u64::MAX / 2) {
             return proto::Page { block_proof: encode(&newest.proof).into(), ..Default::default() };

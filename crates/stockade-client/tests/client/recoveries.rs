@@ -200,34 +200,45 @@ async fn subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_af
 }
 
 #[tokio::test]
-async fn subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block() {
-    for (is_replaced, unavailable_replicas) in [(false, vec![]), (false, vec![3]), (true, vec![])] {
-        let group = MockGroup::start(&[Behavior::SinglePage; 4]);
-        group.lock_log().append_block(1, &[]);
-        let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
-        assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
-        (0..8).for_each(|_| group.lock_log().append_block(0, &[]));
-        // Each stream proves height 9 before the subscription opens the next one.
-        group.lock_log().subscription_limits.clear();
-        while group.lock_log().subscription_limits.len() < 4 {
-            tokio::time::timeout(Duration::from_millis(50), subscription.receive_messages())
-                .await
-                .unwrap_err();
-        }
-        {
-            let mut log = group.lock_log();
-            log.behaviors.fill(Behavior::Honest);
-            if is_replaced {
-                log.truncate_log(0);
-                (0..9).for_each(|_| log.append_block(0, &[]));
-            }
-            log.recover_from_height(9);
-            log.append_block(2, &[]);
-            (log.pruned_replicas, log.last_pruned_height) = ((0..4).collect(), 1);
-            log.unavailable_replicas = unavailable_replicas;
-        }
-        let result = subscription.receive_messages().await.map(|messages| messages.len());
-        let error = ClientError::HistoryUnverifiable { height: 1, next_index: 1 };
-        assert_eq!(result, if is_replaced { Err(error) } else { Ok(2) });
+async fn subscription_at_a_pruned_block_does_not_accept_an_empty_block_of_a_fork_as_proof() {
+    let group = MockGroup::start(&[Behavior::SinglePage; 4]);
+    group.lock_log().append_block(1, &[]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+    {
+        let mut log = group.lock_log();
+        log.truncate_log(0);
+        (1..=9).for_each(|height| log.append_block((height == 2).into(), &[]));
+        log.subscription_limits.clear();
     }
+    // Each stream proves height 9 before the subscription opens the next one.
+    while group.lock_log().subscription_limits.len() < 4 {
+        tokio::time::timeout(Duration::from_millis(50), subscription.receive_messages()).await.unwrap_err();
+    }
+    {
+        let mut log = group.lock_log();
+        log.behaviors.fill(Behavior::Honest);
+        log.recover_from_height(9);
+        log.append_block(2, &[]);
+        (log.pruned_replicas, log.last_pruned_height) = ((0..4).collect(), 1);
+    }
+    let result = subscription.receive_messages().await.map(|messages| messages.len());
+    assert_eq!(result, Err(ClientError::HistoryUnverifiable { height: 1, next_index: 1 }));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the recovery kept the block: HistoryUnverifiable")]
+async fn subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().append_block(1, &[]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+    {
+        let mut log = group.lock_log();
+        (0..4).for_each(|_| log.append_block(0, &[]));
+        log.recover_from_height(5);
+        log.append_block(2, &[]);
+        log.pruned_replicas = (0..4).collect();
+    }
+    assert_eq!(subscription.receive_messages().await.expect("the recovery kept the block").len(), 2);
 }

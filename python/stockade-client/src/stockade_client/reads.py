@@ -160,18 +160,6 @@ def confirm_block(connections: Connections, checker: EpochChecker, position: Log
     return check_archives(connections, position) if is_kept is None else is_kept
 
 
-def confirm_history(
-    connections: Connections, checker: EpochChecker, position: LogPosition, descendant: LogPosition | None
-) -> bool:
-    """Like `confirm_block`. A pruned block is also kept if `descendant` is, which is a later block of its history."""
-    try:
-        return confirm_block(connections, checker, position)
-    except (ArchiveUnavailableError, HistoryUnverifiableError):
-        if descendant and confirm_block(connections, checker, descendant):
-            return True
-        raise
-
-
 class LookupQuery(Query[Receipt | None, bool]):
     """Its claim is whether the unsaved message has expired."""
 

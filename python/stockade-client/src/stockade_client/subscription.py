@@ -18,7 +18,7 @@ from .errors import ClosedError, HistoryReplacedError, PrunedError, UnavailableE
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
 from .queries import is_refusal_established
-from .reads import ArchiveUnavailableError, confirm_history, get_end_index, verify_page
+from .reads import ArchiveUnavailableError, confirm_block, get_end_index, verify_page
 
 # The limit of the timeout while members do not open the stream, as during an outage.
 MAX_STALL_TIMEOUT_FACTOR = 8
@@ -73,8 +73,6 @@ class Subscription:
         self._current_at = 0.0
         # A block that holds the message before `_stream_index`, or follows it.
         self._position: LogPosition | None = None
-        # The newest block above `_position` that an empty page has proved since `_checked_recovery`.
-        self._descendant: LogPosition | None = None
         # The recoveries up to this one are known to have kept `_position`.
         self._checked_recovery = connections.group.last_recovery
 
@@ -157,7 +155,7 @@ class Subscription:
             self._stream = None
         recovery = connections.group.last_recovery
         try:
-            if position and not confirm_history(connections, self._checker, position, self._descendant):
+            if position and not confirm_block(connections, self._checker, position):
                 raise HistoryReplacedError(
                     f"a recovery of the group may have abandoned the block at height {position.summary.height}; "
                     f"the indexes below {self._stream_index} may now hold other messages"
@@ -169,7 +167,7 @@ class Subscription:
         except UnavailableError as error:
             self._outage = error
             return
-        self._checked_recovery, self._retried_index, self._descendant = recovery, None, None
+        self._checked_recovery, self._retried_index = recovery, None
 
     def _check_archive_deadline(self, error: UnavailableError) -> None:
         """Raise `error` once the retries of possible archives end, so that a hostile member cannot hold the caller."""
@@ -294,11 +292,8 @@ class Subscription:
         # Verifying the page may have revealed a recovery.
         if self._has_unchecked_recovery():
             return []
-        newest_position = self._descendant or self._position
         if messages or get_end_index(position) > get_end_index(self._position):
-            self._position, self._descendant = position, None
-        elif position and newest_position and position.summary.height > newest_position.summary.height:
-            self._descendant = position
+            self._position = position
         timestamp_ms = position.summary.timestamp_ms if position else 0
         # Verifying an empty page counts as waiting, since a replica could send them without pause.
         self._waited_s += 0 if messages else time.monotonic() - receive_time
