@@ -83,6 +83,25 @@ fn prunes_only_behind_the_older_of_two_certified_snapshots() {
     assert_eq!((deleted, prunable), (vec![10, 40, 20], vec![21, 31]));
 }
 
+/// Of seven members, four are fast. The fifth finishes each fourth snapshot after they have stored the next one.
+#[test]
+#[should_panic(expected = "no snapshot above height 20 was confirmed")]
+fn prunes_if_the_quorum_needs_a_member_whose_snapshots_finish_an_interval_later() {
+    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 0);
+    for height in (10..=400).step_by(10) {
+        let id = create_snapshot_id(height);
+        fixture.1.add_snapshot(id);
+        fixture.2 = if height <= 20 { 4 } else { 3 };
+        fixture.offer_snapshot(id, &[(1, 1), (2, 2)]);
+        if height > 40 && height % 40 == 10 {
+            fixture.2 = 4;
+            fixture.offer_snapshot(create_snapshot_id(height - 10), &[(1, 1), (2, 2), (4, 4)]);
+        }
+    }
+    assert!(fixture.1.get_prunable_height() >= 11, "the first two snapshots allow no pruning");
+    assert!(fixture.1.get_prunable_height() > 11, "no snapshot above height 20 was confirmed");
+}
+
 /// Of seven members, the last `abstainer_count` take no snapshots.
 #[test]
 fn keeps_two_uncertified_snapshots_if_f_plus_one_members_take_none() {
