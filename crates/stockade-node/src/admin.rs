@@ -75,8 +75,11 @@ pub struct DrainReport {
     /// The other members that are draining.
     #[serde(default)]
     pub draining_members: Vec<ReplicaId>,
-    /// Whether this replica has no `retention_s`, and no linked member claims to store its oldest block and every
-    /// later one that another member has pruned.
+    /// The linked members that claim to store this replica's oldest block and every later one that another member has
+    /// pruned. Empty if this replica has `retention_s`.
+    #[serde(default)]
+    pub archive_members: Vec<ReplicaId>,
+    /// Whether this replica has no `retention_s`, and `archive_members` is empty. `drain` also sets it if it counts none of them.
     #[serde(default)]
     pub is_only_archive: bool,
 }
@@ -123,7 +126,8 @@ impl DrainReport {
             spare_vote_count: counted.len() as i64 - quorum as i64,
             uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
             height: status.height,
-            is_only_archive: snapshot.service.is_only_archive,
+            archive_members: snapshot.service.archive_peers.unwrap_or(MemberSet::EMPTY).iter().collect(),
+            is_only_archive: snapshot.service.archive_peers == Some(MemberSet::EMPTY),
             counted_heights: counted.iter().map(|peer| (peer.replica, get_height(peer))).collect(),
             unavailable_count: counted
                 .iter()

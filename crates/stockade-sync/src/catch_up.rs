@@ -595,9 +595,9 @@ impl CatchUp {
         }
     }
 
-    /// Returns whether an undamaged peer claims every block from this replica's first one to the last that any peer has pruned.
+    /// Returns the undamaged peers that claim every block from this replica's first one to the last that any peer has pruned.
     /// Without links to a quorum, as after a removal, the pruned range is unknown, so the peer must claim the whole log.
-    fn has_archive_peer(&self, context: &SyncContext) -> bool {
+    fn find_archive_peers(&self, context: &SyncContext) -> MemberSet {
         let has_quorum = self.linked.len() + 1 >= context.position.epochs.get_newest().thresholds.quorum;
         let availability = self.certifier.get_availability(self.backfill.get_first_height());
         // Two replicas without snapshots or pruned blocks exchange no inventories.
@@ -606,11 +606,14 @@ impl CatchUp {
         } else {
             availability.get_all_holders()
         };
-        (holders - self.certifier.get_damaged_peers(self.backfill.get_first_height())).iter().any(|peer| {
-            let next_height = self.peers[peer.to_index()].height.saturating_add(1);
-            (has_quorum || next_height > context.position.height)
-                && self.certifier.get_availability(next_height).pruners.is_empty()
-        })
+        (holders - self.certifier.get_damaged_peers(self.backfill.get_first_height()))
+            .iter()
+            .filter(|peer| {
+                let next_height = self.peers[peer.to_index()].height.saturating_add(1);
+                (has_quorum || next_height > context.position.height)
+                    && self.certifier.get_availability(next_height).pruners.is_empty()
+            })
+            .collect()
     }
 
     fn build_status(&self, context: &SyncContext, threshold: usize) -> SyncStatus {
@@ -623,7 +626,7 @@ impl CatchUp {
                 .or(first_height.map(SyncBlocker::Backfill))
                 .or(self.find_promotion_blocker()),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
-            is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(context),
+            archive_peers: (!self.state_sync.has_retention()).then(|| self.find_archive_peers(context)),
             certified_snapshots: self.certifier.list_restorable(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),

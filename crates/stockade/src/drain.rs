@@ -76,6 +76,14 @@ fn discount_stale_members(report: &mut DrainReport, drain_height: u64) {
     report.uncounted_members.sort_unstable();
 }
 
+/// Returns whether one of `archive_members` is counted and available.
+fn has_counted_archive(report: &DrainReport) -> bool {
+    report
+        .counted_heights
+        .iter()
+        .any(|(member, height)| *height > 0 && report.archive_members.contains(member))
+}
+
 /// If the group's newest epoch does not list `public_key`, fills in `report` from the members' APIs, and returns
 /// [`list_dependent_archives`].
 /// The replica may not know that epoch. It may have the only copy of the blocks before it, so only a member that is ready
@@ -228,9 +236,13 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         }
         report.is_draining &= !is_yielding;
         drain_height = report.is_draining.then(|| drain_height.unwrap_or(report.height));
+        let has_archive_candidate = has_counted_archive(&report);
         if let Some(drain_height) = drain_height {
             discount_stale_members(&mut report, drain_height);
+            report.is_only_archive |= !report.archive_members.is_empty() && !has_counted_archive(&report);
         }
+        // The other archive's status may arrive after those of a quorum.
+        let is_archive_status_pending = has_archive_candidate && report.is_only_archive;
         let mut dependent_archives = None;
         if is_unlinked {
             block_on(async {
@@ -251,7 +263,7 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
             .map_err(undo_own_drain)?;
         }
         let obstacles = list_obstacles(&report, min_spare_votes, dependent_archives.as_deref());
-        if (if undo { !report.is_draining } else { obstacles.is_empty() })
+        if (if undo { !report.is_draining } else { obstacles.is_empty() && !is_archive_status_pending })
             || Instant::now() >= deadline
             || is_interrupted()
         {
@@ -265,7 +277,8 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
     }
     let DrainReport { replica, leader, spare_vote_count, is_draining, .. } = report;
     let archive_warning = if report.is_only_archive {
-        "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks without damage"
+        "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks without damage, \
+         apart from any that are draining or unavailable"
     } else {
         ""
     };

@@ -258,7 +258,7 @@ impl ServiceHost {
             disputed_snapshot_height: self.sync.disputed_snapshot_height,
             first_height: history.first_height,
             missing_retained_block_count: self.sync.missing_retained_block_count,
-            is_only_archive: self.sync.is_only_archive,
+            archive_peers: self.sync.archive_peers,
             sync_error: self.sync.blocker.map(|blocker| blocker.to_string()),
             ..ServiceStatus::default()
         };

@@ -85,9 +85,9 @@ pub struct ServiceStatus {
     pub missing_retained_block_count: u64,
     /// Set while a snapshot or retained blocks are missing, which keeps the replica from being ready.
     pub sync_error: Option<String>,
-    /// See [`crate::DrainReport::is_only_archive`].
+    /// See [`crate::DrainReport::archive_members`]. `None` if the replica has `retention_s`.
     #[serde(skip)]
-    pub(crate) is_only_archive: bool,
+    pub(crate) archive_peers: Option<stockade_types::MemberSet>,
     #[serde(skip)]
     pub(crate) gateway: Option<ServiceGateway>,
 }

@@ -106,8 +106,8 @@ pub struct SyncStatus {
     pub blocker: Option<SyncBlocker>,
     /// An upper bound while the blocker is [`SyncBlocker::Backfill`], and otherwise 0.
     pub missing_retained_block_count: u64,
-    /// Whether the replica has no retention, and no undamaged linked peer claims its first block and all later pruned ones.
-    pub is_only_archive: bool,
+    /// The undamaged linked peers that claim this replica's first block and all later pruned ones. `None` if it has retention.
+    pub archive_peers: Option<MemberSet>,
     /// The stored snapshots that a service may restore, best first.
     pub certified_snapshots: Vec<SnapshotId>,
     /// A height at which `f + 1` members signed another snapshot than this replica, with no agreement since.

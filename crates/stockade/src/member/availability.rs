@@ -53,6 +53,7 @@ struct KeptBlocks {
     height: u64,
     is_ready: bool,
     is_intact: bool,
+    is_draining: bool,
 }
 
 impl KeptBlocks {
@@ -64,12 +65,14 @@ impl KeptBlocks {
             height: status["height"].as_u64()?,
             is_ready: status["is_ready"] == true,
             is_intact: status["damaged_block_count"] == 0,
+            is_draining: status["is_draining"] == true,
         })
     }
 
     /// A ready member is at the group's height, whatever `other.height` claims.
     fn includes_blocks(&self, other: &Self) -> bool {
         self.is_intact
+            && !self.is_draining
             && self.first_height <= other.first_height
             && (self.is_ready || self.height >= other.height)
     }
@@ -86,7 +89,7 @@ async fn has_complete_archive(mut fetches: JoinSet<Option<KeptBlocks>>) -> anyho
 }
 
 /// Fails if `changes` remove or replace an archive whose oldest block no other member that answers keeps permanently.
-/// A remaining member that is catching up or has a damaged block does not count.
+/// A remaining member that is catching up, is draining or has a damaged block does not count.
 /// With `has_learner`, it returns a warning instead, unless the only copy is damaged: a learner can be an archive, but it starts only after the approvals.
 /// A departing member that does not answer counts as an archive from height 1, unless `allow_unreachable` is set.
 pub async fn check_archives(
@@ -152,7 +155,16 @@ pub async fn check_archives(
         }
     }
     if !has_answer {
-        return Ok(unreachable_warning);
+        let warning = format!(
+            "replica {archive} may be the only archive of the blocks from height {first_height}, since no remaining member's API answers"
+        );
+        ensure!(
+            has_learner || allow_unreachable,
+            "{warning}. If another archive remains or it is backed up, pass --allow-unreachable"
+        );
+        return Ok(Some(
+            unreachable_warning.into_iter().chain([warning]).collect::<Vec<_>>().join(". Also, "),
+        ));
     }
     ensure!(
         is_intact || has_damaged_copy,
@@ -162,7 +174,7 @@ pub async fn check_archives(
     );
     let warning = format!(
         "replica {archive} states that it is the only archive of the blocks from height {first_height}, apart from any that are \
-         catching up or have damaged blocks, and no member can fetch them from it after the change. Wait until another \
+         catching up, are draining or have damaged blocks, and no member can fetch them from it after the change. Wait until another \
          archive is ready, let a replica without snapshots.retention_s sync first with --add-learner, or back up replica {archive}"
     );
     ensure!(has_learner, warning);

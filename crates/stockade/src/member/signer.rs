@@ -224,12 +224,20 @@ impl Signer {
             check_archives(&self.client, members, &proposal.changes, has_learner, allow_unreachable)
                 .await
                 .map(|warning| warning.into_iter().for_each(|warning| preview.add_warning(warning)));
-        if let Err(error) = self.check_next_epoch(next.clone(), learners).await.and(archive_check) {
+        // `--force` overrides both checks, so neither error may hide the other.
+        let checks = [self.check_next_epoch(next.clone(), learners).await, archive_check];
+        let errors: Vec<_> =
+            checks.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
+        if !errors.is_empty() {
             // The other members' approvals may have completed the quorum meanwhile.
             let is_adopted =
                 find_adoption(&fetch_report(&self.client, self.entry_replica).await?, id).is_some();
-            ensure!(self.options.force || is_adopted, "nothing was signed: {error:#}; --force signs anyway");
-            preview.add_warning(format!("{error:#}"));
+            ensure!(
+                self.options.force || is_adopted,
+                "nothing was signed: {}; --force signs anyway",
+                errors.join(". Also, ")
+            );
+            errors.into_iter().for_each(|error| preview.add_warning(error));
         }
         if self.options.dry_run {
             preview.mark_dry_run();

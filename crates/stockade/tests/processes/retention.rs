@@ -227,6 +227,110 @@ fn refuses_to_remove_a_stopped_only_archive() {
     assert_eq!(outcome["state"], "adopted");
 }
 
+/// Starts a group in which only `archives` have no `retention_s`.
+fn start_group_with_archives(archives: &[usize]) -> Group {
+    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    for replica in archives {
+        let config_path = group.get_path().join(format!("replica-{replica}/config.toml"));
+        fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+            .unwrap();
+    }
+    group.start_all();
+    group
+}
+
+/// Returns the value of `--add` or `--replace` for a member that never starts.
+fn create_member_argument(group: &Group, replica: usize) -> String {
+    let key = run_command(group.get_path(), &format!("keygen --output-file {replica}.key"));
+    let port = crate::harness::reserve_base_port();
+    format!("{replica},{},127.0.0.1:{port},127.0.0.1:{port}", key.trim())
+}
+
+#[test]
+fn drain_counts_no_draining_or_killed_archive_as_a_copy() {
+    let mut group = start_group_with_archives(&[2, 3]);
+    let path = group.get_path().to_owned();
+    let wait_for_archive = |group: &Group, replica| {
+        let height = fetch_status_number(group, 0, "height");
+        wait_until("the archive has the message", || fetch_status_number(group, replica, "height") >= height);
+    };
+    wait_until("the members with retention have pruned", || {
+        post_large_message(&group);
+        (2..4).for_each(|replica| wait_for_archive(&group, replica));
+        (0..2).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
+    });
+    let drain = "drain --config replica-2/config.toml";
+    // A drain that lacks spare votes fails, but prints its report.
+    let is_only_archive = || {
+        let output =
+            crate::harness::create_command(&path, &format!("{drain} --json --timeout-s 1")).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["is_only_archive"] == true
+    };
+    wait_until("replica 3 is a holder", || {
+        run_json_command(&path, &format!("{drain} --undo"))["is_only_archive"] == false
+    });
+    run_command(&path, "drain --config replica-3/config.toml --timeout-s 90");
+    wait_until("the draining archive is not counted", is_only_archive);
+    run_command(&path, "drain --config replica-3/config.toml --undo");
+    wait_until("replica 3 is counted again", || {
+        run_json_command(&path, &format!("{drain} --timeout-s 90"))["is_only_archive"] == false
+    });
+    group.stop_replica(3, Signal::SIGKILL);
+    group.save_message(0, &create_request(b"without replica 3"));
+    wait_for_archive(&group, 2);
+    assert!(is_only_archive(), "the killed archive is counted");
+}
+
+#[test]
+fn refuses_to_replace_an_archive_while_the_other_one_is_draining() {
+    let group = start_group_with_archives(&[2, 3]);
+    run_command(group.get_path(), "drain --config replica-3/config.toml --timeout-s 90");
+    let propose = format!(
+        "member propose --config replica-0/config.toml --replace {}",
+        create_member_argument(&group, 2)
+    );
+    assert_command_fails(group.get_path(), &propose, "it is the only archive");
+}
+
+#[test]
+fn failed_quorum_check_does_not_hide_the_only_archive() {
+    let group = start_group_with_archives(&[3]);
+    let [first, second] = [4, 5].map(|replica| create_member_argument(&group, replica));
+    let propose =
+        format!("member propose --config replica-0/config.toml --remove 3 --add {first} --add {second}");
+    assert_command_fails(group.get_path(), &propose, "it is the only archive");
+    let output = run_command(group.get_path(), &format!("{propose} --force"));
+    assert!(output.contains("needs a quorum") && output.contains("it is the only archive"), "{output}");
+}
+
+#[test]
+fn refusal_names_a_departing_archive_if_no_remaining_member_answers() {
+    let mut group = start_group_with_archives(&[3]);
+    for replica in 0..3 {
+        group.stop_replica(replica, Signal::SIGKILL);
+    }
+    let propose = format!(
+        "member propose --config replica-3/config.toml --replace {}",
+        create_member_argument(&group, 3)
+    );
+    assert_command_fails(group.get_path(), &propose, "replica 3 may be the only archive");
+}
+
+/// Open, see `journal/bug-removed-replica-diagnostics.md`.
+#[test]
+#[should_panic(expected = "the removed replica reports no_quorum")]
+fn removed_replica_reports_its_removal_after_a_group_update() {
+    let mut group = start_group_with_unnoticed_removal();
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    run_command(group.get_path(), "group update --group group.toml");
+    group.start_replica(3);
+    wait_until("replica 3 reports its removal", || {
+        let cause = group.get(3, "/v1/status").1["problem"]["cause"].clone();
+        assert!(cause != "no_quorum", "the removed replica reports no_quorum");
+        cause == "not_voter"
+    });
+}
+
 /// Returns a group whose replica 3 runs in epoch 0, and that has removed it.
 fn start_group_with_unnoticed_removal() -> Group {
     let (mut group, port) = (Group::start(""), crate::harness::reserve_base_port());

@@ -126,7 +126,8 @@ impl Fixture {
                         }
                     }
                     SyncEvent::Service(ServiceOutput::Status(status)) => {
-                        (self.blocker, self.is_only_archive) = (status.blocker, status.is_only_archive)
+                        (self.blocker, self.is_only_archive) =
+                            (status.blocker, status.archive_peers == Some(MemberSet::EMPTY))
                     }
                     SyncEvent::Repaired(block) => self.repaired.push(block),
                     SyncEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
