@@ -67,7 +67,7 @@ A second model could not refute this. A lease on reads that the recovery awaits 
 
 The argument first included this case, because `f` hostile members could send the same replies. The second model refuted that: they cannot forge the recovery's epoch proof, which a quorum of the
 former keys has signed. One reachable member could send it, and the replica could then verify the new keys' replies. The proof exceeds a notice's 256 bytes, so this needs the unauthenticated transfer
-in parts that [another fix](bug-removed-replica-stays-voter.md) rejected. It was not built. `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys` is expected to fail.
+in parts that [another fix](bug-removed-replica-stays-voter.md) rejected; see the attempt below. `replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys` is expected to fail.
 
 ## A fix that was undone
 
