@@ -200,7 +200,11 @@ fn new_archive_keeps_its_replayed_blocks_if_their_source_loses_them() {
     assert!(damage_pattern(&group, 3, FIRST_PAYLOAD) > 0);
     [3, 1, 2].into_iter().for_each(|replica| group.start_replica(replica));
     wait_for_snapshot_refusal(&group);
-    let page = group.get(2, FIRST_MESSAGE_PATH).1;
+    let mut page = serde_json::Value::Null;
+    wait_until("the read at replica 2 is not `unavailable`", || {
+        page = group.get(2, FIRST_MESSAGE_PATH).1;
+        page["error"]["code"] != "unavailable"
+    });
     assert_eq!(page["messages"][0]["message_id"], serde_json::json!(message_id), "page={page}");
 }
 
