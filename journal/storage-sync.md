@@ -113,7 +113,7 @@ Each sync per block costs 0.012 core, so the caller should let an own batch and 
 
 ## Records before the slot
 
-A sync that stores an own batch or a certificate now gives its records their own `fdatasync` first; `bug-erased-sector-forgets-votes.md`
+A sync that stores an own batch or a certificate now gives its records their own `fdatasync` first; `bugs/erased-sector-forgets-votes.md`
 has the reason. `storage_benchmark DIRECTORY 0` with 40 writers, three alternating runs at load 20 to 47:
 
 | `fdatasync` calls per block | Cores per replica | p50 (ms) | p99 (ms) |

@@ -100,4 +100,4 @@ it to streams would expose a tenfold burst to retransmissions.
 
 ## The limit is now 61
 
-The [bounded backoff](bug-backoff-delays-recovery-after-heal.md) added `MAX_BACKOFF_TOTAL`, so the goal of 60 is missed by one. Deriving it from an unrelated constant passed the check, but only hid the choice.
+The [bounded backoff](bugs/backoff-delays-recovery-after-heal.md) added `MAX_BACKOFF_TOTAL`, so the goal of 60 is missed by one. Deriving it from an unrelated constant passed the check, but only hid the choice.

@@ -493,7 +493,7 @@ mod tests {
         assert_eq!(state_sync.get_blocker(), Some(SyncBlocker::NoSnapshot(0)));
     }
 
-    /// Open, see `journal/bug-reported-damage-blocks-snapshot.md`. Peer 3 is down, so the quorum needs this replica.
+    /// Open, see `journal/bugs/reported-damage-blocks-snapshot.md`. Peer 3 is down, so the quorum needs this replica.
     #[test]
     #[should_panic(expected = "no download with has_retention=false")]
     fn empty_archive_restores_a_snapshot_below_reported_damage_while_the_intact_holder_is_down() {
@@ -633,7 +633,7 @@ mod tests {
         assert_eq!((height, state_sync.get_blocker()), (351, None));
     }
 
-    /// Open, see `journal/bug-slow-holder-of-pruned-blocks.md`. The lag of 9,500 blocks shrinks by one per second.
+    /// Open, see `journal/bugs/slow-holder-of-pruned-blocks.md`. The lag of 9,500 blocks shrinks by one per second.
     #[test]
     #[should_panic(expected = "no second download starts within an hour")]
     fn repeats_a_failed_download_if_the_only_holder_serves_just_above_the_block_rate() {
@@ -665,7 +665,7 @@ mod tests {
         assert_eq!(state_sync.get_blocker(), None);
     }
 
-    /// Open, see `journal/bug-paused-archive-ends-replay.md`.
+    /// Open, see `journal/bugs/paused-archive-ends-replay.md`.
     #[test]
     #[should_panic(expected = "the replica replaces the log that its service needs")]
     fn keeps_the_replay_from_a_paused_archive_if_the_snapshot_lacks_the_state_of_the_service() {

@@ -285,7 +285,7 @@ async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     check_slow_transfer(&[]).await;
 }
 
-/// Open, see `journal/bug-page-outlasts-stall-timeout.md`.
+/// Open, see `journal/bugs/page-outlasts-stall-timeout.md`.
 #[tokio::test]
 #[should_panic(expected = "every attempt discards the partial page")]
 async fn subscription_receives_a_message_whose_transfer_from_the_only_archive_takes_30_seconds() {

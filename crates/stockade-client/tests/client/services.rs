@@ -123,7 +123,7 @@ async fn query_of_a_common_height_does_not_wait_for_an_epoch_check() {
     }
 }
 
-/// Open, see `journal/bug-rust-service-calls-fail-during-restart.md`.
+/// Open, see `journal/bugs/rust-service-calls-fail-during-restart.md`.
 #[tokio::test]
 #[should_panic(expected = "both calls fail before submit_timeout")]
 async fn service_calls_wait_for_submit_timeout_while_every_member_refuses_connections() {

@@ -254,7 +254,7 @@ fn recovers_no_unsigned_snapshot_of_a_log_that_has_every_block() {
     assert_eq!(fixture.find_recovered_snapshots(&[fixture.open_backup(0)], &[&path]), [false]);
 }
 
-/// Open, see `journal/bug-edited-checkpoint-verifies.md`.
+/// Open, see `journal/bugs/edited-checkpoint-verifies.md`.
 #[test]
 #[should_panic(expected = "a recovery adopts the edited snapshot")]
 fn refuses_an_edited_snapshot_in_the_only_backup_of_an_earlier_release() {

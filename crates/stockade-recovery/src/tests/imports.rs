@@ -546,7 +546,7 @@ fn restores_the_messages_and_the_confirmed_record_beside_a_lost_batch() {
     assert_eq!((reader.get_final_height(), reader.read_block(2).unwrap().is_unconfirmed()), (3, false));
 }
 
-/// Open, see `journal/bug-restore-copies-unverified-records.md`.
+/// Open, see `journal/bugs/restore-copies-unverified-records.md`.
 #[test]
 #[should_panic(expected = "the restored log has the forged batch")]
 fn restores_no_forged_batch_below_a_lost_batch_with_a_message() {

@@ -485,7 +485,7 @@ fn gives_a_pruning_member_only_the_retained_blocks_of_a_state_synced_archive() {
     assert_eq!(recover_prefix_from_archive(&[6, 8], None, 3, 0), 3);
 }
 
-/// Open, see `journal/bug-recovered-archive-fills-members.md`.
+/// Open, see `journal/bugs/recovered-archive-fills-members.md`.
 #[test]
 #[should_panic(expected = "the member gets the whole archive")]
 fn gives_a_pruning_member_only_the_retained_blocks_if_no_backup_has_a_snapshot() {
@@ -688,7 +688,7 @@ fn continues_from_a_snapshot_above_a_closing_block_that_every_backup_has_lost() 
     assert_eq!((report.certified_height, report.epoch), (6, 2));
 }
 
-/// Open, see `journal/bug-merge-omits-unlinked-backup.md`.
+/// Open, see `journal/bugs/merge-omits-unlinked-backup.md`.
 #[test]
 #[should_panic(expected = "the recovered archive lacks a certified block")]
 fn keeps_the_certified_blocks_of_a_backup_that_ends_below_a_pruned_one() {

@@ -197,7 +197,7 @@ fn refuses_to_sign_a_plan_whose_timestamp_is_ahead_of_the_clock() {
     assert!(matches!(error, RecoveryError::FuturePlan { ahead_ms: 3_600_000 }), "{error}");
 }
 
-/// Open, see `journal/bug-recovery-overstates-what-is-kept.md`. The same backup results if the lost disks made the block
+/// Open, see `journal/bugs/recovery-overstates-what-is-kept.md`. The same backup results if the lost disks made the block
 /// final, and `does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it` then needs it.
 #[test]
 #[should_panic(expected = "the recovery saves a message that the lost disks answered as expired")]
@@ -255,7 +255,7 @@ fn gives_each_recovery_its_own_signing_id() {
     assert!(first.last_recovery < second.last_recovery && second.last_recovery < third.last_recovery);
 }
 
-/// Open if the signers reach no member of the first recovery, see `journal/bug-recovery-forks-log.md`.
+/// Open if the signers reach no member of the first recovery, see `journal/bugs/recovery-forks-log.md`.
 #[test]
 #[should_panic(expected = "a quorum completes a second plan")]
 fn signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file() {

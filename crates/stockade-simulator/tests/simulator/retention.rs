@@ -239,7 +239,7 @@ fn restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote() -> Te
     Ok(())
 }
 
-/// Open, see `journal/bug-snapshot-is-deleted-during-download.md`.
+/// Open, see `journal/bugs/snapshot-is-deleted-during-download.md`.
 #[test]
 #[should_panic(expected = "seed 28276 violates Liveness")]
 fn new_member_catches_up_if_a_download_exceeds_the_snapshot_interval() {

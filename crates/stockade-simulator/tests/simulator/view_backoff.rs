@@ -197,7 +197,7 @@ fn recovers_within_30_seconds_from_f_stalling_leaders_after_failed_views() {
     check_recovery_after_failed_views(5).unwrap();
 }
 
-/// Open, see `journal/bug-backoff-delays-recovery-after-heal.md`.
+/// Open, see `journal/bugs/backoff-delays-recovery-after-heal.md`.
 #[test]
 #[should_panic(expected = "30s after the heal")]
 fn recovers_within_30_seconds_from_f_stalling_leaders_after_the_slack_has_grown() {
@@ -262,7 +262,7 @@ fn timeout_keeps_doubling_while_large_blocks_are_not_final() -> TestResult {
     Ok(())
 }
 
-/// Open, see `journal/bug-new-leader-fetches-chain-from-one-holder.md`.
+/// Open, see `journal/bugs/new-leader-fetches-chain-from-one-holder.md`.
 #[test]
 #[should_panic(expected = "the view change took")]
 fn replaces_a_crashed_leader_within_30_seconds_with_syncs_of_2500_ms() {

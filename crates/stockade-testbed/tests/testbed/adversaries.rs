@@ -291,7 +291,7 @@ fn check_p99_ratio(text: &str, overrides: &[&str]) {
     );
 }
 
-/// Open, see `journal/bug-cpu-cost-of-bursts.md`. The hostile members' large messages fill the links.
+/// Open, see `journal/bugs/cpu-cost-of-bursts.md`. The hostile members' large messages fill the links.
 #[test]
 #[should_panic(expected = "a p99 ratio exceeds its limit")]
 fn withholding_beside_large_messages_stays_within_the_bound() {

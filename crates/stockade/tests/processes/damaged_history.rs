@@ -208,7 +208,7 @@ fn new_archive_keeps_its_replayed_blocks_if_their_source_loses_them() {
     assert_eq!(page["messages"][0]["message_id"], serde_json::json!(message_id), "page={page}");
 }
 
-/// Open, see `journal/bug-new-archive-deletes-only-copy.md`.
+/// Open, see `journal/bugs/new-archive-deletes-only-copy.md`.
 #[test]
 #[should_panic(expected = "the archive stays below the damaged block")]
 fn archive_that_restarts_during_its_stalled_first_replay_fetches_the_whole_log() {
@@ -333,7 +333,7 @@ fn has_sync_error(group: &Group, replica: usize, pattern: &str) -> bool {
     group.get(replica, "/v1/status").1["sync_error"].as_str().is_some_and(|text| text.contains(pattern))
 }
 
-/// Open, see `journal/bug-outdated-archive-stays-behind.md`.
+/// Open, see `journal/bugs/outdated-archive-stays-behind.md`.
 #[test]
 #[should_panic(expected = "the archive refuses the snapshot and stays behind")]
 fn only_archive_catches_up_after_the_others_have_pruned_its_next_block() {
@@ -349,7 +349,7 @@ fn only_archive_catches_up_after_the_others_have_pruned_its_next_block() {
     wait_for_first_message(&group, 3, message_id);
 }
 
-/// Open, see `journal/bug-learner-is-promoted-with-damage.md`.
+/// Open, see `journal/bugs/learner-is-promoted-with-damage.md`.
 #[test]
 #[should_panic(expected = "the learner has no link with the running archive")]
 fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {

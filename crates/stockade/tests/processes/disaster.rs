@@ -814,7 +814,7 @@ fn replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recove
     wait_until("replica 3 stops", || path.join("replica-3/data/abandoned").exists());
 }
 
-/// Open, see `journal/bug-nonmember-serves-abandoned-messages.md`. Only the discarded epoch has the address of replica 3.
+/// Open, see `journal/bugs/nonmember-serves-abandoned-messages.md`. Only the discarded epoch has the address of replica 3.
 #[test]
 #[should_panic(expected = "the replaced member serves an abandoned message")]
 fn replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch() {
@@ -830,7 +830,7 @@ fn replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoc
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
-/// Open, see `journal/bug-nonmember-serves-abandoned-messages.md`. Only member 0 keeps its key, and replica 3 reaches it.
+/// Open, see `journal/bugs/nonmember-serves-abandoned-messages.md`. Only member 0 keeps its key, and replica 3 reaches it.
 #[test]
 #[should_panic(expected = "the replaced member serves an abandoned message")]
 fn replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys() {
@@ -847,7 +847,7 @@ fn replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys(
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
-/// No packet passes between replica 3 and the members. See `journal/bug-nonmember-serves-abandoned-messages.md`.
+/// No packet passes between replica 3 and the members. See `journal/bugs/nonmember-serves-abandoned-messages.md`.
 #[test]
 #[should_panic(expected = "the replaced member serves an abandoned message")]
 fn replaced_member_serves_no_abandoned_message_while_it_is_cut_off() {

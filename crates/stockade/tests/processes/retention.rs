@@ -84,7 +84,7 @@ fn only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup() {
     }
 }
 
-/// Open, see `journal/bug-outage-prevents-snapshot-certificates.md`. Replicas 0 and 1 are archives that take no snapshots.
+/// Open, see `journal/bugs/outage-prevents-snapshot-certificates.md`. Replicas 0 and 1 are archives that take no snapshots.
 #[test]
 #[should_panic(expected = "replica 2 prunes no expired block")]
 fn prunes_while_one_of_f_plus_one_members_that_take_snapshots_is_down() {
@@ -316,7 +316,7 @@ fn refusal_names_a_departing_archive_if_no_remaining_member_answers() {
     assert_command_fails(group.get_path(), &propose, "replica 3 may be the only archive");
 }
 
-/// Open, see `journal/bug-removed-replica-diagnostics.md`.
+/// Open, see `journal/bugs/removed-replica-diagnostics.md`.
 #[test]
 #[should_panic(expected = "the removed replica reports no_quorum")]
 fn removed_replica_reports_its_removal_after_a_group_update() {

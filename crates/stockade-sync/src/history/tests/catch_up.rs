@@ -487,7 +487,7 @@ fn learner_does_not_wait_for_blocks_while_they_are_damaged_at_the_departing_memb
     assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(2)));
 }
 
-/// Open, see `journal/bug-learner-is-promoted-with-damage.md`. The departing member has every batch of block 2 but the last.
+/// Open, see `journal/bugs/learner-is-promoted-with-damage.md`. The departing member has every batch of block 2 but the last.
 #[test]
 #[should_panic(expected = "the learner is promoted without the intact batches of block 2")]
 fn learner_fetches_the_intact_batches_of_a_block_that_is_also_damaged_at_the_departing_member() {
@@ -667,7 +667,7 @@ fn refuses_repeated_batches_that_exceed_the_backlog_of_their_header() {
     assert!(!is_repeated_batch_stored(0));
 }
 
-/// Open, see `journal/bug-holder-repeats-batches.md`.
+/// Open, see `journal/bugs/holder-repeats-batches.md`.
 #[test]
 #[should_panic(expected = "the replica stores repeated batches")]
 fn refuses_repeated_batches_within_the_backlog_of_their_header() {
@@ -735,7 +735,7 @@ fn check_repair_with_slow_first_response(delay_step_count: usize) {
     assert!(!fixture.repaired.is_empty(), "no repair with delay_step_count={delay_step_count}");
 }
 
-/// Open, see `journal/bug-slow-repair-response-is-discarded.md`.
+/// Open, see `journal/bugs/slow-repair-response-is-discarded.md`.
 #[test]
 #[should_panic(expected = "no repair with delay_step_count=110")]
 fn repairs_from_a_single_holder_whose_first_response_takes_11_seconds() {
@@ -869,7 +869,7 @@ fn stores_no_certificate_with_false_signatures_and_bounds_the_proofs_across_hold
     assert!(fixture.prepended.iter().all(|stored| stored.block.certificate.is_none()));
 }
 
-/// Open, see `journal/bug-ready-without-retained-history.md`.
+/// Open, see `journal/bugs/ready-without-retained-history.md`.
 #[test]
 #[should_panic(expected = "the correct holder supplies no block")]
 fn fetches_large_blocks_below_1024_whose_certificates_a_holder_omitted() {
@@ -948,7 +948,7 @@ fn refuses_a_false_record_beside_an_omitted_batch() {
     }
 }
 
-/// Open, see `journal/bug-lost-record-blocks-sync.md`.
+/// Open, see `journal/bugs/lost-record-blocks-sync.md`.
 #[test]
 #[should_panic(expected = "the replica lacks the intact block 1")]
 fn fetches_the_intact_blocks_below_a_damaged_record_of_the_only_archive() {
@@ -993,7 +993,7 @@ fn serves_an_unconfirmed_record_only_if_the_request_allows_it() {
     }
 }
 
-/// Open, see `journal/bug-learner-is-promoted-with-damage.md`. A holder returns an empty body for an unreadable record.
+/// Open, see `journal/bugs/learner-is-promoted-with-damage.md`. A holder returns an empty body for an unreadable record.
 #[test]
 #[should_panic(expected = "the learner waits for a lost record: Some(Repair(1))")]
 fn learner_does_not_wait_for_records_that_are_damaged_at_the_departing_member() {

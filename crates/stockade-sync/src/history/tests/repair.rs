@@ -202,7 +202,7 @@ fn repairs_a_block_below_lost_blocks_that_exceed_the_fetch_bound_without_a_timeo
     assert!(is_repaired_below_lost_blocks(1));
 }
 
-/// Open, see `journal/bug-lost-blocks-delay-repairs.md`.
+/// Open, see `journal/bugs/lost-blocks-delay-repairs.md`.
 #[test]
 #[should_panic(expected = "block 2 waits for a timeout")]
 fn repairs_a_block_below_partly_lost_blocks_without_a_timeout() {

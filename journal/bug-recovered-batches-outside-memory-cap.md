@@ -1,16 +1,0 @@
-# The batches that a start reads are outside the declared memory cap
-
-Found by the model developer who wrote [memory-cap.md](memory-cap.md), from the code.
-
-**Cause.** A running replica holds two chains above its final block, which the cap counts. Its log also keeps the batches of abandoned forks, and a start decodes all
-of them and holds them until their lanes pass them. Eviction leaves 120 MiB, the scan of the newest segment adds up to 64, and damage 32. A decoded message of 13 bytes takes 85,
-so the calculated worst case is about 1.4 GiB. Nothing is evicted while the prepared chain is unreadable. It takes many views that order forked lanes and finalize none of them.
-
-**Attempt.** A term of 1,296 MiB raised the cap of 40 members from 1,057 to 2,353 MiB, and failed the test of its target. Every replica with a `max_memory_bytes` between
-those would refuse to start, and none would use less, so it was not kept.
-
-**Second attempt.** A prototype returned only the prepared chain and the own lanes. It passes the test, and fails seven others of storage. Among them are
-`starts_before_a_damaged_block_and_keeps_serving_later_ones` and `keeps_synced_records_and_state_across_repeated_power_losses`, so it was not kept. Disaster recovery also takes
-batches from disks that did not prepare them, and `171778e` stored batches without a block. A fix reads them on demand.
-
-**Test.** `start_reads_only_the_batches_that_the_declared_memory_counts` is expected to fail. It reads 58 batches, where two chains have 24.
