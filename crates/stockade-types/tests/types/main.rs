@@ -3,6 +3,7 @@
 mod decoding;
 mod epoch_chain;
 mod fixture;
+mod height_ranges;
 mod member_keys;
 mod merkle;
 mod receipt;
