@@ -5,6 +5,7 @@
 
 mod catch_up;
 mod history;
+mod inventory;
 mod protocol;
 mod recovery_claims;
 mod recovery_notices;
@@ -15,6 +16,7 @@ mod tuning;
 
 pub use catch_up::CatchUp;
 pub use history::*;
+pub use inventory::{Inventory, MAX_STATED_RANGES, PeerInventory, SnapshotOffer, SnapshotUse};
 pub use protocol::*;
 pub use recovery_notices::create_recovery_prompt;
 pub use service::*;

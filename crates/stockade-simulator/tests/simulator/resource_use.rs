@@ -41,14 +41,9 @@ fn changes_the_view_while_other_frames_exhaust_a_voters_signature_quota() -> Tes
     let id = SnapshotId { height: 1, digest: Digest::ZERO };
     let offer = SnapshotOffer { id, signatures: vec![(to_replica(3), Signature([0; 64])); 128] };
     let inventory = SyncFrame::Inventory(Inventory {
-        first_height: 1,
-        unconfirmed_count: 0,
-        last_damaged_height: 0,
-        last_damaged_record_height: 0,
-        takes_snapshots: true,
-        is_space_low: false,
-        space_report: Default::default(),
+        held_ranges: (1..=u64::MAX).into(),
         offers: vec![offer; 3],
+        ..Inventory::default()
     });
     let frame = create_control_frame(Control::Sync(inventory));
     for step in 0..4 {

@@ -16,48 +16,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
-    Digest, Instant, MAX_MEMBERS, MemberSet, Membership, ReplicaId, SecretKey, Signature, encode,
+    Digest, HeightRanges, Instant, MemberSet, Membership, ReplicaId, SecretKey, Signature, encode,
 };
 
 use super::{GroupSpace, ServiceOutput, SnapshotId, SpaceReport, group_space::evaluate_claims};
-use crate::{DamagedBlock, history::Availability};
+use crate::{
+    DamagedBlock, Inventory, SnapshotOffer,
+    history::Availability,
+    inventory::{MAX_STATED_RANGES, PeerInventory},
+};
 
 pub const MAX_HELD_SNAPSHOTS: usize = 3;
 /// Two confirmed snapshots, and both of a recovery. Peers without earlier ones need a quorum for each of those.
-const MAX_SNAPSHOTS_AFTER_RECOVERY: usize = MAX_HELD_SNAPSHOTS + 1;
+pub(crate) const MAX_SNAPSHOTS_AFTER_RECOVERY: usize = MAX_HELD_SNAPSHOTS + 1;
 use crate::tuning::certifier::REPEAT_INTERVAL;
-
-/// A snapshot that the sender holds, with its own signature or with a whole certificate.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SnapshotOffer {
-    pub id: SnapshotId,
-    pub signatures: Vec<(ReplicaId, Signature)>,
-}
-
-/// What the sender can serve. It replaces the previous inventory.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Inventory {
-    /// The lowest height that is neither pruned nor unconfirmed.
-    pub first_height: u64,
-    /// The number of blocks below `first_height` that the sender stores with unconfirmed records.
-    pub unconfirmed_count: u64,
-    /// The greatest height at which the sender cannot read the record or a batch, or 0.
-    pub last_damaged_height: u64,
-    /// The greatest height at which the sender cannot read the record, or 0.
-    pub last_damaged_record_height: u64,
-    /// `false` if the sender is configured to take none.
-    pub takes_snapshots: bool,
-    /// Whether the sender has only its reserve of disk space left.
-    pub is_space_low: bool,
-    pub space_report: SpaceReport,
-    pub offers: Vec<SnapshotOffer>,
-}
-
-impl Inventory {
-    fn has_pruned(&self, height: u64) -> bool {
-        self.first_height.saturating_sub(self.unconfirmed_count) > height
-    }
-}
 
 /// What is known of a held snapshot, in any epoch. It never moves up this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -117,8 +89,10 @@ pub(crate) struct Certifier {
     epoch: u64,
     /// See [`Self::needs_signature_at`].
     uncertified_heights: BTreeSet<u64>,
-    /// Each with the number of its signatures that were examined.
-    inventories: BTreeMap<ReplicaId, (Inventory, usize)>,
+    pub peers: PeerInventory,
+    /// By peer: the number of the signatures in its inventory that were examined.
+    examined_counts: BTreeMap<ReplicaId, usize>,
+    damaged_heights: HeightRanges,
     has_work: bool,
     /// Whether an inventory without content is sent too, so that every peer replies with its own.
     requests_inventories: bool,
@@ -163,7 +137,10 @@ impl Certifier {
         };
         let heights =
             (find_last_height(|block| block.is_readable), find_last_height(|block| block.is_record_readable));
-        if std::mem::replace(&mut self.last_damaged_heights, heights) != heights {
+        let damaged_heights: HeightRanges =
+            blocks.iter().filter(|block| !block.is_readable).map(|block| block.height).collect();
+        if (self.last_damaged_heights, &self.damaged_heights) != (heights, &damaged_heights) {
+            (self.last_damaged_heights, self.damaged_heights) = (heights, damaged_heights);
             self.informed = MemberSet::EMPTY;
         }
     }
@@ -180,8 +157,8 @@ impl Certifier {
 
     /// Counts this replica too if it is a member, so that all members get the same result.
     pub fn update_group_space(&mut self, membership: &Membership, replica: ReplicaId) -> GroupSpace {
-        let peer_claims = (self.inventories.iter())
-            .map(|(&peer, (inventory, _))| (peer, (inventory.is_space_low, inventory.space_report)));
+        let peer_claims = (self.peers.iter_inventories())
+            .map(|(peer, inventory)| (peer, (inventory.is_space_low, inventory.space_report)));
         let claims: Vec<_> = (peer_claims.chain([(replica, (self.is_space_low, self.space_report))]))
             .filter_map(|(member, claim)| membership.members.contains(member).then_some(claim))
             .collect();
@@ -205,16 +182,14 @@ impl Certifier {
 
     pub fn reset_link(&mut self, peer: ReplicaId) {
         self.informed.remove(peer);
-        self.has_work |= self.inventories.remove(&peer).is_some();
+        self.peers.remove_inventory(peer);
+        self.has_work = true;
     }
 
     pub fn handle_inventory(&mut self, peer: ReplicaId, inventory: Inventory) {
-        let is_bounded = inventory.offers.len() <= MAX_SNAPSHOTS_AFTER_RECOVERY
-            && inventory.offers.iter().all(|offer| offer.signatures.len() <= MAX_MEMBERS);
-        if is_bounded {
-            self.inventories.insert(peer, (inventory, 0));
-            self.has_work = true;
-        }
+        self.peers.set_inventory(peer, inventory);
+        self.examined_counts.remove(&peer);
+        self.has_work = true;
     }
 
     /// Signs and verifies. `charge_check` returns whether a peer's quota allows one more signature check.
@@ -228,7 +203,7 @@ impl Certifier {
             for (id, signatures) in &mut self.signatures {
                 signatures.retain(|&signer, signature| membership.verify_statement(signer, id, signature));
             }
-            self.inventories.values_mut().for_each(|(_, examined_count)| *examined_count = 0);
+            self.examined_counts.clear();
             (self.informed, self.has_work) = (MemberSet::EMPTY, true);
         }
         if !std::mem::take(&mut self.has_work) {
@@ -238,7 +213,7 @@ impl Certifier {
             signatures.retain(|(signer, signature)| membership.verify_statement(*signer, &id, signature));
             self.signatures.entry(id).or_default().extend(signatures);
         }
-        let offers = self.inventories.values().flat_map(|(inventory, _)| &inventory.offers);
+        let offers = self.peers.iter_inventories().flat_map(|(_, inventory)| &inventory.offers);
         let offered: BTreeSet<_> = offers.map(|offer| offer.id).collect();
         self.signatures.retain(|id, _| offered.contains(id) || self.held.contains_key(id));
         if membership
@@ -255,7 +230,8 @@ impl Certifier {
             }
         }
         let threshold = membership.thresholds.one_honest;
-        for (&peer, (inventory, examined_count)) in &mut self.inventories {
+        for (peer, inventory) in self.peers.iter_inventories() {
+            let examined_count = self.examined_counts.entry(peer).or_default();
             let offers = inventory.offers.iter();
             let checks = offers.flat_map(|offer| offer.signatures.iter().map(|signed| (offer.id, signed)));
             for (id, (signer, signature)) in checks.skip(*examined_count) {
@@ -361,7 +337,7 @@ impl Certifier {
     }
 
     fn get_abstainers(&self) -> MemberSet {
-        self.select_peers(|inventory| !inventory.takes_snapshots)
+        self.peers.select_peers(|inventory| !inventory.takes_snapshots)
     }
 
     /// Returns whether a peer offers a snapshot at `height` that lacked a certificate at the last [`Self::update_certificates`].
@@ -400,7 +376,7 @@ impl Certifier {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        let is_silent = self.is_unused() && !self.requests_inventories && self.inventories.is_empty();
+        let is_silent = self.is_unused() && !self.requests_inventories && self.peers.get_peers().is_empty();
         if is_silent { MemberSet::EMPTY } else { peers - self.informed }
     }
 
@@ -416,7 +392,7 @@ impl Certifier {
     /// Starts or ends the request, and returns the members of `peers` whose inventory it still waits for.
     pub fn request_inventories(&mut self, is_requested: bool, peers: MemberSet) -> MemberSet {
         self.requests_inventories = is_requested;
-        if is_requested { peers - self.select_peers(|_| true) } else { MemberSet::EMPTY }
+        if is_requested { peers - self.peers.select_peers(|_| true) } else { MemberSet::EMPTY }
     }
 
     pub fn mark_informed(&mut self, peer: ReplicaId) {
@@ -432,7 +408,14 @@ impl Certifier {
     }
 
     pub fn create_inventory(&self) -> Inventory {
+        let first_height = self.first_height.saturating_sub(self.unconfirmed_count).max(1);
+        let mut held_ranges =
+            HeightRanges::from(first_height..=u64::MAX).compute_difference(&self.damaged_heights);
+        held_ranges.merge_smallest_gaps(MAX_STATED_RANGES);
         Inventory {
+            held_ranges,
+            unconfirmed_ranges: (first_height..=self.first_height.saturating_sub(1)).into(),
+            snapshot_use: None,
             first_height: self.first_height,
             unconfirmed_count: self.unconfirmed_count,
             last_damaged_height: self.last_damaged_heights.0,
@@ -444,73 +427,36 @@ impl Certifier {
         }
     }
 
-    fn select_peers(&self, predicate: impl Fn(&Inventory) -> bool) -> MemberSet {
-        self.inventories
-            .iter()
-            .filter(|(_, (inventory, _))| predicate(inventory))
-            .map(|(&peer, _)| peer)
-            .collect()
+    pub fn get_holders(&self, id: SnapshotId) -> MemberSet {
+        self.peers.get_snapshot_holders(id)
     }
 
-    /// Divides the peers by whether they claim to have pruned the block at `height`.
     pub fn get_availability(&self, height: u64) -> Availability {
-        Availability {
-            holders: self.select_peers(|inventory| inventory.first_height <= height),
-            non_holders: self.select_peers(|inventory| inventory.first_height > height),
-            pruners: self.select_peers(|inventory| inventory.has_pruned(height)),
-        }
+        self.peers.get_availability(height)
     }
 
-    /// Like [`Self::get_availability`], but a peer whose record at `height` is damaged counts as having pruned it.
     pub fn get_record_availability(&self, height: u64) -> Availability {
-        let Availability { holders, non_holders, pruners } = self.get_availability(height);
-        let damaged =
-            self.select_peers(|inventory| height > 0 && inventory.last_damaged_record_height == height);
-        Availability {
-            holders: holders - damaged,
-            non_holders: non_holders | damaged,
-            pruners: pruners | damaged,
-        }
+        self.peers.get_record_availability(height)
     }
 
-    /// Returns the peers that state a damaged record or batch at `height` or above.
     pub fn get_damaged_peers(&self, height: u64) -> MemberSet {
-        self.select_peers(|inventory| inventory.last_damaged_height >= height.max(1))
+        self.peers.get_damaged_peers(height)
     }
 
-    /// Returns whether `peer` claims the block at `height`, and has not stated that it is damaged. An inventory names only the
-    /// greatest damaged heights. Below them, `has_damage_response` is that statement.
     pub fn may_have_intact_block(&self, peer: ReplicaId, height: u64, has_damage_response: bool) -> bool {
-        self.inventories.get(&peer).is_some_and(|(inventory, _)| {
-            let is_damaged = [inventory.last_damaged_height, inventory.last_damaged_record_height]
-                .contains(&height)
-                || (has_damage_response && height < inventory.last_damaged_height);
-            !is_damaged && !inventory.has_pruned(height)
-        })
+        self.peers.may_have_intact_block(peer, height, has_damage_response)
     }
 
-    /// Returns the greatest height whose record is damaged at one peer, and damaged or pruned at `quorum - 1` peers, or 0.
     pub fn find_lost_record_height(&self, quorum: usize) -> u64 {
-        (self.inventories.values().map(|(inventory, _)| inventory.last_damaged_record_height))
-            .filter(|&height| height > 0 && self.get_record_availability(height).pruners.len() + 1 >= quorum)
-            .max()
-            .unwrap_or(0)
+        self.peers.find_lost_record_height(quorum)
+    }
+
+    pub fn find_group_first_height(&self, threshold: usize) -> Option<u64> {
+        self.peers.find_group_first_height(threshold)
     }
 
     pub fn get_last_damaged_record_height(&self) -> u64 {
         self.last_damaged_heights.1
-    }
-
-    /// Returns the lowest height that `threshold` peers claim to store.
-    pub fn find_group_first_height(&self, threshold: usize) -> Option<u64> {
-        let mut heights: Vec<_> =
-            self.inventories.values().map(|(inventory, _)| inventory.first_height).collect();
-        heights.sort_unstable();
-        heights.get(threshold - 1).copied()
-    }
-
-    pub fn get_holders(&self, id: SnapshotId) -> MemberSet {
-        self.select_peers(|inventory| inventory.offers.iter().any(|offer| offer.id == id))
     }
 
     /// Returns the certified snapshots that a peer offers, newest first.

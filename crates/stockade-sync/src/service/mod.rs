@@ -20,14 +20,17 @@ use stockade_types::{Checkpoint, Digest, EpochProof, MemberSet, ReplicaId};
 
 pub use self::{
     artifacts::ArtifactContent,
-    certifier::{Inventory, MAX_HELD_SNAPSHOTS, SnapshotOffer, SnapshotStanding},
+    certifier::{MAX_HELD_SNAPSHOTS, SnapshotStanding},
     divergence::StateSample,
     group_space::{GroupSpace, SpaceReport},
     kinds::*,
     manifest::*,
 };
 pub(crate) use self::{
-    artifacts::ArtifactPool, certifier::Certifier, divergence::DivergenceMonitor, download::Download,
+    artifacts::ArtifactPool,
+    certifier::{Certifier, MAX_SNAPSHOTS_AFTER_RECOVERY},
+    divergence::DivergenceMonitor,
+    download::Download,
 };
 
 /// The input from which the replica's part of the snapshot at `height` is written.

@@ -7,7 +7,7 @@ use stockade_gossip::Outcome;
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId, encode, testing::TestGroup};
 
 use super::*;
-use crate::{SyncFrame, SyncRequest};
+use crate::{Inventory, SnapshotOffer, SyncFrame, SyncRequest};
 
 const KIND: ArtifactKind = ArtifactKind {
     id: 7,
@@ -38,16 +38,8 @@ impl CertifierFixture {
         };
         let offers = vec![SnapshotOffer { id, signatures: signers.iter().map(sign).collect() }];
         for peer in 1..=self.2 {
-            let inventory = Inventory {
-                first_height: 1,
-                unconfirmed_count: 0,
-                last_damaged_height: 0,
-                last_damaged_record_height: 0,
-                takes_snapshots: true,
-                is_space_low: false,
-                space_report: Default::default(),
-                offers: Vec::clone(&offers),
-            };
+            let inventory =
+                Inventory { takes_snapshots: true, offers: Vec::clone(&offers), ..Inventory::default() };
             certifier.handle_inventory(to_id(peer), inventory);
         }
         certifier.update_certificates(membership, (to_id(0), &group.keys[0]), |_| true)
