@@ -3,10 +3,7 @@
 //! Invariant: a height that a peer merely claims starts a request for a certificate and nothing else.
 //! Memory: that of the parts, and a claim and two quotas per member.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
@@ -23,9 +20,9 @@ use crate::tuning::catch_up::{
 };
 use crate::tuning::state_sync::HISTORY_TIMEOUT;
 use crate::{
-    BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SnapshotSource,
-    SyncBlocker, SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
-    history::{Backfill, SingleHolderRepair, encoding::DAMAGED_ENTRY_BODY},
+    DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SnapshotSource, SyncBlocker,
+    SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
+    history::Reconciler,
     recovery_claims::RecoveryClaims,
     recovery_notices::RecoveryNotices,
     service::{ArtifactPool, Certifier, DivergenceMonitor},
@@ -79,11 +76,7 @@ pub struct CatchUp {
     history_until: Instant,
     /// `None` while no history is requested, which frees the buffers.
     history: Option<HistorySync>,
-    repair: BlockRepair,
-    single_holder_repair: SingleHolderRepair,
-    /// The newest list, until a tick has passed it to `single_holder_repair`.
-    new_damaged_blocks: Option<Vec<DamagedBlock>>,
-    backfill: Backfill,
+    reconciler: Reconciler,
     snapshot_interval_blocks: Option<u64>,
     /// Whether a linked peer claims a height below a record that this replica and `q - 1` peers have lost.
     is_snapshot_demanded: bool,
@@ -93,9 +86,6 @@ pub struct CatchUp {
     lost_members: MemberSet,
     /// See [`ServiceInput::Scrub`].
     is_scrub_pending: bool,
-    /// By damaged height of this replica, whose count storage bounds: the departing members that have responded that their
-    /// copy is damaged too.
-    damaged_heights: BTreeMap<u64, MemberSet>,
     /// See [`Self::with_recovery_snapshots`].
     recovery_snapshots: Vec<SnapshotSource>,
     /// See [`Self::request_covering_snapshot`].
@@ -126,16 +116,12 @@ impl CatchUp {
             is_catching_up: false,
             history_until: Instant::default(),
             history: None,
-            repair: BlockRepair::default(),
-            single_holder_repair: SingleHolderRepair::default(),
-            new_damaged_blocks: None,
-            backfill: Backfill::default(),
+            reconciler: Reconciler::default(),
             snapshot_interval_blocks: None,
             is_snapshot_demanded: false,
             departing_members: MemberSet::EMPTY,
             lost_members: MemberSet::EMPTY,
             is_scrub_pending: false,
-            damaged_heights: BTreeMap::new(),
             recovery_snapshots: Vec::new(),
             has_download_failed: false,
             certifier: Certifier::default(),
@@ -184,7 +170,7 @@ impl CatchUp {
     /// has no service. It does not repeat a download that its disk has failed to store.
     fn request_covering_snapshot(&mut self) {
         if self.snapshot_interval_blocks.is_none() {
-            let height = self.backfill.get_first_height().saturating_sub(1);
+            let height = self.reconciler.get_first_height().saturating_sub(1);
             let is_needed =
                 height > 0 && !self.has_download_failed && !self.certifier.has_snapshot_from(height);
             self.state_sync.set_service_height(is_needed.then_some(height));
@@ -251,15 +237,15 @@ impl CatchUp {
     /// A learner without retention also needs each block that a departing member claims, since that copy may be the only
     /// one. It does not wait for a record that is also damaged at a remaining member, which keeps the blocks below it.
     fn is_backfill_complete(&self) -> bool {
-        let height = self.backfill.get_first_height().saturating_sub(1);
+        let height = self.reconciler.get_first_height().saturating_sub(1);
         if self.departing_members.is_empty() || height == 0 || self.state_sync.has_retention() {
-            return self.backfill.is_complete();
+            return self.reconciler.is_complete();
         }
         let holders = self.certifier.get_availability(height).get_all_holders();
         let intact_holders = self.certifier.get_record_availability(height).get_all_holders();
         let has_damaged_remaining_holder = !(holders - intact_holders - self.departing_members).is_empty();
         let awaited_holders = if has_damaged_remaining_holder { intact_holders } else { holders };
-        self.backfill.is_complete() && (awaited_holders & self.departing_members).is_empty()
+        self.reconciler.is_complete() && (awaited_holders & self.departing_members).is_empty()
     }
 
     /// A departing member without an inventory may be the only archive. No timeout distinguishes a paused member from a lost
@@ -271,14 +257,11 @@ impl CatchUp {
             return None;
         }
         let availability = self.certifier.get_availability(1);
-        let lacks_blocks = self.backfill.get_first_height() > 1 || !self.damaged_heights.is_empty();
+        let lacks_blocks =
+            self.reconciler.get_first_height() > 1 || !self.reconciler.get_damaged_ranges().is_empty();
         let unlinked_member =
             (awaited_members - availability.holders - availability.non_holders).iter().next();
-        let repairable_height = self.damaged_heights.iter().rev().find_map(|(&height, &responders)| {
-            let may_supply =
-                |member| self.certifier.may_have_intact_block(member, height, responders.contains(member));
-            awaited_members.iter().any(may_supply).then_some(height)
-        });
+        let repairable_height = self.reconciler.find_repairable_height(&self.certifier, awaited_members);
         (unlinked_member.filter(|_| lacks_blocks).map(SyncBlocker::UnlinkedDepartingMember))
             .or(self.is_scrub_pending.then_some(SyncBlocker::Scrub))
             .or(repairable_height.map(SyncBlocker::Repair))
@@ -322,9 +305,8 @@ impl CatchUp {
     /// Forgets what belongs to the previous key or incarnation of `peer`.
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.peers[peer.to_index()] = Peer::default();
-        self.repair.reset_member(peer);
         self.history.iter_mut().for_each(HistorySync::reset_record);
-        self.backfill.reset_member(peer);
+        self.reconciler.reset_member(peer);
         self.divergence.reset_member(peer);
     }
 
@@ -366,9 +348,8 @@ impl CatchUp {
 
     /// Replaces the list of stored blocks that cannot be read.
     pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
-        self.repair.set_damaged_blocks(blocks);
+        self.reconciler.set_damaged_blocks(blocks);
         self.certifier.set_damaged_blocks(blocks);
-        self.new_damaged_blocks = Some(blocks.to_vec());
     }
 
     /// No frame is blamable.
@@ -390,15 +371,13 @@ impl CatchUp {
                 self.certifier.set_takes_snapshots(interval_blocks.is_some());
             }
             ServiceInput::StoredHistory(stored) => {
-                self.backfill.set_stored_history(stored);
+                self.reconciler.set_stored_history(stored);
                 // At a start, this input follows the stored snapshots and precedes the service's first block.
                 self.create_recovery_snapshots(context);
             }
             ServiceInput::LostMembers(members) => self.lost_members = members,
             ServiceInput::Scrub { is_pending, damaged_heights } => {
-                let create_entry =
-                    |height| (height, self.damaged_heights.get(&height).copied().unwrap_or_default());
-                self.damaged_heights = damaged_heights.into_iter().map(create_entry).collect();
+                self.reconciler.set_damaged_heights(damaged_heights);
                 self.is_scrub_pending = is_pending;
             }
             ServiceInput::ServiceConfigured => self.state_sync.record_service(),
@@ -416,8 +395,8 @@ impl CatchUp {
                 if let Some((checkpoint, epoch)) =
                     self.state_sync.finish_download(context, digest, replica_state)
                 {
-                    (self.history, self.repair, self.single_holder_repair) = Default::default();
-                    self.backfill.record_restore(checkpoint.height);
+                    self.history = None;
+                    self.reconciler.record_restore(checkpoint.height);
                     self.events.push_back(SyncEvent::Restored { checkpoint, epoch });
                 }
             }
@@ -447,9 +426,6 @@ impl CatchUp {
         request: SyncRequest,
     ) -> SyncResponse {
         let response = match request {
-            SyncRequest::History(_)
-            | SyncRequest::RecordDigests { .. }
-            | SyncRequest::RetainedBlocks { .. } => return SyncResponse::Stored,
             SyncRequest::EpochProof { epoch } => {
                 let proofs = context.position.epochs.get_proofs();
                 let proof = epoch.checked_sub(1).and_then(|index| proofs.get(usize::try_from(index).ok()?));
@@ -460,6 +436,7 @@ impl CatchUp {
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.serve_artifact(context.now, peer, slot, digest)
             }
+            _ => return SyncResponse::Stored,
         };
         let (channel, body) = response.unzip();
         SyncResponse::Ready { channel: channel.unwrap_or(Channel::Control), body }
@@ -480,35 +457,18 @@ impl CatchUp {
                 self.events.extend(output.map(SyncEvent::Service));
                 outcome
             }
-            SyncRequest::History(request) => (self.history.as_mut())
-                .and_then(|history| history.handle_loss_response(position, peer, request, &body))
-                .or_else(|| self.repair.handle_response(now, position.epochs, peer, request, &body))
-                .or_else(|| Some(self.history.as_mut()?.handle_response(position, peer, request, body)))
+            SyncRequest::History(history_request) => (self.history.as_mut())
+                .and_then(|history| history.handle_loss_response(position, peer, history_request, &body))
+                .or_else(|| self.reconciler.handle_response(context, peer, request, &body))
+                .or_else(|| {
+                    Some(self.history.as_mut()?.handle_response(position, peer, history_request, body))
+                })
                 .unwrap_or(Outcome::Missing),
-            _ if self.single_holder_repair.owns_request(request) => {
-                let outcome = self.single_holder_repair.handle_response(context, peer, request, &body);
-                if outcome.is_some() && body == DAMAGED_ENTRY_BODY {
-                    self.record_shared_damage(peer, request);
-                }
-                outcome.unwrap_or(Outcome::Missing)
-            }
-            SyncRequest::RecordDigests { .. } | SyncRequest::RetainedBlocks { .. } => {
-                self.backfill.handle_response(context, peer, request, &body)
-            }
             SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, peer, epoch, &body),
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.handle_response(now, peer, slot, digest, body)
             }
-        }
-    }
-
-    /// Only the first such response per height ends the attempt, so that a lost block is not requested in a busy loop.
-    fn record_shared_damage(&mut self, peer: ReplicaId, request: SyncRequest) {
-        if let SyncRequest::RetainedBlocks { height, .. } = request
-            && self.departing_members.contains(peer)
-            && self.damaged_heights.get_mut(&height).is_some_and(|responders| responders.insert(peer))
-        {
-            self.single_holder_repair.cancel_attempt();
+            _ => self.reconciler.handle_response(context, peer, request, &body).unwrap_or(Outcome::Missing),
         }
     }
 
@@ -573,17 +533,14 @@ impl CatchUp {
             self.events.push_back(SyncEvent::HistoryAbandoned);
         }
 
-        if let Some(blocks) = self.new_damaged_blocks.take() {
-            self.single_holder_repair.set_damaged_blocks(now, &blocks);
-        }
-        let first_confirmed_height = self.backfill.get_first_confirmed_height();
+        let first_confirmed_height = self.reconciler.get_first_confirmed_height();
         self.certifier.set_first_height(first_confirmed_height);
-        self.certifier.set_unconfirmed_count(first_confirmed_height - self.backfill.get_first_height());
+        self.certifier.set_unconfirmed_count(first_confirmed_height - self.reconciler.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
         self.state_sync.set_group_height(self.vouched_claim);
         self.request_covering_snapshot();
-        let output = self.state_sync.select_snapshot(context, &self.certifier, &self.backfill);
+        let output = self.state_sync.select_snapshot(context, &self.certifier, &self.reconciler);
         self.group_space = self.certifier.update_group_space(newest, self.replica);
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
         self.create_recovery_snapshots(context);
@@ -599,14 +556,14 @@ impl CatchUp {
     /// Without links to a quorum, as after a removal, the pruned range is unknown, so the peer must claim the whole log.
     fn find_archive_peers(&self, context: &SyncContext) -> MemberSet {
         let has_quorum = self.linked.len() + 1 >= context.position.epochs.get_newest().thresholds.quorum;
-        let availability = self.certifier.get_availability(self.backfill.get_first_height());
+        let availability = self.certifier.get_availability(self.reconciler.get_first_height());
         // Two replicas without snapshots or pruned blocks exchange no inventories.
         let holders = if self.certifier.is_unused() {
             self.linked - availability.pruners
         } else {
             availability.get_all_holders()
         };
-        (holders - self.certifier.get_damaged_peers(self.backfill.get_first_height()))
+        (holders - self.certifier.get_damaged_peers(self.reconciler.get_first_height()))
             .iter()
             .filter(|peer| {
                 let next_height = self.peers[peer.to_index()].height.saturating_add(1);
@@ -617,7 +574,7 @@ impl CatchUp {
     }
 
     fn build_status(&self, context: &SyncContext, threshold: usize) -> SyncStatus {
-        let first_height = (!self.is_backfill_complete()).then(|| self.backfill.get_first_height());
+        let first_height = (!self.is_backfill_complete()).then(|| self.reconciler.get_first_height());
         let count_missing_blocks = |first_height: u64| {
             first_height.saturating_sub(self.certifier.find_group_first_height(threshold).unwrap_or(1))
         };
@@ -645,7 +602,7 @@ impl CatchUp {
 
     pub fn poll_event(&mut self) -> Option<SyncEvent> {
         self.events.extend(self.artifacts.outputs.drain(..).map(SyncEvent::Service));
-        self.events.pop_front().or_else(|| self.repair.poll_block().map(SyncEvent::Repaired))
+        self.events.pop_front().or_else(|| self.reconciler.poll_event())
     }
 
     /// Returns every request that should be in flight now, most urgent first within each urgency.
@@ -653,27 +610,15 @@ impl CatchUp {
         let now = context.now;
         let mut history_needs = self.collect_history_needs(context);
         history_needs.extend(self.state_sync.get_needs(&self.certifier));
-        history_needs.extend(self.repair.get_needs(now, context.peers));
         let mut needs: Vec<_> =
             history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
         needs.extend(self.collect_epoch_proof_need(context));
-        let get_availability = |height| self.certifier.get_record_availability(height);
-        let get_holders = |height| (self.linked & context.peers) - get_availability(height).pruners;
-        needs.extend(self.single_holder_repair.collect_needs(context, get_holders).unwrap_or_default());
-        self.events
-            .extend(self.single_holder_repair.poll_block(context.position.epochs).map(SyncEvent::Repaired));
-        // The holder that was asked has stated the damage in its response, which can precede its inventory.
-        self.backfill.omit_lost_batch(|height, holder| {
-            let availability = get_availability(height);
-            let damaged_peers = self.certifier.get_damaged_peers(height).with(holder);
-            let quorum = context.position.epochs.get_newest().thresholds.quorum;
-            ((availability.get_all_holders() & context.peers) - damaged_peers).is_empty()
-                && ((availability.pruners | damaged_peers) & context.peers).len() + 1 >= quorum
-        });
-        needs.extend(self.backfill.collect_needs(context, self.is_catching_up, get_availability));
-        while let Some(block) = self.backfill.poll_block(context.position.epochs) {
-            self.events.push_back(SyncEvent::Service(ServiceOutput::PrependBlock(block)));
-        }
+        needs.extend(self.reconciler.collect_needs(
+            context,
+            &self.certifier,
+            self.linked,
+            self.is_catching_up,
+        ));
         if !self.artifacts.is_unused() {
             self.artifacts
                 .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);
@@ -697,7 +642,7 @@ impl CatchUp {
             self.history = None;
         }
         let needs_inventories =
-            now < self.history_until && self.state_sync.needs_inventories(height, &self.backfill);
+            now < self.history_until && self.state_sync.needs_inventories(height, &self.reconciler);
         let awaited_peers = self.certifier.request_inventories(needs_inventories, self.linked);
         let holders = self.state_sync.is_replacing_log(now).then(|| self.state_sync.get_replay_holders());
         if now >= self.history_until || holders == Some(MemberSet::EMPTY) {
@@ -713,7 +658,7 @@ impl CatchUp {
                 .map(|peer| (peer, self.peers[peer.to_index()].height.min(closing_height))),
         );
         let excluded_peers =
-            self.state_sync.select_excluded_peers(context, since.1, &self.certifier, &self.backfill);
+            self.state_sync.select_excluded_peers(context, since.1, &self.certifier, &self.reconciler);
         claims.retain(|&(peer, _)| (holders.unwrap_or(self.linked) - excluded_peers).contains(peer));
         claims.retain(|&(peer, _)| !awaited_peers.contains(peer) || now - since.1 >= HISTORY_TIMEOUT);
         self.history.get_or_insert_default().get_needs(&context.position, &claims)

@@ -15,7 +15,7 @@ use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant, MemberSet};
 use crate::tuning::state_sync::{DOWNLOAD_TIMEOUT, HISTORY_TIMEOUT, REPLAY_WINDOW};
 use crate::{
     ServiceOutput, StoredHistory, SyncBlocker, SyncContext,
-    history::Backfill,
+    history::Reconciler,
     service::{Certifier, Download},
 };
 
@@ -87,19 +87,19 @@ impl StateSync {
         context: &SyncContext,
         behind_since: Instant,
         certifier: &Certifier,
-        backfill: &Backfill,
+        reconciler: &Reconciler,
     ) -> MemberSet {
         let height = context.position.height;
-        let is_empty_archive = !self.has_retention && height == 0 && !backfill.has_stored_blocks(height);
+        let is_empty_archive = !self.has_retention && height == 0 && !reconciler.has_stored_blocks(height);
         let awaits_snapshot = self.pruned_since.is_some() || context.now - behind_since < HISTORY_TIMEOUT;
         if is_empty_archive && awaits_snapshot { certifier.get_damaged_peers(1) } else { MemberSet::EMPTY }
     }
 
     /// Returns whether a replay must wait for a peer's inventory, which can arrive after the peer's height.
-    pub fn needs_inventories(&self, height: u64, backfill: &Backfill) -> bool {
+    pub fn needs_inventories(&self, height: u64, reconciler: &Reconciler) -> bool {
         !self.has_retention
             && height == 0
-            && backfill.get_stored_history().is_some_and(|stored| stored.stored_height == 0)
+            && reconciler.get_stored_history().is_some_and(|stored| stored.stored_height == 0)
     }
 
     pub fn set_service_height(&mut self, height: Option<u64>) {
@@ -178,12 +178,12 @@ impl StateSync {
         &mut self,
         context: &SyncContext,
         certifier: &Certifier,
-        backfill: &Backfill,
+        reconciler: &Reconciler,
     ) -> Option<ServiceOutput> {
         let (now, height, newest) =
             (context.now, context.position.height, context.position.epochs.get_newest());
         let threshold = newest.thresholds.one_honest;
-        let stored = backfill.get_stored_history();
+        let stored = reconciler.get_stored_history();
         let lost_height = certifier.find_lost_record_height(newest.thresholds.quorum);
         let is_next_block_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold;
         // No replay passes a lost record, and the headers of a closed epoch below it cannot be verified.
@@ -197,7 +197,7 @@ impl StateSync {
             && self.has_retention
             && certifier.list_certified_offers(threshold).any(|id| id.height > height);
         let previous_blocker = self.blocker.take();
-        let lacks_space = (backfill.get_stored_history())
+        let lacks_space = (reconciler.get_stored_history())
             .is_some_and(|stored| needs_snapshot_to_prune(stored, height, certifier, threshold));
         self.is_replay_suspended &= previous_blocker.is_some();
         self.is_replay_suspended |= prefers_snapshot && !is_stalled && !lacks_space;
@@ -210,7 +210,7 @@ impl StateSync {
         };
         let min_height = if !is_stalled && !prefers_snapshot && !lacks_space {
             self.service_height
-        } else if self.has_retention || !backfill.has_stored_blocks(height) {
+        } else if self.has_retention || !reconciler.has_stored_blocks(height) {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
             // The group may need this replica's vote to reach a snapshot at `lost_height`. Only with retention can the replica
             // restore that one later, so an archive needs a peer that claims the record.
@@ -353,7 +353,7 @@ mod tests {
             state_sync.select_snapshot(
                 &create_context(&group, Instant(0), 1),
                 &certifier,
-                &Backfill::default(),
+                &Reconciler::default(),
             );
             assert_eq!(state_sync.download.as_ref().unwrap().id.height, expected_height);
         }
@@ -369,9 +369,9 @@ mod tests {
         ] {
             let (group, mut certifier) = (TestGroup::new(4), create_certifier([1, 90, 90], [100, 200]));
             certifier.handle_inventory(ReplicaId::from_index(1), inventory.clone());
-            let (mut state_sync, mut backfill) = (StateSync::default(), Backfill::default());
+            let (mut state_sync, mut reconciler) = (StateSync::default(), Reconciler::default());
             for (step, height) in (0..).zip([0, 5, 5]) {
-                backfill.set_stored_history(StoredHistory {
+                reconciler.set_stored_history(StoredHistory {
                     first_height: 1,
                     unconfirmed_count: 0,
                     parent_summary: None,
@@ -381,7 +381,7 @@ mod tests {
                     is_space_low: false,
                 });
                 let context = create_context(&group, Instant(0) + HISTORY_TIMEOUT * step, height);
-                state_sync.select_snapshot(&context, &certifier, &backfill);
+                state_sync.select_snapshot(&context, &certifier, &reconciler);
             }
             assert_eq!(
                 state_sync.get_blocker(),
@@ -401,17 +401,17 @@ mod tests {
             (false, 5, [1, 90, 90], 0, false),
             (true, 0, [1, 90, 90], 0, false),
         ] {
-            let (mut certifier, backfill) =
-                (create_certifier(first_heights, [100, 200]), Backfill::default());
+            let (mut certifier, reconciler) =
+                (create_certifier(first_heights, [100, 200]), Reconciler::default());
             certifier.handle_inventory(
                 peer,
                 Inventory { first_height: 1, last_damaged_height: 80, ..Inventory::default() },
             );
             let mut state_sync = StateSync { has_retention, ..StateSync::default() };
             let context = create_context(&group, Instant(0) + HISTORY_TIMEOUT * timeout_count, height);
-            state_sync.select_snapshot(&context, &certifier, &backfill);
+            state_sync.select_snapshot(&context, &certifier, &reconciler);
             let excluded_peers =
-                state_sync.select_excluded_peers(&context, Instant(0), &certifier, &backfill);
+                state_sync.select_excluded_peers(&context, Instant(0), &certifier, &reconciler);
             assert_eq!(excluded_peers, expected.then_some(peer).into_iter().collect(), "case={case:?}");
         }
     }
@@ -419,11 +419,11 @@ mod tests {
     #[test]
     fn empty_archive_requests_no_block_before_the_inventory_of_its_holder() {
         let (group, mut catch_up) = (TestGroup::new(4), crate::CatchUp::new(ReplicaId::from_index(0)));
-        let (context, mut backfill) = (create_context(&group, Instant(0), 0), Backfill::default());
-        backfill.record_restore(0);
+        let (context, mut reconciler) = (create_context(&group, Instant(0), 0), Reconciler::default());
+        reconciler.record_restore(0);
         catch_up.handle_input(
             &context,
-            crate::ServiceInput::StoredHistory(backfill.get_stored_history().unwrap()),
+            crate::ServiceInput::StoredHistory(reconciler.get_stored_history().unwrap()),
         );
         for peer in context.peers.iter() {
             catch_up.reset_link(context.now, peer, true);
@@ -457,8 +457,8 @@ mod tests {
                 Inventory { first_height: 90, last_damaged_record_height: 202, ..Inventory::default() };
             certifier.handle_inventory(peer, inventory);
         }
-        let mut backfill = Backfill::default();
-        backfill.record_restore(200);
+        let mut reconciler = Reconciler::default();
+        reconciler.record_restore(200);
         for case @ (has_retention, height, expected) in [
             (false, 200, SyncBlocker::Download(300)),
             (false, 201, SyncBlocker::CompleteHistory(201)),
@@ -466,7 +466,7 @@ mod tests {
         ] {
             let mut state_sync = StateSync { has_retention, ..StateSync::default() };
             for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
-                state_sync.select_snapshot(&create_context(&group, now, height), &certifier, &backfill);
+                state_sync.select_snapshot(&create_context(&group, now, height), &certifier, &reconciler);
             }
             assert_eq!(state_sync.get_blocker(), Some(expected), "case={case:?}");
         }
@@ -488,7 +488,7 @@ mod tests {
         }
         let mut state_sync = StateSync::default();
         for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
-            state_sync.select_snapshot(&create_context(&group, now, 0), &certifier, &Backfill::default());
+            state_sync.select_snapshot(&create_context(&group, now, 0), &certifier, &Reconciler::default());
         }
         assert_eq!(state_sync.get_blocker(), Some(SyncBlocker::NoSnapshot(0)));
     }
@@ -515,7 +515,11 @@ mod tests {
         for has_retention in [true, false] {
             let mut state_sync = StateSync { has_retention, ..StateSync::default() };
             for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
-                state_sync.select_snapshot(&create_context(&group, now, 0), &certifier, &Backfill::default());
+                state_sync.select_snapshot(
+                    &create_context(&group, now, 0),
+                    &certifier,
+                    &Reconciler::default(),
+                );
             }
             let expected = Some(SyncBlocker::Download(200));
             assert_eq!(state_sync.get_blocker(), expected, "no download with has_retention={has_retention}");
@@ -534,7 +538,11 @@ mod tests {
         let find_blocker = |has_retention| {
             let mut state_sync = StateSync { has_retention, ..StateSync::default() };
             for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
-                state_sync.select_snapshot(&create_context(&group, now, 0), &certifier, &Backfill::default());
+                state_sync.select_snapshot(
+                    &create_context(&group, now, 0),
+                    &certifier,
+                    &Reconciler::default(),
+                );
             }
             state_sync.get_blocker()
         };
@@ -558,7 +566,7 @@ mod tests {
             state_sync.set_group_height(9_100 + 3 * step);
             // A download that has just started stands for one that makes progress.
             state_sync.download = state_sync.download.map(|download| Download::new(context.now, download.id));
-            state_sync.select_snapshot(&context, certifier, &Backfill::default());
+            state_sync.select_snapshot(&context, certifier, &Reconciler::default());
         }
         assert!(matches!(state_sync.get_blocker(), None | Some(SyncBlocker::Download(_))));
         state_sync.get_blocker().is_some()
@@ -601,7 +609,7 @@ mod tests {
             state_sync.select_snapshot(
                 &create_context(&group, now, *height),
                 certifier,
-                &Backfill::default(),
+                &Reconciler::default(),
             );
         }
     }
@@ -649,7 +657,7 @@ mod tests {
     fn create_stalled_replay(group: &TestGroup, certifier: &Certifier) -> StateSync {
         let mut state_sync = StateSync { has_retention: true, has_service: true, ..StateSync::default() };
         for now in [Instant(0), Instant(0) + HISTORY_TIMEOUT] {
-            state_sync.select_snapshot(&create_context(group, now, 5), certifier, &Backfill::default());
+            state_sync.select_snapshot(&create_context(group, now, 5), certifier, &Reconciler::default());
         }
         state_sync
     }
@@ -661,7 +669,7 @@ mod tests {
         assert_eq!(state_sync.get_blocker(), Some(SyncBlocker::Download(200)));
         assert_eq!(state_sync.get_replay_holders(), MemberSet::EMPTY.with(ReplicaId::from_index(1)));
         let context = create_context(&group, Instant(0) + 2 * HISTORY_TIMEOUT, 6);
-        state_sync.select_snapshot(&context, &certifier, &Backfill::default());
+        state_sync.select_snapshot(&context, &certifier, &Reconciler::default());
         assert_eq!(state_sync.get_blocker(), None);
     }
 
@@ -681,7 +689,7 @@ mod tests {
         };
         state_sync.download.as_mut().unwrap().manifest = Some(manifest.into());
         let context = create_context(&group, Instant(0) + 2 * HISTORY_TIMEOUT, 5);
-        state_sync.select_snapshot(&context, &certifier, &Backfill::default());
+        state_sync.select_snapshot(&context, &certifier, &Reconciler::default());
         let restored = state_sync.finish_download(&context, Digest::ZERO, Bytes::new());
         assert!(restored.is_none(), "the replica replaces the log that its service needs");
     }

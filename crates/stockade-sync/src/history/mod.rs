@@ -20,11 +20,13 @@ mod chunks;
 mod claims;
 pub(crate) mod encoding;
 mod headers;
+mod reconciler;
 mod record_parts;
 mod repair;
 mod serving;
 mod single_holder;
 mod single_holder_repair;
+mod stored;
 #[cfg(test)]
 mod tests;
 
@@ -36,10 +38,7 @@ use stockade_types::{
     Batch, BlockHeader, Certificate, Digest, EpochChain, FinalBlock, HistoryRequest, LaneTip, ReplicaId,
 };
 
-pub(crate) use self::{
-    backfill::{Availability, Backfill},
-    single_holder_repair::SingleHolderRepair,
-};
+pub(crate) use self::{backfill::Availability, reconciler::Reconciler};
 use self::{
     chunks::ChunkWindow, claims::HeightClaims, encoding::DAMAGED_ENTRY_BODY, headers::HeaderWindow,
     repair::Job,
@@ -48,6 +47,7 @@ pub use self::{
     encoding::MAX_HEADERS_PER_RESPONSE,
     repair::{BlockRepair, DamagedBlock, RepairedBlock},
     serving::build_history_response,
+    stored::StoredHistory,
 };
 
 /// A verified final block with all of its data that the members still have.
