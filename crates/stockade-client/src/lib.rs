@@ -1,4 +1,4 @@
-//! A client that trusts no single replica, the generated gRPC code, and an open-loop load generator.
+//! A client that trusts no single replica, and an open-loop load generator.
 //!
 //! ```no_run
 //! # async fn save() -> Result<(), Box<dyn std::error::Error>> {
@@ -32,8 +32,6 @@ mod links;
 pub mod load;
 mod log_position;
 mod pending;
-#[allow(missing_docs, reason = "the schema documents the generated code")]
-pub mod proto;
 mod query;
 mod reads;
 mod recovered_chain;
@@ -52,6 +50,7 @@ pub use proto::ErrorCode;
 pub use reads::{LogMessage, Lookup};
 pub use service::QueryResult;
 pub use status::{MemberState, MemberStatus, ReplicaRole, ReplicaStatus};
+pub use stockade_proto as proto;
 pub use submission::{SavedMessage, SubmitOptions, SubmitOutcome};
 pub use subscription::Subscription;
 pub use tonic::transport::{Certificate as TlsCertificate, ClientTlsConfig, Identity as TlsIdentity};

@@ -27,7 +27,7 @@ use tokio::{
 };
 use tonic::transport::{Channel, Endpoint};
 
-use super::{ApiConfig, ApiResources, json::encode_base64, serve_api};
+use super::{ApiConfig, ApiResources, operations::encode_base64, serve_api};
 use crate::{
     DriverHandle, NodeConfig, NodeEvent, NodeSnapshot, Submission, handle::create_handles,
     health::HealthMonitor,

@@ -1,0 +1,11 @@
+//! The gRPC services: Stockade, health and reflection.
+
+mod caller;
+mod health;
+mod page_buffer;
+mod pages;
+mod result_stream;
+mod router;
+mod service;
+
+pub use router::{GrpcRouter, get_library_buffer_bytes, get_required_role, is_bidirectional};

@@ -1,0 +1,231 @@
+//! The methods of the service `stockade.v1.Stockade`.
+
+use std::sync::{Arc, Mutex};
+
+use futures_util::{StreamExt, stream};
+use prost::Message as _;
+use stockade_proto::{self as proto, MessageState, stockade_server::Stockade};
+use stockade_types::{Digest, encode};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::{
+    caller::{Caller, StreamInput, StreamOutput, split_request},
+    pages::{read_page, subscribe_to_pages},
+    result_stream::ResultStream,
+};
+use crate::api::{
+    limits::ApiError,
+    operations::{Api, Evidence, History, Lookup, SavedMessage, encode_json},
+};
+
+type GrpcResult<T> = Result<Response<T>, Status>;
+
+pub struct GrpcService(pub Arc<Api>);
+
+impl GrpcService {
+    async fn read_block_response(
+        &self,
+        caller: &Caller,
+        height: u64,
+        descendant_count: u32,
+    ) -> GrpcResult<proto::BlockResponse> {
+        let (header, proof) = self.0.reads.read_block(&caller.client, height, descendant_count).await?;
+        let header = match header {
+            Err(_) if descendant_count > 0 => Vec::new(),
+            header => encode(&header?),
+        };
+        Ok(Response::new(proto::BlockResponse { header: header.into(), block_proof: encode(&proof).into() }))
+    }
+}
+
+#[tonic::async_trait]
+impl Stockade for GrpcService {
+    type SubmitStreamStream = ResultStream;
+    type SubscribeStream = stream::BoxStream<'static, Result<proto::Page, Status>>;
+
+    async fn submit(&self, request: Request<proto::Submission>) -> GrpcResult<proto::SubmitResponse> {
+        let (caller, proto::Submission { payload, nonce, expires_at_ms, .. }) = split_request(request);
+        caller.meter.release_received();
+        // The copy lets the request's buffer be freed while the call waits.
+        let nonce = nonce.map(Vec::from);
+        let SavedMessage { receipt, nonce, expires_at_ms } =
+            self.0.submissions.save_message(&caller.client, payload, nonce.as_deref(), expires_at_ms).await?;
+        Ok(Response::new(proto::SubmitResponse {
+            message_id: proto::encode_digests(&[receipt.inclusion.message_id]),
+            index: receipt.inclusion.index,
+            height: receipt.proof.summaries[0].height,
+            receipt: encode(&receipt).into(),
+            nonce: nonce.into(),
+            expires_at_ms,
+        }))
+    }
+
+    async fn submit_stream(
+        &self,
+        mut request: Request<Streaming<proto::SubmissionBatch>>,
+    ) -> GrpcResult<ResultStream> {
+        let input = request.extensions_mut().remove::<StreamInput>().and_then(Arc::into_inner);
+        let reader =
+            input.and_then(|input| input.into_inner().ok()).expect("the router inserts the only reference");
+        Ok(Response::new(ResultStream::new(
+            self.0.submissions.clone(),
+            split_request(request).0.client,
+            reader,
+        )))
+    }
+
+    async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
+        let (caller, request) = split_request(request);
+        let read = move |history: &History, evidence: Evidence, max_bytes| {
+            let page = read_page(history, request, max_bytes)?;
+            if page.sections.is_empty() {
+                history.check_end_of_log(request.from_index, evidence)?;
+            }
+            Ok(page)
+        };
+        let page = self.0.reads.read_fitting_page(&caller.client, read, proto::Page::encoded_len).await?;
+        Ok(Response::new(page))
+    }
+
+    async fn subscribe(&self, request: Request<proto::ReadRequest>) -> GrpcResult<Self::SubscribeStream> {
+        let (Caller { client, .. }, request) = split_request(request);
+        let pages = subscribe_to_pages(self.0.reads.clone(), client, request)?;
+        let mut response = Response::new(stream::empty().boxed());
+        response.extensions_mut().insert(StreamOutput::new(Mutex::new(pages)));
+        Ok(response)
+    }
+
+    async fn read_ids(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::IdPage> {
+        let (caller, request) = split_request(request);
+        let read = move |history: &History, evidence: Evidence| {
+            let ids = history.read_ids(request.from_index, request.limit as usize)?;
+            if ids.is_empty() { evidence.map(|()| ids) } else { Ok(ids) }
+        };
+        let ids = self.0.reads.read_large(&caller.client, read).await?;
+        Ok(Response::new(proto::IdPage { message_ids: proto::encode_digests(&ids) }))
+    }
+
+    async fn lookup(&self, request: Request<proto::LookupRequest>) -> GrpcResult<proto::LookupResponse> {
+        let (caller, request) = split_request(request);
+        let message_id = request.message_id[..].try_into().map(Digest).map_err(|_| {
+            ApiError::invalid(format!("message_id has {} bytes, but must have 32", request.message_id.len()))
+        })?;
+        let from_state =
+            |state: MessageState| proto::LookupResponse { state: state.into(), ..Default::default() };
+        Ok(Response::new(
+            match self
+                .0
+                .reads
+                .lookup_message(&caller.client, &*self.0.submissions, message_id, request.expires_at_ms)
+                .await?
+            {
+                Lookup::Saved(receipt) => proto::LookupResponse {
+                    state: MessageState::Saved.into(),
+                    index: receipt.inclusion.index,
+                    height: receipt.proof.summaries[0].height,
+                    receipt: encode(&receipt).into(),
+                },
+                Lookup::Pending => from_state(MessageState::Pending),
+                Lookup::Unknown => from_state(MessageState::Unknown),
+                Lookup::Expired => from_state(MessageState::Expired),
+            },
+        ))
+    }
+
+    async fn get_status(&self, request: Request<proto::StatusRequest>) -> GrpcResult<proto::StatusResponse> {
+        split_request(request).0.client.unsent_bytes.check_room(0, 100)?;
+        let document = self.0.status.build_status();
+        let status = &document.status;
+        Ok(Response::new(proto::StatusResponse {
+            replica: status.replica.to_index() as u32,
+            group_id: proto::encode_digests(&[document.group_id]),
+            epoch: status.epoch,
+            view: status.view,
+            leader: status.leader.to_index() as u32,
+            height: status.height,
+            message_count: status.message_count,
+            is_ready: status.is_ready,
+            json: encode_json(&document),
+        }))
+    }
+
+    async fn get_block(&self, request: Request<proto::BlockRequest>) -> GrpcResult<proto::BlockResponse> {
+        let (caller, request) = split_request(request);
+        self.read_block_response(&caller, request.height, 0).await
+    }
+
+    async fn get_block_range(
+        &self,
+        request: Request<proto::BlockRangeRequest>,
+    ) -> GrpcResult<proto::BlockResponse> {
+        let (caller, request) = split_request(request);
+        self.read_block_response(&caller, request.height, request.descendant_count).await
+    }
+
+    async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {
+        let (caller, request) = split_request(request);
+        if request.is_confirmation_required {
+            self.0.progress.wait_for_epoch_if_started(request.from_epoch).await?;
+        }
+        caller.client.unsent_bytes.check_room(0, 100)?;
+        let proofs = self
+            .0
+            .governance
+            .list_epoch_proofs(request.from_epoch)
+            .into_iter()
+            .map(|(_, encoding)| encoding)
+            .collect();
+        let epochs = &self.0.progress.get_snapshot().epochs;
+        let (genesis, newest_epoch) =
+            (encode(&epochs.get_genesis().epoch).into(), epochs.get_newest().epoch.number);
+        let signing_id = proto::encode_digests(&[epochs.get_newest().signing_id]);
+        Ok(Response::new(proto::EpochsResponse { genesis, proofs, newest_epoch, signing_id }))
+    }
+
+    async fn get_evidence(
+        &self,
+        request: Request<proto::EvidenceRequest>,
+    ) -> GrpcResult<proto::EvidenceResponse> {
+        let (caller, _) = split_request(request);
+        Ok(Response::new(proto::EvidenceResponse {
+            json: self.0.governance.encode_evidence(&caller.client).await?,
+        }))
+    }
+
+    async fn get_proposals(
+        &self,
+        request: Request<proto::ProposalsRequest>,
+    ) -> GrpcResult<proto::ProposalsResponse> {
+        split_request(request).0.client.unsent_bytes.check_room(0, 100)?;
+        Ok(Response::new(proto::ProposalsResponse {
+            json: encode_json(&self.0.governance.build_proposals()),
+        }))
+    }
+
+    async fn get_result(&self, request: Request<proto::ResultRequest>) -> GrpcResult<proto::ResultResponse> {
+        let (caller, request) = split_request(request);
+        let answer = self.0.service.wait_for_result(&caller.client, request.index).await?;
+        let membership = self.0.progress.get_snapshot().epochs.get_newest().clone();
+        Ok(Response::new(proto::ResultResponse {
+            height: answer.height,
+            result: answer.result,
+            newest_epoch: membership.epoch.number,
+            signing_id: proto::encode_digests(&[membership.signing_id]),
+        }))
+    }
+
+    async fn query(&self, request: Request<proto::QueryRequest>) -> GrpcResult<proto::QueryResponse> {
+        let (caller, request) = split_request(request);
+        let answer = self.0.service.query_service(&caller.client, request.query, request.min_height).await?;
+        Ok(Response::new(proto::QueryResponse { height: answer.height, result: answer.result }))
+    }
+
+    async fn submit_record(
+        &self,
+        request: Request<proto::RecordRequest>,
+    ) -> GrpcResult<proto::RecordResponse> {
+        let (caller, request) = split_request(request);
+        self.0.governance.submit_record(&caller.client, request.record).await?;
+        Ok(Response::new(proto::RecordResponse {}))
+    }
+}

@@ -1,0 +1,135 @@
+//! The routes that submit, look up and read messages.
+
+use std::{borrow::Cow, num::NonZeroUsize, sync::Arc};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use stockade_types::{Digest, Receipt, encode};
+
+use super::input::{Query, decode_base64, parse_body, read_body};
+use crate::api::{
+    limits::{ApiError, ClientQuota, RequestBody},
+    operations::{Api, Evidence, History, Lookup, SavedMessage, create_receipt, encode_base64},
+};
+
+const DEFAULT_LIMIT: usize = 1000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SubmitBody<'a> {
+    #[serde(borrow)]
+    payload: Cow<'a, str>,
+    nonce: Option<String>,
+    expires_at_ms: Option<u64>,
+}
+
+fn describe_receipt(receipt: &Receipt) -> Value {
+    json!({
+        "message_id": receipt.inclusion.message_id,
+        "index": receipt.inclusion.index,
+        "height": receipt.proof.summaries[0].height,
+        "receipt": encode_base64(&encode(receipt)),
+    })
+}
+
+pub async fn submit_message(
+    api: &Api,
+    client: &Arc<ClientQuota>,
+    body: &mut Option<RequestBody>,
+) -> Result<Value, ApiError> {
+    let (payload, nonce, expires_at_ms) = {
+        let bytes = read_body(body).await?;
+        let SubmitBody { payload, nonce, expires_at_ms } = parse_body(&bytes)?;
+        let nonce = nonce.map(|nonce| decode_base64("nonce", &nonce)).transpose()?;
+        (decode_base64("payload", &payload)?, nonce, expires_at_ms)
+    };
+    // Dropping the body releases its charge for the message to take.
+    *body = None;
+    let SavedMessage { receipt, nonce, expires_at_ms } =
+        api.submissions.save_message(client, payload, nonce.as_deref(), expires_at_ms).await?;
+    let mut document = describe_receipt(&receipt);
+    document["nonce"] = encode_base64(&nonce).into();
+    document["expires_at_ms"] = expires_at_ms.into();
+    Ok(document)
+}
+
+pub async fn lookup_message(
+    api: &Api,
+    client: &ClientQuota,
+    message_id: Digest,
+    query: &Query<'_>,
+) -> Result<Value, ApiError> {
+    let (status, mut document) = match api
+        .reads
+        .lookup_message(client, &*api.submissions, message_id, query.get_value("expires_at_ms")?)
+        .await?
+    {
+        Lookup::Saved(receipt) => ("saved", describe_receipt(&receipt)),
+        Lookup::Pending => ("pending", json!({"message_id": message_id})),
+        Lookup::Unknown => ("unknown", json!({"message_id": message_id})),
+        Lookup::Expired => ("expired", json!({"message_id": message_id})),
+    };
+    document["status"] = status.into();
+    Ok(document)
+}
+
+pub async fn read_messages(
+    api: &Api,
+    client: &Arc<ClientQuota>,
+    query: &Query<'_>,
+) -> Result<String, ApiError> {
+    let from_index = query.get_value("from_index")?.unwrap_or(0);
+    let limit = query.get_value::<NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
+    let has_proofs = query.get_value("proofs")?.unwrap_or(false);
+    let read = move |history: &History, evidence: Evidence, max_bytes| {
+        let (json, next_index) = encode_page(history, from_index, limit, max_bytes, has_proofs)?;
+        if next_index == from_index {
+            history.check_end_of_log(from_index, evidence).map(|()| json)
+        } else {
+            Ok(json)
+        }
+    };
+    api.reads.read_fitting_page(client, read, |json| json.len()).await
+}
+
+/// Writes the document directly: no value needs escaping, and scanning payloads for escapes would double the cost.
+fn encode_page(
+    history: &History,
+    from_index: u64,
+    limit: usize,
+    max_bytes: usize,
+    has_proofs: bool,
+) -> Result<(String, u64), ApiError> {
+    use std::fmt::Write;
+    let (mut json, mut index) = (String::from(r#"{"messages":["#), from_index);
+    'sections: for section in history.read_page(from_index, limit, max_bytes)?.sections {
+        let height = section.block.summary.height;
+        let proven_tree = has_proofs.then(|| history.read_proven_tree(height)).transpose()?;
+        for message in &section.messages {
+            let (id, expiry_ms) = (message.get_id(), message.get_expiry_ms());
+            let separator = if index == from_index { "" } else { "," };
+            let _ = write!(
+                json,
+                r#"{separator}{{"index":{index},"height":{height},"message_id":"{id}","expires_at_ms":{expiry_ms}"#
+            );
+            let mut append_bytes = |name: &str, bytes: &[u8]| {
+                json.extend([",\"", name, "\":\""]);
+                STANDARD.encode_string(bytes, &mut json);
+                json.push('"');
+            };
+            append_bytes("nonce", message.get_nonce());
+            append_bytes("payload", &message.get_payload());
+            if let Some((proof, tree)) = &proven_tree {
+                append_bytes("receipt", &encode(&create_receipt(&proof.proof, tree, id, index)));
+            }
+            json.push('}');
+            index += 1;
+            if json.len() > 2 * max_bytes {
+                break 'sections;
+            }
+        }
+    }
+    let _ = write!(json, r#"],"next_index":{index}}}"#);
+    Ok((json, index))
+}

@@ -1,0 +1,319 @@
+//! Per-client and replica-wide limits.
+//!
+//! Invariant: buffered bytes are charged to their client and to the replica for as long as they exist, and a
+//! client's quota outlives its connections, so reconnecting resets nothing. A quarter of each replica-wide limit is
+//! reserved for clients that use at most 1/64 of it, so exhausting a limit takes more than 16 clients.
+//! Memory: one quota per client that has a connection or a charge.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::{IpAddr, Ipv6Addr},
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use stockade_proto::ErrorCode;
+use stockade_types::Digest;
+use tokio::{sync::Semaphore, time::Instant};
+
+use super::{
+    config::ApiConfig,
+    error::ApiError,
+    mutex::lock,
+    sizes::{CLIENT_MAX_LARGE_WINDOWS, MAX_LARGE_WINDOWS, QUERY_CHARGE_BYTES},
+};
+
+const RESERVE_DIVISOR: usize = 4;
+const BASIC_SHARE_DIVISOR: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ClientKey {
+    Address(IpAddr),
+    Certificate(Digest),
+    /// A certificate whose role may not submit.
+    ReadOnlyCertificate(Digest),
+}
+
+impl ClientKey {
+    pub fn from_address(address: IpAddr) -> Self {
+        Self::Address(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
+/// A counted resource with an optional replica-wide parent.
+pub struct Budget {
+    /// The configuration key of `limit`.
+    name: &'static str,
+    limit: usize,
+    used: AtomicUsize,
+    /// The checks of child budgets that this limit has failed.
+    refusal_count: AtomicUsize,
+    parent: Option<Arc<Budget>>,
+}
+
+impl Budget {
+    pub fn new(name: &'static str, limit: usize, parent: Option<&Arc<Self>>) -> Arc<Self> {
+        Arc::new(Self {
+            name,
+            limit,
+            used: AtomicUsize::new(0),
+            refusal_count: AtomicUsize::new(0),
+            parent: parent.cloned(),
+        })
+    }
+
+    fn list_levels(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.parent.as_deref())
+    }
+
+    pub fn get_limit(&self) -> usize {
+        self.limit
+    }
+
+    pub fn get_used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    fn record_refusal(&self) -> ApiError {
+        self.refusal_count.fetch_add(1, Relaxed);
+        ApiError::at_limit(self.name, self.limit)
+    }
+
+    /// Returns how often the parent's limit has refused any client.
+    pub fn get_shared_refusal_count(&self) -> usize {
+        self.parent.as_ref().map_or(0, |parent| parent.refusal_count.load(Relaxed))
+    }
+
+    /// Returns whether more than `percent` of the limit or of the parent's limit is used.
+    pub fn is_used_beyond(&self, percent: usize) -> bool {
+        self.list_levels().any(|level| level.get_used() > level.limit.saturating_mul(percent) / 100)
+    }
+
+    /// Fails unless `amount` more fits within `percent` of the limit, and of the part of the parent's limit that is
+    /// open to this client. Concurrent callers may overshoot by one charge per thread.
+    pub fn check_room(&self, amount: usize, percent: usize) -> Result<(), ApiError> {
+        let (used, apply_percent) =
+            (self.get_used() + amount, |limit: usize| limit.saturating_mul(percent) / 100);
+        if used > apply_percent(self.limit) {
+            return Err(ApiError::at_limit(self.name, self.limit));
+        }
+        let Some(parent) = &self.parent else { return Ok(()) };
+        let open_limit = if used <= parent.limit.div_ceil(BASIC_SHARE_DIVISOR) {
+            parent.limit
+        } else {
+            apply_percent(self.get_unreserved_limit(parent))
+        };
+        if parent.get_used() + amount > open_limit {
+            return Err(parent.record_refusal());
+        }
+        Ok(())
+    }
+
+    /// A configuration that gives one client more than the unreserved part takes precedence.
+    fn get_unreserved_limit(&self, parent: &Self) -> usize {
+        (parent.limit - parent.limit / RESERVE_DIVISOR).max(self.limit).min(parent.limit)
+    }
+
+    /// Returns how much more of the parent's limit is open to this client.
+    pub fn get_shared_room(&self) -> usize {
+        let Some(parent) = &self.parent else { return usize::MAX };
+        let basic_room = parent.limit.div_ceil(BASIC_SHARE_DIVISOR).saturating_sub(self.get_used());
+        let get_room = |limit: usize| limit.saturating_sub(parent.get_used());
+        get_room(self.get_unreserved_limit(parent)).max(get_room(parent.limit).min(basic_room))
+    }
+
+    /// For a response whose size is known only once it is built. It may exceed the client's own limit, but may not
+    /// take the reserve of other clients.
+    pub fn check_shared_room(&self, amount: usize) -> Result<(), ApiError> {
+        match &self.parent {
+            Some(parent) if amount.min(parent.limit / 2) > self.get_shared_room() => {
+                Err(parent.record_refusal())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether `amount` more is within the client's own limit and its share of the reserve.
+    pub fn is_within_basic_share(&self, amount: usize) -> bool {
+        let share = self.parent.as_ref().map_or(0, |parent| parent.limit.div_ceil(BASIC_SHARE_DIVISOR));
+        self.get_used() + amount <= share.min(self.limit)
+    }
+
+    pub fn try_charge(self: &Arc<Self>, amount: usize) -> Result<Charge, ApiError> {
+        self.check_room(amount, 100).map(|()| self.force_charge(amount))
+    }
+
+    /// For data that already exists.
+    pub fn force_charge(self: &Arc<Self>, amount: usize) -> Charge {
+        self.list_levels().for_each(|level| _ = level.used.fetch_add(amount, Relaxed));
+        Charge { budget: self.clone(), amount }
+    }
+}
+
+/// Released when dropped.
+pub struct Charge {
+    budget: Arc<Budget>,
+    amount: usize,
+}
+
+impl Charge {
+    pub fn try_increase(&mut self, amount: usize) -> Result<(), ApiError> {
+        self.try_raise_to(self.amount + amount, 100)
+    }
+
+    /// Makes the charge at least `amount`, within `percent` of the limits.
+    pub fn try_raise_to(&mut self, amount: usize, percent: usize) -> Result<(), ApiError> {
+        if amount > self.amount {
+            self.budget.check_room(amount - self.amount, percent)?;
+            self.budget
+                .list_levels()
+                .for_each(|level| _ = level.used.fetch_add(amount - self.amount, Relaxed));
+            self.amount = amount;
+        }
+        Ok(())
+    }
+
+    pub fn release_all(&mut self) {
+        let amount = std::mem::take(&mut self.amount);
+        if amount > 0 {
+            self.budget.list_levels().for_each(|level| _ = level.used.fetch_sub(amount, Relaxed));
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.release_all();
+    }
+}
+
+/// Submissions that ended with an error, by its code.
+#[derive(Default)]
+pub struct RefusalCounts(Mutex<BTreeMap<ErrorCode, u64>>);
+
+impl RefusalCounts {
+    pub fn add_refusals(&self, code: ErrorCode, message_count: usize) {
+        *lock(&self.0).entry(code).or_default() += message_count as u64;
+    }
+
+    pub fn get_count(&self, code: ErrorCode) -> u64 {
+        lock(&self.0).get(&code).copied().unwrap_or(0)
+    }
+}
+
+pub struct ClientQuota {
+    pub key: ClientKey,
+    pub connections: Arc<Budget>,
+    pub in_flight_bytes: Arc<Budget>,
+    /// The part of the main lane's window that the client's waiting messages occupy. It has no limit of its own.
+    pub lane_bytes: Arc<Budget>,
+    pub unsent_bytes: Arc<Budget>,
+    /// The part of `unsent_bytes` that subscriptions may use. A subscriber may need a response before it reads on.
+    pub subscription_bytes: Arc<Budget>,
+    /// When the HTTP library last took a chunk of a slow page of any subscription.
+    pub slow_page_read_at: Mutex<Option<Instant>>,
+    pub subscriptions: Arc<Budget>,
+    pub large_windows: Arc<Budget>,
+    pub http2_bytes: Arc<Budget>,
+    pub reads: Arc<Semaphore>,
+    pub queries: Semaphore,
+    /// Shared by all clients.
+    pub refusals: Arc<RefusalCounts>,
+}
+
+pub struct Quotas {
+    config: ApiConfig,
+    pub connections: Arc<Budget>,
+    in_flight_bytes: Arc<Budget>,
+    /// Separate, so that clients that may not submit cannot block submissions.
+    read_only_in_flight_bytes: Arc<Budget>,
+    pub lane_bytes: Arc<Budget>,
+    unsent_bytes: Arc<Budget>,
+    subscriptions: Arc<Budget>,
+    pub refusals: Arc<RefusalCounts>,
+    large_windows: Arc<Budget>,
+    http2_bytes: Arc<Budget>,
+    clients: Mutex<HashMap<ClientKey, Weak<ClientQuota>>>,
+}
+
+impl Quotas {
+    pub fn new(config: &ApiConfig) -> Self {
+        Self {
+            config: config.clone(),
+            connections: Budget::new("max_connections", config.max_connections, None),
+            in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
+            read_only_in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
+            lane_bytes: Budget::new("lane_window_bytes", usize::MAX, None),
+            unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
+            subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
+            refusals: Arc::default(),
+            large_windows: Budget::new("large_windows", MAX_LARGE_WINDOWS, None),
+            http2_bytes: Budget::new("http2_bytes", config.max_in_flight_bytes, None),
+            clients: Mutex::default(),
+        }
+    }
+
+    pub fn get_client(&self, key: ClientKey) -> Arc<ClientQuota> {
+        let mut clients = lock(&self.clients);
+        if let Some(client) = clients.get(&key).and_then(Weak::upgrade) {
+            return client;
+        }
+        if clients.len() == clients.capacity() {
+            clients.retain(|_, client| client.strong_count() > 0);
+        }
+        let config = &self.config;
+        let client = Arc::new(ClientQuota {
+            key,
+            large_windows: Budget::new(
+                "client_large_windows",
+                CLIENT_MAX_LARGE_WINDOWS,
+                Some(&self.large_windows),
+            ),
+            connections: Budget::new(
+                "client_max_connections",
+                config.client_max_connections,
+                Some(&self.connections),
+            ),
+            http2_bytes: Budget::new(
+                "client_http2_bytes",
+                config.client_max_in_flight_bytes,
+                Some(&self.http2_bytes),
+            ),
+            in_flight_bytes: Budget::new(
+                "client_max_in_flight_bytes",
+                config.client_max_in_flight_bytes,
+                Some(match key {
+                    ClientKey::ReadOnlyCertificate(_) => &self.read_only_in_flight_bytes,
+                    _ => &self.in_flight_bytes,
+                }),
+            ),
+            lane_bytes: Budget::new("lane_window_bytes", usize::MAX, Some(&self.lane_bytes)),
+            unsent_bytes: Budget::new(
+                "client_max_unsent_bytes",
+                config.client_max_unsent_bytes,
+                Some(&self.unsent_bytes),
+            ),
+            slow_page_read_at: Mutex::default(),
+            subscription_bytes: Budget::new(
+                "client_max_unsent_bytes",
+                config.client_max_unsent_bytes / 8 * 7,
+                None,
+            ),
+            subscriptions: Budget::new(
+                "client_max_subscriptions",
+                config.client_max_subscriptions,
+                Some(&self.subscriptions),
+            ),
+            refusals: self.refusals.clone(),
+            reads: Arc::new(Semaphore::new(config.client_max_reads)),
+            queries: Semaphore::new((config.client_max_in_flight_bytes / 2 / QUERY_CHARGE_BYTES).max(1)),
+        });
+        clients.insert(key, Arc::downgrade(&client));
+        client
+    }
+}

@@ -1,8 +1,0 @@
-//! The status page.
-//!
-//! Invariant: the page is static. Its script writes values as text nodes, and its policy allows no other origin.
-
-pub(in crate::api) const STATUS_PAGE: &str = include_str!("status.html");
-pub(in crate::api) const STATUS_SCRIPT: &str = include_str!("status.js");
-pub(in crate::api) const PAGE_POLICY: &str =
-    "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:";

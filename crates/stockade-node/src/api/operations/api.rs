@@ -1,0 +1,124 @@
+//! Connects the operations to each other and to the node.
+
+use std::sync::Arc;
+
+use stockade_proto::ErrorCode;
+use stockade_storage::Reader;
+use stockade_types::{Digest, PublicKey};
+use tokio::sync::watch;
+
+use super::{
+    governance::GovernanceCalls,
+    log_progress::LogProgress,
+    monitoring::{Sampler, Settings, StatusSource, encode_metrics},
+    reads::Reads,
+    service_calls::ServiceCalls,
+    submissions::Submissions,
+};
+use crate::{
+    EventReceiver, NodeConfig, NodeHandle,
+    api::limits::{ApiConfig, ApiError, ClientRole, Quotas, ServeError, TlsContext},
+    latency::StageLatencies,
+};
+
+/// What the API gets from the rest of the node.
+pub struct ApiResources {
+    pub listener: std::net::TcpListener,
+    /// The current content of the TLS files.
+    pub tls: Option<watch::Receiver<Arc<TlsContext>>>,
+    pub node: NodeHandle,
+    pub events: EventReceiver,
+    pub reader: Reader,
+    pub latencies: StageLatencies,
+    /// The key of a replica that started as a learner.
+    pub learner_key: Option<PublicKey>,
+}
+
+/// The state that all requests share.
+pub struct Api {
+    pub config: ApiConfig,
+    pub group_id: Digest,
+    pub quotas: Arc<Quotas>,
+    pub progress: Arc<LogProgress>,
+    pub reads: Arc<Reads>,
+    pub submissions: Arc<Submissions>,
+    pub service: ServiceCalls,
+    pub governance: GovernanceCalls,
+    pub status: StatusSource,
+    pub sampler: Sampler,
+    latencies: StageLatencies,
+    learner_key: Option<PublicKey>,
+}
+
+impl Api {
+    pub fn start(config: NodeConfig, resources: &ApiResources) -> Result<Self, ServeError> {
+        let ApiResources { tls, node, reader, latencies, learner_key, .. } = resources;
+        let (settings, config) = (Settings::from_config(&config), config.api);
+        let ApiConfig { submit_timeout_ms, client_max_in_flight_bytes, .. } = config;
+        let quotas = Arc::new(Quotas::new(&config));
+        let progress = Arc::new(LogProgress::new(node.clone(), reader, submit_timeout_ms));
+        let reads =
+            Arc::new(Reads::start(reader.clone(), progress.clone()).map_err(ServeError::ReadThreads)?);
+        let submissions = Submissions::new(
+            node.clone(),
+            reads.clone(),
+            quotas.lane_bytes.clone(),
+            latencies.clone(),
+            submit_timeout_ms,
+        );
+        Ok(Self {
+            config,
+            group_id: submissions.get_group_id(),
+            submissions: Arc::new(submissions),
+            service: ServiceCalls { progress: progress.clone(), client_max_in_flight_bytes },
+            governance: GovernanceCalls { node: node.clone(), reads: reads.clone(), submit_timeout_ms },
+            status: StatusSource {
+                settings,
+                tls: tls.clone(),
+                progress: progress.clone(),
+                reader: reader.clone(),
+                quotas: quotas.clone(),
+            },
+            sampler: Sampler::default(),
+            latencies: latencies.clone(),
+            learner_key: *learner_key,
+            quotas,
+            progress,
+            reads,
+        })
+    }
+
+    /// Runs until the event loop stops.
+    pub async fn handle_events(&self, events: EventReceiver) {
+        tokio::select! {
+            () = self.submissions.handle_events(events) => {}
+            never = self.sampler.record_samples(&self.status, &self.submissions) => match never {},
+        }
+    }
+
+    pub fn encode_metrics(&self) -> String {
+        encode_metrics(&self.status, &self.sampler, &self.latencies)
+    }
+
+    /// Fails if `role` is below `required`, or if a learner is asked for messages. A recovery ends a learner's links, so
+    /// it cannot detect that its log was abandoned.
+    pub fn check_access(&self, role: ClientRole, required: ClientRole) -> Result<(), ApiError> {
+        role.check_role(required)?;
+        if required == ClientRole::Read && self.is_learner() {
+            let message = "the replica is a learner, and serves no messages until an epoch lists its key";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        // A duplicate submission would be answered from that log.
+        if required == ClientRole::Write && self.is_learner() {
+            return Err(ApiError::from_unready_snapshot(&self.progress.get_snapshot()));
+        }
+        Ok(())
+    }
+
+    fn is_learner(&self) -> bool {
+        self.learner_key.is_some_and(|key| {
+            let snapshot = self.progress.get_snapshot();
+            !snapshot.epochs.has_member_key(snapshot.status.replica, key)
+        })
+    }
+}

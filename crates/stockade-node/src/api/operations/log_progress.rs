@@ -1,0 +1,181 @@
+//! How far the log has advanced, and whether it holds everything that the group had saved when a request arrived.
+//!
+//! Invariant: only the replica's read barrier ends the wait with success. Timers and the snapshot can only refuse.
+//! Memory: nothing besides the waiting request, which is charged to its client.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use stockade_proto::ErrorCode;
+use stockade_replica::Role;
+use stockade_storage::Reader;
+use stockade_types::{DeliverySummary, FinalBlock};
+use tokio::{sync::watch, time::Instant};
+
+use crate::{
+    NodeHandle, NodeSnapshot,
+    api::limits::{ApiError, lock},
+};
+
+/// How often a waiting request checks whether its barrier can still pass.
+const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a request waits for a block that is due: one that other members have, or one that lacks a certificate.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default)]
+struct PassedBarrier {
+    token: u64,
+    height: u64,
+}
+
+/// The newest certified block.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub height: u64,
+    pub message_count: u64,
+}
+
+/// All that reads know about the source of the stored blocks.
+pub struct LogProgress {
+    node: NodeHandle,
+    submit_timeout_ms: u64,
+    head: watch::Sender<Head>,
+    /// Of the newest block that was delivered since the start.
+    delivered: Mutex<Option<DeliverySummary>>,
+    passed_barrier: watch::Sender<PassedBarrier>,
+}
+
+impl LogProgress {
+    pub fn new(node: NodeHandle, reader: &Reader, submit_timeout_ms: u64) -> Self {
+        let height = reader.get_certified_height();
+        let message_count = reader.read_block(height).map_or(0, |block| block.summary.get_end_index());
+        Self {
+            node,
+            submit_timeout_ms,
+            head: watch::Sender::new(Head { height, message_count }),
+            delivered: Mutex::default(),
+            passed_barrier: watch::Sender::default(),
+        }
+    }
+
+    pub fn record_delivery(&self, block: &FinalBlock) {
+        *lock(&self.delivered) = Some(block.summary);
+        if block.certificate.is_some() {
+            self.head.send_replace(Head {
+                height: block.summary.height,
+                message_count: block.summary.get_end_index(),
+            });
+        }
+    }
+
+    pub fn record_barrier(&self, token: u64, height: u64) {
+        self.passed_barrier.send_replace(PassedBarrier { token, height });
+    }
+
+    pub fn get_snapshot(&self) -> Arc<NodeSnapshot> {
+        self.node.get_snapshot()
+    }
+
+    pub fn get_delivered_summary(&self) -> Option<DeliverySummary> {
+        *lock(&self.delivered)
+    }
+
+    pub fn get_delivered_height(&self) -> u64 {
+        self.get_delivered_summary().map_or(0, |summary| summary.height).max(self.head.borrow().height)
+    }
+
+    pub fn subscribe_to_head(&self) -> watch::Receiver<Head> {
+        self.head.subscribe()
+    }
+
+    /// Fails unless the replica can save a message now.
+    pub fn check_ready(&self) -> Result<(), ApiError> {
+        let snapshot = self.node.get_snapshot();
+        let health = snapshot.get_health();
+        health
+            .problem
+            .as_ref()
+            .map_or(Ok(()), |problem| Err(ApiError::from_problem(ErrorCode::Unavailable, problem)))
+    }
+
+    /// Returns an estimate of the group's height, if the replica is caught up.
+    pub fn get_complete_height(&self) -> Result<u64, ApiError> {
+        let snapshot = self.node.get_snapshot();
+        snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot))
+    }
+
+    /// Returns once `height` is delivered and certified, or after [`CERTIFICATE_TIMEOUT`].
+    pub async fn wait_for_head(&self, height: u64) {
+        let mut head = self.head.subscribe();
+        let _ = tokio::time::timeout(CERTIFICATE_TIMEOUT, head.wait_for(|head| head.height >= height)).await;
+    }
+
+    /// Returns a certified height that covers every receipt that any replica had issued before this call.
+    pub async fn wait_for_complete_log(&self) -> Result<u64, ApiError> {
+        self.wait_for_barrier(|snapshot| snapshot.get_complete_height().is_some()).await
+    }
+
+    /// Like [`Self::wait_for_complete_log`], and also waits until the service has applied that height.
+    pub async fn wait_for_current_state(&self) -> Result<u64, ApiError> {
+        let height = self.wait_for_complete_log().await?;
+        let gateway = self.node.get_snapshot().service.gateway.clone();
+        if let Some(gateway) = gateway {
+            gateway.wait_for_height(height).await?;
+        }
+        Ok(height)
+    }
+
+    /// Succeeds once the snapshot has epoch `number`, or every epoch that had started before this call. Unlike other
+    /// negative answers, this needs no old history, and works during a drain.
+    pub async fn wait_for_epoch_if_started(&self, number: u64) -> Result<(), ApiError> {
+        let has_epoch = || self.node.get_snapshot().epochs.get_newest().epoch.number >= number;
+        let is_eligible =
+            |snapshot: &NodeSnapshot| snapshot.status.role == Role::Voter && snapshot.is_delivering();
+        if !has_epoch()
+            && let Err(error) = self.wait_for_barrier(is_eligible).await
+            && !has_epoch()
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    async fn wait_for_barrier(&self, is_eligible: fn(&NodeSnapshot) -> bool) -> Result<u64, ApiError> {
+        let wait_for_refusal = async {
+            let (started_at, timeout_ms) = (Instant::now(), self.submit_timeout_ms);
+            while started_at.elapsed() < Duration::from_millis(timeout_ms) {
+                if let Some(snapshot) =
+                    Some(self.node.get_snapshot()).filter(|snapshot| !is_eligible(snapshot))
+                {
+                    return ApiError::from_unready_snapshot(&snapshot);
+                }
+                tokio::time::sleep(STATUS_CHECK_INTERVAL).await;
+            }
+            let message = format!(
+                "the group has not confirmed the replica's log within submit_timeout_ms = {timeout_ms}"
+            );
+            ApiError::new(ErrorCode::Unavailable, message)
+        };
+        let wait_for_block = async {
+            let (token, mut barriers) = (self.node.request_barrier(), self.passed_barrier.subscribe());
+            let height = barriers
+                .wait_for(|passed| passed.token >= token)
+                .await
+                .expect("`self` owns the sender")
+                .height;
+            self.head
+                .subscribe()
+                .wait_for(|head| head.height >= height)
+                .await
+                .expect("`self` owns the sender");
+            height
+        };
+        tokio::select! {
+            biased;
+            error = wait_for_refusal => Err(error),
+            height = wait_for_block => Ok(height),
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The document of `GET /v1/status`.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use stockade_accountability::{ComplaintTally, MemberStatus, SanctionSummary};
+use stockade_proto::ErrorCode;
+use stockade_replica::ReplicaStatus;
+use stockade_storage::Reader;
+use stockade_transport::PeerStats;
+use stockade_types::{Digest, ReplicaId, Thresholds};
+use tokio::sync::watch;
+
+use crate::{
+    NodeConfig,
+    api::{
+        limits::{Quotas, TlsContext},
+        operations::log_progress::LogProgress,
+    },
+    health::Health,
+};
+
+/// The transport's counters of one peer, in `GET /v1/status`.
+#[derive(Serialize)]
+pub struct LinkStatus {
+    replica: ReplicaId,
+    sent_bytes: u64,
+    received_bytes: u64,
+    quota_drop_count: u64,
+    read_pause_count: u64,
+    send_count: u64,
+    incompatible_wire_version: Option<u32>,
+    is_address_unreachable: bool,
+}
+
+impl LinkStatus {
+    pub fn from_stats(&(replica, stats): &(ReplicaId, PeerStats)) -> Self {
+        let PeerStats { sent_bytes, received_bytes, quota_drops, read_pauses, .. } = stats;
+        Self {
+            replica,
+            sent_bytes,
+            received_bytes,
+            quota_drop_count: quota_drops,
+            read_pause_count: read_pauses,
+            send_count: stats.send_count,
+            incompatible_wire_version: stats.incompatible_wire_version,
+            is_address_unreachable: stats.is_address_unreachable,
+        }
+    }
+}
+
+/// The part of the configuration that the status document shows.
+#[derive(Clone, Copy, Serialize)]
+pub struct Settings {
+    peer_bytes_per_s: u64,
+    pub retention_s: Option<u64>,
+    /// `None` for the default.
+    snapshot_interval_blocks: Option<u64>,
+}
+
+impl Settings {
+    pub fn from_config(config: &NodeConfig) -> Self {
+        Self {
+            peer_bytes_per_s: config.peer_bytes_per_s,
+            retention_s: config.snapshots.retention_s,
+            snapshot_interval_blocks: config.snapshots.interval_blocks,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct StatusDocument {
+    #[serde(flatten)]
+    pub status: ReplicaStatus,
+    #[serde(flatten)]
+    pub health: Health,
+    /// Whether the replica has fresh evidence that its log is complete.
+    pub is_caught_up: bool,
+    #[serde(flatten)]
+    pub service: crate::ServiceStatus,
+    has_service: bool,
+    #[serde(flatten)]
+    pub settings: Settings,
+    pub certificate_expires_at_ms: Option<u64>,
+    pub group_id: Digest,
+    pub group_name: String,
+    /// Of the newest known epoch. Each recovery changes it.
+    pub signing_id: Digest,
+    pub members: Vec<MemberStatus>,
+    pub thresholds: Thresholds,
+    /// The first index that is not pruned.
+    pub first_index: u64,
+    pub disk_used_bytes: u64,
+    pub disk_free_bytes: u64,
+    pub is_space_low: bool,
+    pub damaged_block_count: usize,
+    /// Submissions that were refused as busy since the start.
+    busy_count: u64,
+    pub version: &'static str,
+    /// The members whose votes arrive.
+    voters: Vec<ReplicaId>,
+    pub complaints: Vec<ComplaintTally>,
+    sanctions: Vec<SanctionSummary>,
+    links: Vec<LinkStatus>,
+}
+
+/// What the status document, the metrics and the samples are read from.
+pub struct StatusSource {
+    pub settings: Settings,
+    pub tls: Option<watch::Receiver<Arc<TlsContext>>>,
+    pub progress: Arc<LogProgress>,
+    pub reader: Reader,
+    pub quotas: Arc<Quotas>,
+}
+
+impl StatusSource {
+    pub fn build_status(&self) -> StatusDocument {
+        let (snapshot, reader) = (self.progress.get_snapshot(), &self.reader);
+        let (mut status, membership, disk) =
+            (snapshot.status.clone(), snapshot.epochs.get_newest(), reader.get_disk_usage());
+        // The snapshot is older than the receipts that clients may hold.
+        if let Some(summary) =
+            self.progress.get_delivered_summary().filter(|summary| summary.height > status.height)
+        {
+            (status.height, status.message_count) = (summary.height, summary.get_end_index());
+            status.block_timestamp_ms = summary.timestamp_ms;
+            status.certified_height = status.certified_height.max(summary.height);
+        }
+        let health = snapshot.get_health().into_owned();
+        status.is_ready = health.problem.is_none();
+        StatusDocument {
+            voters: status.list_voters().collect(),
+            complaints: snapshot.governance.list_complaint_tallies(),
+            sanctions: snapshot.governance.list_sanctions(),
+            links: snapshot.links.iter().map(LinkStatus::from_stats).collect(),
+            settings: self.settings,
+            health,
+            is_caught_up: snapshot.get_complete_height().is_some(),
+            has_service: snapshot.service.is_service_current.is_some(),
+            certificate_expires_at_ms: self.tls.as_ref().map(|tls| tls.borrow().expires_at_ms),
+            status,
+            group_id: snapshot.epochs.get_group_id(),
+            group_name: membership.epoch.name.clone(),
+            signing_id: membership.signing_id,
+            members: snapshot.governance.get_member_states(),
+            thresholds: membership.thresholds,
+            first_index: reader.get_first_index(),
+            disk_used_bytes: disk.used_bytes,
+            disk_free_bytes: disk.free_bytes,
+            is_space_low: snapshot.is_space_low,
+            service: snapshot.service.clone(),
+            busy_count: self.quotas.refusals.get_count(ErrorCode::Busy),
+            damaged_block_count: snapshot.damaged_block_count,
+            version: crate::VERSION,
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! Reads of the stored log. They need no submission path.
+
+mod history;
+mod read_pool;
+mod requests;
+
+pub use history::{
+    EncodedProof, Evidence, History, Location, MAX_PAGE_BYTES, Section, choose_page_bytes, create_receipt,
+    withhold_pruned,
+};
+pub use requests::{Lookup, PendingMessages, Reads};

@@ -1,0 +1,70 @@
+//! The calls that reach the attached service: a message's result, and queries.
+//!
+//! Invariant: a query reads a state that includes every block that the group had saved when it arrived.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_proto::ErrorCode;
+
+use super::log_progress::LogProgress;
+use crate::{
+    api::limits::{ApiError, ClientQuota, QUERY_CHARGE_BYTES},
+    service::{ServiceAnswer, ServiceCallError, ServiceGateway},
+};
+
+/// How long a query waits for the client's earlier ones. One read barrier releases many queries at once.
+const QUERY_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl From<ServiceCallError> for ApiError {
+    fn from(error: ServiceCallError) -> Self {
+        let code = match error {
+            ServiceCallError::Unavailable(_) => ErrorCode::Unavailable,
+            ServiceCallError::Unsupported(_) => ErrorCode::NotFound,
+            ServiceCallError::ResultDropped { .. } => ErrorCode::Pruned,
+            ServiceCallError::TooLarge { .. } => ErrorCode::TooLarge,
+            ServiceCallError::QueueFull { .. } | ServiceCallError::HeightPassed { .. } => ErrorCode::Busy,
+            ServiceCallError::InvalidQuery(_) => ErrorCode::Invalid,
+        };
+        Self::new(code, error)
+    }
+}
+
+pub struct ServiceCalls {
+    pub progress: Arc<LogProgress>,
+    pub client_max_in_flight_bytes: usize,
+}
+
+impl ServiceCalls {
+    fn get_gateway(&self) -> Result<ServiceGateway, ApiError> {
+        let gateway = self.progress.get_snapshot().service.gateway.clone();
+        gateway.ok_or_else(|| {
+            // A replica that is starting has not published its service yet.
+            let create_error = || ApiError::new(ErrorCode::NotFound, "the replica has no service");
+            self.progress.check_ready().err().unwrap_or_else(create_error)
+        })
+    }
+
+    pub async fn wait_for_result(&self, client: &ClientQuota, index: u64) -> Result<ServiceAnswer, ApiError> {
+        let answer = self.get_gateway()?.wait_for_result(index).await?;
+        client.unsent_bytes.check_room(0, 100).map(|()| answer)
+    }
+
+    pub async fn query_service(
+        &self,
+        client: &Arc<ClientQuota>,
+        query: Bytes,
+        min_height: u64,
+    ) -> Result<ServiceAnswer, ApiError> {
+        let gateway = self.get_gateway()?;
+        let complete_height = self.progress.wait_for_complete_log().await?;
+        let _permit = tokio::time::timeout(QUERY_PERMIT_TIMEOUT, client.queries.acquire())
+            .await
+            .map_err(|_| ApiError::at_limit("client_max_in_flight_bytes", self.client_max_in_flight_bytes))?;
+        let _charge = client.in_flight_bytes.try_charge(QUERY_CHARGE_BYTES)?;
+        let log_height = complete_height.max(self.progress.get_delivered_height());
+        let answer = gateway.query_state(query, min_height.max(log_height), min_height >= log_height).await?;
+        client.unsent_bytes.check_shared_room(answer.result.len())?;
+        client.unsent_bytes.check_room(0, 100).map(|()| answer)
+    }
+}

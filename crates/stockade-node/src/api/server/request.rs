@@ -1,0 +1,130 @@
+//! Admits each request, and passes it to the gRPC or the JSON handler.
+//!
+//! Invariant: a request is charged to its client before its handler starts.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, future::Either};
+use hyper::{
+    HeaderMap, Request, Response, Version,
+    body::Incoming,
+    header::{CONTENT_TYPE, EXPECT, HeaderName, HeaderValue},
+    http::request::Parts,
+};
+use stockade_proto::{ErrorCode, GROUP_ID_HEADER};
+use stockade_types::Digest;
+
+use super::browser::check_browser_request;
+use crate::api::{
+    grpc::{self, GrpcRouter},
+    json,
+    limits::{ActiveRequest, ApiError, Connection, REQUEST_OVERHEAD_BYTES, RequestBody, ResponseBody},
+    operations::{Api, parse_value},
+};
+
+/// Returns the part of a request head that handlers read, and its size. The original can pin many read buffers.
+fn copy_head(head: &Parts) -> (Parts, usize) {
+    let (mut copy, ()) = Request::new(()).into_parts();
+    let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
+    copy.method = head.method.clone();
+    copy.version = head.version;
+    copy.uri = target.parse().unwrap_or_default();
+    let mut size_bytes = target.len() + head.method.as_str().len();
+    for name in [EXPECT, HeaderName::from_static("grpc-encoding")] {
+        if let Some(value) =
+            head.headers.get(&name).and_then(|value| HeaderValue::from_bytes(value.as_bytes()).ok())
+        {
+            size_bytes += value.len();
+            copy.headers.insert(name, value);
+        }
+    }
+    (copy, size_bytes)
+}
+
+pub struct Router {
+    api: Arc<Api>,
+    grpc: GrpcRouter,
+}
+
+impl Router {
+    pub fn new(api: Arc<Api>) -> Arc<Self> {
+        Arc::new(Self { grpc: GrpcRouter::new(api.clone()), api })
+    }
+
+    /// Admits or refuses the request before it returns, so that a refused request holds only its response.
+    pub fn handle_request(
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Response<ResponseBody>> + use<> {
+        let (head, body) = request.into_parts();
+        let content_type = head.headers.get(CONTENT_TYPE);
+        let is_grpc = content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
+        let (client, role) = (connection.client.clone(), connection.role);
+        let admission = (connection.refusal.clone().map_or(Ok(()), Err))
+            .and_then(|()| self.check_group_header(&head.headers))
+            .and_then(|()| check_browser_request(&self.api, &head))
+            .and_then(|()| match is_grpc {
+                // HTTP/1 reveals a closed connection only at a write, which a streaming call may never make.
+                true if head.version != Version::HTTP_2 => Err(ApiError::invalid("gRPC needs HTTP/2")),
+                true => self.api.check_access(role, grpc::get_required_role(head.uri.path())),
+                false => Ok(()),
+            })
+            .and_then(|()| {
+                let (copy, copied_bytes) = copy_head(&head);
+                let buffer_bytes = grpc::get_library_buffer_bytes(head.uri.path());
+                Ok((
+                    copy,
+                    client
+                        .in_flight_bytes
+                        .try_charge(REQUEST_OVERHEAD_BYTES + copied_bytes + buffer_bytes)?,
+                ))
+            });
+        let timeout = Duration::from_millis(self.api.config.request_timeout_ms);
+        let (head, charge) = match admission {
+            Ok(admitted) => admitted,
+            Err(error) => {
+                let response = match is_grpc {
+                    true => tonic::Status::from(error).into_http(),
+                    false => json::refuse_request(&self.api, &head, error),
+                };
+                let request = ActiveRequest::start_request(connection.clone(), None, false);
+                let response = response.map(|body| ResponseBody::new(body, request));
+                if head.version == Version::HTTP_2 {
+                    return Either::Left(ready(response));
+                }
+                return Either::Right(
+                    async move {
+                        json::discard_body(&head, body).await;
+                        response
+                    }
+                    .boxed(),
+                );
+            }
+        };
+        let is_bidirectional = is_grpc && grpc::is_bidirectional(head.uri.path());
+        let active_request = ActiveRequest::start_request(connection.clone(), Some(charge), is_bidirectional);
+        let (router, request) =
+            (self.clone(), Request::from_parts(head, RequestBody::new(body, &client, timeout)));
+        let handle_request = async move {
+            let response = match is_grpc {
+                true => router.grpc.handle_request(client, request).await,
+                false => json::handle_request(&router.api, &client, role, request).await,
+            };
+            response.map(|body| ResponseBody::new(body, active_request))
+        };
+        Either::Right(handle_request.boxed())
+    }
+
+    fn check_group_header(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let Some(value) = headers.get(GROUP_ID_HEADER) else { return Ok(()) };
+        let expected: Digest = parse_value(GROUP_ID_HEADER, &String::from_utf8_lossy(value.as_bytes()))?;
+        let actual = self.api.group_id;
+        if expected != actual {
+            let message =
+                format!("the request is for group {expected}, but this replica serves group {actual}");
+            return Err(ApiError::new(ErrorCode::GroupMismatch, message));
+        }
+        Ok(())
+    }
+}
