@@ -58,6 +58,10 @@ pub struct Position {
     pub processing_delay_ms: u8,
     /// The shortest block interval that the sender's host sustains.
     pub requested_pace_ms: u8,
+    /// The other members whose votes do not arrive at the sender.
+    pub missing_voters: MemberSet,
+    /// The sender admits nothing because its service is not current.
+    pub has_service_outage: bool,
     /// The newest recovery that the sender knows. Members that differ in it exchange only epoch proofs.
     pub last_recovery: Option<RecoveryId>,
 }

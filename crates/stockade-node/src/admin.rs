@@ -18,12 +18,11 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use stockade_replica::{PeerStatus, ReplicaStatus};
-use stockade_types::{Epoch, MemberSet, ReplicaId};
+use stockade_types::Epoch;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
 use crate::{
-    NodeHandle, NodeSnapshot,
+    DrainReport, NodeHandle,
     driver::{Notification, Notifier},
 };
 
@@ -48,102 +47,6 @@ pub enum AdminRequest {
     /// The reply is the newest [`Epoch`] that the replica knows.
     #[serde(rename = "v1/get_epoch")]
     GetEpoch,
-}
-
-/// The reply to every request about a drain. It shows the effect of a request only once the event loop has taken it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DrainReport {
-    pub replica: ReplicaId,
-    pub is_draining: bool,
-    pub leader: ReplicaId,
-    /// Charged bytes that the replica admitted and that are not ordered yet.
-    pub unordered_bytes: u64,
-    /// Votes beyond the quorum that remain without this replica. Negative if the group needs its vote.
-    pub spare_vote_count: i64,
-    /// The other members that are not voting, lack retained history, are draining, or have violated the protocol.
-    pub uncounted_members: Vec<ReplicaId>,
-    /// Height of this replica's newest delivered block.
-    #[serde(default)]
-    pub height: u64,
-    /// Each counted member, with its [`Self::get_evidence_height`]. That is 0 unless the member has said that it has
-    /// links to a quorum of the counted ones, and a current service.
-    #[serde(default)]
-    pub counted_heights: Vec<(ReplicaId, u64)>,
-    /// How many counted members have said that they lack links or their service.
-    #[serde(default)]
-    pub unavailable_count: i64,
-    /// The other members that are draining.
-    #[serde(default)]
-    pub draining_members: Vec<ReplicaId>,
-    /// The linked members that claim to store this replica's oldest block and every later one that another member has
-    /// pruned. Empty if this replica has `retention_s`.
-    #[serde(default)]
-    pub archive_members: Vec<ReplicaId>,
-    /// Whether this replica has no `retention_s`, and `archive_members` is empty. `drain` also sets it if it counts none of them.
-    #[serde(default)]
-    pub is_only_archive: bool,
-}
-
-impl DrainReport {
-    /// Returns whether an operation may rely on `peer` for a quorum.
-    pub fn is_counted(peer: &PeerStatus) -> bool {
-        peer.is_voting() && peer.has_retained_history && !peer.is_draining && !peer.has_violated_protocol
-    }
-
-    /// Returns the height at which `peer` has both voted and sent its newest status. A member whose disk hangs still
-    /// delivers blocks, so its status alone does not show that it votes.
-    pub fn get_evidence_height(status: &ReplicaStatus, peer: &PeerStatus) -> u64 {
-        peer.height.min(status.height.saturating_sub(peer.vote_lag_blocks))
-    }
-
-    fn from_snapshot(snapshot: &NodeSnapshot) -> Self {
-        let (status, is_fresh) = (&snapshot.status, snapshot.is_fresh());
-        let (counted, uncounted): (Vec<_>, Vec<_>) =
-            status.peers.iter().partition(|peer| is_fresh && Self::is_counted(peer));
-        let counted_members: MemberSet = counted.iter().map(|peer| peer.replica).collect();
-        let quorum = snapshot.epochs.get_newest().thresholds.quorum;
-        // Stopping a replica whose own service is down loses no entry replica.
-        let has_own_outage = snapshot.service.is_service_current == Some(false);
-        let is_available = |peer: &PeerStatus| {
-            peer.availability.is_some_and(|claim| {
-                let reached_count = (claim.heard_members.with(peer.replica) & counted_members).len();
-                reached_count >= quorum.min(counted_members.len())
-                    && (has_own_outage || !claim.has_service_outage)
-            })
-        };
-        // A learner gets neither votes nor claims, and the members do not depend on it.
-        let is_member = snapshot.epochs.get_newest().members.contains(status.replica);
-        let get_height = |peer: &PeerStatus| match (is_member, is_available(peer)) {
-            (false, _) => peer.height,
-            (true, true) => Self::get_evidence_height(status, peer),
-            (true, false) => 0,
-        };
-        Self {
-            replica: status.replica,
-            is_draining: status.is_draining,
-            leader: status.leader,
-            unordered_bytes: status.unordered_bytes,
-            spare_vote_count: counted.len() as i64 - quorum as i64,
-            uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
-            height: status.height,
-            archive_members: snapshot.service.archive_peers.unwrap_or(MemberSet::EMPTY).iter().collect(),
-            is_only_archive: snapshot.service.archive_peers == Some(MemberSet::EMPTY),
-            counted_heights: counted.iter().map(|peer| (peer.replica, get_height(peer))).collect(),
-            unavailable_count: counted
-                .iter()
-                .filter(|peer| peer.availability.is_some() && !is_available(peer))
-                .count() as i64,
-            draining_members: uncounted
-                .iter()
-                .filter(|peer| peer.is_draining && !peer.is_silent())
-                .map(|peer| peer.replica)
-                .collect(),
-        }
-    }
-
-    pub fn is_drained(&self) -> bool {
-        self.is_draining && self.leader != self.replica && self.unordered_bytes == 0
-    }
 }
 
 /// Calls `use_path` with a short alias of `path`, since a socket address holds only 107 bytes.

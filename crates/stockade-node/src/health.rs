@@ -182,8 +182,20 @@ fn describe_missing_votes(snapshot: &NodeSnapshot) -> Option<String> {
     Some(text)
 }
 
+/// Returns `None` if the voters receive each other's votes.
+fn describe_missing_links(snapshot: &NodeSnapshot) -> Option<String> {
+    let (status, quorum) = (&snapshot.status, snapshot.epochs.get_newest().thresholds.quorum);
+    let partly_linked = status.build_vote_graph().select_partly_linked(status.list_voters().collect());
+    (!partly_linked.is_empty()).then(|| {
+        let (members, spare_vote_count) =
+            (list_members(partly_linked.iter()), status.count_spare_votes(quorum));
+        format!("some votes that arrive here do not arrive at {members} (spare votes: {spare_vote_count})")
+    })
+}
+
 fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
     let mut warnings = Vec::from_iter(describe_missing_votes(snapshot));
+    warnings.extend(describe_missing_links(snapshot));
     warnings.extend(snapshot.governance.list_rejoin_refusals().iter().map(ToString::to_string));
     let members = snapshot.governance.get_member_states();
     for (state, name) in [(MemberState::Demoted, "demoted"), (MemberState::Disconnected, "disconnected")] {

@@ -45,7 +45,6 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod availability;
 mod cadence;
 mod checkpoint;
 mod conduct;
@@ -70,6 +69,8 @@ mod status;
 mod status_sender;
 mod table_demand;
 mod tuning;
+mod vote_graph;
+mod vote_monitor;
 pub mod wire;
 
 pub use checkpoint::{StartError, write_replica_state};
@@ -78,3 +79,4 @@ pub use protocol::*;
 pub use replica::Replica;
 pub use status::*;
 pub use stockade_sync::*;
+pub use vote_graph::VoteGraph;

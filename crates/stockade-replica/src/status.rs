@@ -1,7 +1,9 @@
 //! A replica's view of itself and its peers, for the API, metrics and diagnosis.
 
 use serde::{Deserialize, Serialize};
-use stockade_types::ReplicaId;
+use stockade_types::{MemberSet, ReplicaId};
+
+use crate::VoteGraph;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -89,9 +91,12 @@ pub struct PeerStatus {
     /// The peer's own claim, like `is_draining`.
     pub is_voter: bool,
     pub is_draining: bool,
-    /// Known only while this replica drains.
-    #[serde(skip)]
-    pub availability: Option<crate::wire::Availability>,
+    /// The peer's own claim that its service is not current.
+    #[serde(default)]
+    pub has_service_outage: bool,
+    /// The members whose votes do not arrive at the peer, by its own claim.
+    #[serde(default)]
+    pub missing_voters: Vec<ReplicaId>,
     /// The peer's own claim that it holds all blocks that the group retains.
     #[serde(default = "get_true")]
     pub has_retained_history: bool,
@@ -107,6 +112,9 @@ pub struct PeerStatus {
     pub height: u64,
     /// Delivered blocks since the newest block for which the peer's commit vote arrived.
     pub vote_lag_blocks: u64,
+    /// Whether the peer's votes arrive for fewer than about a third of the recent blocks.
+    #[serde(default)]
+    pub is_skipping_votes: bool,
     /// Frames dropped because they were beyond credit, unrequested or malformed.
     pub rejected_frame_count: u64,
     pub request_count: u64,
@@ -131,7 +139,10 @@ impl PeerStatus {
 
     /// Returns whether the peer's votes currently arrive.
     pub fn is_voting(&self) -> bool {
-        !self.is_silent() && self.is_voter && self.vote_lag_blocks <= MAX_VOTE_LAG_BLOCKS
+        !self.is_silent()
+            && self.is_voter
+            && !self.is_skipping_votes
+            && self.vote_lag_blocks <= MAX_VOTE_LAG_BLOCKS
     }
 }
 
@@ -140,5 +151,17 @@ impl ReplicaStatus {
     pub fn list_voters(&self) -> impl Iterator<Item = ReplicaId> {
         let peers = self.peers.iter().filter(|peer| peer.is_voting()).map(|peer| peer.replica);
         peers.chain((self.role == Role::Voter).then_some(self.replica))
+    }
+
+    /// Returns who receives whose votes, according to this replica and the claims of its peers.
+    pub fn build_vote_graph(&self) -> VoteGraph {
+        let own_claim = self.peers.iter().filter(|peer| !peer.is_voting()).map(|peer| peer.replica).collect();
+        let claims = self.peers.iter().map(|peer| (peer.replica, peer.missing_voters.clone()));
+        claims.chain([(self.replica, own_claim)]).collect()
+    }
+
+    /// Returns how many more members can stop. It relies only on the members whose votes arrive here.
+    pub fn count_spare_votes(&self, quorum: usize) -> i64 {
+        self.build_vote_graph().count_spare_votes(self.list_voters().collect::<MemberSet>(), quorum)
     }
 }

@@ -12,8 +12,6 @@ use stockade_types::{
     BatchStatement, Certificate, CommitStatement, Digest, PrepareStatement, ReplicaId, Signature,
 };
 
-pub use crate::availability::Availability;
-
 pub type Frame = stockade_gossip::Frame<Control, Artifact>;
 pub(crate) type Gossip = stockade_gossip::Gossip<Artifact>;
 
@@ -93,8 +91,6 @@ pub enum Control {
     Sync(SyncFrame),
     /// The certificate of the block that closed the sender's previous epoch.
     Closing(Arc<Certificate>),
-    /// Sent to a member that is draining.
-    Availability(Availability),
 }
 
 #[cfg(test)]
@@ -111,7 +107,7 @@ mod tests {
     /// Members with equal versions blame each other for a frame that does not decode.
     #[test]
     fn status_size_changes_only_with_the_wire_version() {
-        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (4, 125));
+        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (4, 142));
     }
 
     #[test]

@@ -67,21 +67,8 @@ struct DrainResult {
     is_safe_to_stop: bool,
 }
 
-/// Stops counting the members whose newest status may precede the drain that began at `drain_height`.
-fn discount_stale_members(report: &mut DrainReport, drain_height: u64) {
-    for (member, _) in report.counted_heights.extract_if(.., |(_, height)| *height <= drain_height) {
-        report.spare_vote_count -= 1;
-        report.uncounted_members.push(member);
-    }
-    report.uncounted_members.sort_unstable();
-}
-
-/// Returns whether one of `archive_members` is counted and available.
 fn has_counted_archive(report: &DrainReport) -> bool {
-    report
-        .counted_heights
-        .iter()
-        .any(|(member, height)| *height > 0 && report.archive_members.contains(member))
+    report.archive_members.iter().any(|&member| report.get_counted_members().contains(member))
 }
 
 /// If the group's newest epoch does not list `public_key`, fills in `report` from the members' APIs, and returns
@@ -145,6 +132,8 @@ fn list_obstacles(
     dependent_archives: Option<&[ReplicaId]>,
 ) -> Vec<String> {
     let DrainReport { replica, leader, unordered_bytes, spare_vote_count, .. } = *report;
+    let partly_linked = report.missing_voters.select_partly_linked(report.get_counted_members());
+    let unusable_members = partly_linked | report.uncounted_members.iter().copied().collect();
     let obstacles = [
         (!report.is_draining).then(|| "it is not draining".into()),
         // The successor of a replaced host has the same id, and may lead.
@@ -161,7 +150,7 @@ fn list_obstacles(
             format!(
                 "spare votes without it would be {spare_vote_count}, below --min-spare-votes {min_spare_votes} (members \
                  that are not voting, catching up, draining or hostile, or that lack links or their service: {})",
-                format_ids(&report.uncounted_members)
+                format_ids(&unusable_members.iter().collect::<Vec<_>>())
             )
         }),
     ];
@@ -226,7 +215,7 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         is_unlinked = !undo && report.counted_heights.is_empty() && report.draining_members.is_empty();
         // Of simultaneous drains that leave too few votes, the one with the lowest id goes first.
         let must_yield = is_own_drain
-            && (is_yielding || report.spare_vote_count - report.unavailable_count < min_spare_votes.into())
+            && (is_yielding || report.spare_vote_count < min_spare_votes.into())
             && report.draining_members.iter().any(|&member| member < report.replica);
         // A new drain begins only after the previous one was seen to end, or it could take that one's height.
         if must_yield != is_yielding && must_yield == report.is_draining {
@@ -238,7 +227,7 @@ fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> 
         drain_height = report.is_draining.then(|| drain_height.unwrap_or(report.height));
         let has_archive_candidate = has_counted_archive(&report);
         if let Some(drain_height) = drain_height {
-            discount_stale_members(&mut report, drain_height);
+            report.discount_stale_members(drain_height);
             report.is_only_archive |= !report.archive_members.is_empty() && !has_counted_archive(&report);
         }
         // The other archive's status may arrive after those of a quorum.

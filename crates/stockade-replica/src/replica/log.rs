@@ -25,6 +25,7 @@ use crate::{
     statements::StatementTable,
     status_sender::StatusSender,
     tuning::*,
+    vote_monitor::VoteMonitor,
     wire::{Artifact, Control, Gossip},
 };
 
@@ -81,7 +82,9 @@ impl Replica {
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),
-            availability: Default::default(),
+            vote_monitor: VoteMonitor::new(),
+            missing_voters: MemberSet::EMPTY,
+            has_service_outage: false,
             skipped_members: SkippedMembers::new(),
             statements: StatementTable::new(),
             conduct: Conduct::new(),

@@ -20,12 +20,11 @@ use stockade_consensus::{
 use stockade_gossip::{FetchSpec, LaneCollector, Transmit, Urgency};
 use stockade_sync::CatchUp;
 use stockade_types::{
-    Channel, Instant, LaneId, LogRecord, Message, Now, Proof, Reason, Record, ReplicaId, encode,
+    Channel, Instant, LaneId, LogRecord, MemberSet, Message, Now, Proof, Reason, Record, ReplicaId, encode,
 };
 
 use crate::{
     Admission, Input, Output, Protocol, RecordRejection, ReplicaStatus, Role, UnreadyCause,
-    availability::AvailabilityExchange,
     conduct::Conduct,
     durability::{Durability, Effect, Synced},
     group::Group,
@@ -41,6 +40,7 @@ use crate::{
     statements::StatementTable,
     status_sender::{StatusContent, StatusSender},
     tuning::*,
+    vote_monitor::VoteMonitor,
     wire::{Artifact, Control, Gossip},
 };
 
@@ -69,7 +69,10 @@ pub struct Replica {
     join_sender: JoinSender,
     readiness: Readiness,
     read_barrier: ReadBarrier,
-    availability: AvailabilityExchange,
+    vote_monitor: VoteMonitor,
+    /// See [`Position::missing_voters`]. Updated at each tick.
+    missing_voters: MemberSet,
+    has_service_outage: bool,
     skipped_members: SkippedMembers,
     statements: StatementTable,
     conduct: Conduct,
@@ -169,6 +172,7 @@ impl Replica {
         self.gossip
             .set_lagging(self.skipped_members.update_members(&self.group, self.orderer.get_final_height()));
         self.watch_leader();
+        self.watch_votes();
         // What a replica misses while it suspects the leader may be the leader's doing.
         let can_observe = self.get_unready_cause(now).is_none()
             && !self.readiness.may_be_skipped(now.instant)
@@ -182,6 +186,14 @@ impl Replica {
             self.collector.clear_lanes();
         }
         self.reporter.set_spacing(self.group.timing.round_trip.max(MIN_RECORD_SPACING).as_millis() as u64);
+    }
+
+    fn watch_votes(&mut self) {
+        let now = self.group.now;
+        let is_live = matches!(self.get_unready_cause(now), None | Some(UnreadyCause::Draining));
+        self.vote_monitor.record_final_height(now.instant, self.orderer.get_final_height(), is_live);
+        let missing_voters = self.build_peer_statuses(now).filter(|peer| !peer.is_voting());
+        self.missing_voters = missing_voters.map(|peer| peer.replica).collect();
     }
 
     /// Owners may reach the next view or epoch, and send their batches, just before its leader does.
@@ -572,6 +584,8 @@ impl Replica {
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
             suspicion_kind: suspicion.get_kind(),
+            missing_voters: self.missing_voters,
+            has_service_outage: self.has_service_outage,
             last_recovery: self.get_last_recovery(),
             ..group.timing.to_position()
         };
@@ -647,7 +661,7 @@ impl Protocol for Replica {
                     self.reporter.report_misbehavior(observed_at, member, Reason::InadmissibleMessages);
                 }
             }
-            Input::ServiceOutage(has_outage) => self.availability.has_service_outage = has_outage,
+            Input::ServiceOutage(has_outage) => self.has_service_outage = has_outage,
             Input::ReadBarrier { token } => self.read_barrier.record_request(token),
             Input::Drain(is_draining) => self.group.is_draining = is_draining,
             Input::SpaceLow(is_space_low) => {
@@ -716,11 +730,6 @@ impl Protocol for Replica {
             .then(|| self.own_lanes.send_batches(&self.group.to_context(), &self.orderer, &mut self.gossip))
             .flatten();
         self.send_statuses();
-        if let Some((claim, peers)) = self.availability.take_due_claim(&self.group) {
-            peers
-                .iter()
-                .for_each(|peer| self.send_control(peer, Channel::Datagram, &Control::Availability(claim)));
-        }
         self.group.request_wake_up(resend_deadline);
         self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
     }

@@ -5,11 +5,15 @@
 
 mod doctor;
 mod fillers;
+mod findings;
+mod group;
 mod host_size;
 mod leader_order;
 mod peers;
+mod progress;
 #[cfg(test)]
 pub mod tests;
+mod text;
 mod verdict;
 
 use std::{collections::BTreeMap, time::Duration};

@@ -5,7 +5,8 @@ use stockade_types::{ReplicaId, testing::TestGroup};
 
 use super::{
     Verdict, Views,
-    doctor::{Diagnosis, Symptom, diagnose_group},
+    findings::Symptom,
+    group::{Diagnosis, diagnose_group},
     leader_order::{LeaderEstimate, rank_leaders},
     peers::build_row,
 };
@@ -79,11 +80,11 @@ fn f_lying_members_cannot_frame_another() {
         }
     });
     let diagnosis = diagnose_views(&views);
-    assert_eq!((diagnosis.height, diagnosis.spare_vote_count), (Some(20), Some(2)));
+    assert_eq!((diagnosis.progress.height, diagnosis.progress.spare_vote_count), (Some(20), Some(2)));
     assert!(
         diagnosis.likely_attackers.is_empty()
             && diagnosis.disputes.is_empty()
-            && diagnosis.blockers.is_empty()
+            && diagnosis.progress.blockers.is_empty()
     );
     assert!(diagnosis.findings.iter().all(|finding| !finding.is_confirmed && finding.witnesses.len() == 2));
     assert!(!diagnosis.to_string().contains('\u{1b}'));
@@ -119,8 +120,14 @@ fn names_the_missing_votes_although_one_member_claims_progress() {
         _ => (4..MEMBER_COUNT).for_each(|dead| view["peers"][dead]["is_connected"] = json!(false)),
     });
     let diagnosis = diagnose_views(&views);
-    assert_eq!((diagnosis.is_progressing, diagnosis.spare_vote_count), (false, Some(-1)));
-    assert_eq!(diagnosis.blockers, ["4 members vote, but a quorum is 5; votes are missing from 4, 5, 6"]);
+    assert_eq!(
+        (diagnosis.progress.is_progressing, diagnosis.progress.spare_vote_count),
+        (Some(false), Some(-1))
+    );
+    assert_eq!(
+        diagnosis.progress.blockers,
+        ["4 members vote, but a quorum is 5; votes are missing from 4, 5, 6"]
+    );
     assert!(diagnosis.likely_attackers.is_empty());
 }
 
@@ -130,7 +137,7 @@ fn full_disks_block_progress_once_more_than_f_members_report_them() {
         let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
             view["is_space_low"] = json!(observer < full_count)
         });
-        assert_eq!(diagnose_views(&views).blockers.len(), expected_blocker_count);
+        assert_eq!(diagnose_views(&views).progress.blockers.len(), expected_blocker_count);
     }
 }
 
@@ -147,7 +154,7 @@ fn names_an_outage_that_leaves_blocks_flowing() {
         let diagnosis = diagnose_views(&views);
         let text = diagnosis.to_string();
         assert_eq!(
-            (diagnosis.verdict, diagnosis.blockers.is_empty()),
+            (diagnosis.verdict, diagnosis.progress.blockers.is_empty()),
             (expected, unready_count < 5),
             "{text}"
         );
@@ -227,7 +234,7 @@ fn advises_a_recovery_only_if_too_many_members_must_rejoin() {
             (0..MEMBER_COUNT).for_each(|peer| view["peers"][peer]["is_voter"] = json!(false));
         });
         let diagnosis = diagnose_views(&views);
-        assert_eq!(diagnosis.blockers[0].contains("stockade recovery"), expected, "{diagnosis}");
+        assert_eq!(diagnosis.progress.blockers[0].contains("stockade recovery"), expected, "{diagnosis}");
         assert!(diagnosis.findings.is_empty(), "{diagnosis}");
     }
 }
@@ -276,4 +283,41 @@ fn hosts_that_lengthen_the_block_interval_are_too_small() {
         view["block_interval_ms"] = json!(120);
     });
     assert_eq!(diagnose_views(&views).small_hosts.len(), MEMBER_COUNT);
+}
+
+#[test]
+fn two_zones_without_a_link_have_no_spare_vote() {
+    let list_missing = |member: usize| {
+        [vec![5, 6], vec![], vec![0, 1]][usize::from(member > 1) + usize::from(member > 4)].clone()
+    };
+    let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+        for peer in 0..MEMBER_COUNT {
+            view["peers"][peer]["is_connected"] = json!(!list_missing(observer).contains(&peer));
+            view["peers"][peer]["missing_voters"] = json!(list_missing(peer));
+        }
+    });
+    let diagnosis = diagnose_views(&views);
+    assert_eq!((diagnosis.verdict, diagnosis.progress.spare_vote_count), (Verdict::Degraded, Some(0)));
+}
+
+#[test]
+fn missing_answers_show_neither_a_stall_nor_a_lost_quorum() {
+    let group = TestGroup::new(MEMBER_COUNT);
+    let healthy_views = create_views(0..MEMBER_COUNT, 20, |_, _| {});
+    // Of the three members that answer, one denies all progress and all votes.
+    let few_views = create_views(0..3, 20, |observer, view| {
+        if observer == 0 {
+            view["height"] = json!(10);
+            (0..MEMBER_COUNT).for_each(|peer| view["peers"][peer]["is_connected"] = json!(false));
+        }
+    });
+    for (before, after) in [(Views::new(), healthy_views), (create_views(0..3, 10, |_, _| {}), few_views)] {
+        let diagnosis = diagnose_group(group.epochs.get_newest(), &before, &after);
+        assert_eq!(
+            (diagnosis.verdict, diagnosis.progress.is_progressing),
+            (Verdict::Degraded, None),
+            "{diagnosis}"
+        );
+        assert!(diagnosis.progress.spare_vote_count.is_none_or(|count| count == 2), "{diagnosis}");
+    }
 }

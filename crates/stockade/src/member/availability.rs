@@ -20,8 +20,7 @@ use crate::diagnosis::format_ids;
 struct Observation {
     #[serde(flatten)]
     status: ReplicaStatus,
-    /// A replica of release 0.1.0 does not report it.
-    is_caught_up: Option<bool>,
+    is_caught_up: bool,
 }
 
 /// Repeats [`check_next_quorum`] with the status of `replica`, for up to [`PROPAGATION_TIMEOUT`].
@@ -201,7 +200,7 @@ fn check_next_quorum(
         })
     };
     let is_available = |member: &&Member| match member.replica == status.replica {
-        true => status.role == Role::Voter && !status.is_draining && *is_caught_up != Some(false),
+        true => status.role == Role::Voter && !status.is_draining && *is_caught_up,
         false => status.peers.iter().any(|peer| {
             peer.replica == member.replica
                 && DrainReport::get_evidence_height(status, peer) >= min_height
@@ -212,16 +211,19 @@ fn check_next_quorum(
     let (available, unavailable): (Vec<_>, Vec<_>) = unchanged.into_iter().partition(is_available);
     let format_members =
         |members: &[&Member]| format_ids(&members.iter().map(|member| member.replica).collect::<Vec<_>>());
+    let (graph, voters) =
+        (status.build_vote_graph(), available.iter().map(|member| member.replica).collect::<MemberSet>());
     ensure!(
-        available.len() + learners.len() >= next.thresholds.quorum,
+        graph.count_spare_votes(voters | learners, next.thresholds.quorum) >= 0,
         "the new epoch needs a quorum of {}, but only replicas {} are available for it (new or changed: {}; not \
-         voting, catching up or draining, as replica {} sees them: {}). The group would stop, and could not undo \
+         voting, catching up or draining, as replica {} sees them: {}; not receiving the votes of all available ones: {}). The group would stop, and could not undo \
          the change. Start the missing members, change fewer at once, or let new members sync first with --add-learner",
         next.thresholds.quorum,
         format_members(&available),
         format_members(&changed),
         status.replica,
         format_members(&unavailable),
+        format_ids(&graph.select_partly_linked(voters).iter().collect::<Vec<_>>()),
     );
     Ok(())
 }

@@ -1,0 +1,138 @@
+//! Combines two rounds of views into the diagnosis of one group.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use stockade_replica::Role;
+use stockade_types::{Membership, ReplicaId};
+
+use super::{
+    Causes, Verdict, View, Views, escape_text,
+    fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
+    findings::{Dispute, Finding, Sanction, Symptom, list_disputes, list_findings, list_sanctions},
+    host_size::{SmallHost, list_advice, list_small_hosts},
+    progress::Progress,
+};
+
+#[derive(Debug, Serialize)]
+pub(super) struct Diagnosis {
+    pub name: String,
+    pub verdict: Verdict,
+    /// Why members say that they cannot save a message.
+    pub causes: Causes,
+    pub epoch: u64,
+    pub member_count: usize,
+    pub quorum: usize,
+    pub complaint_threshold: usize,
+    #[serde(flatten)]
+    pub progress: Progress,
+    pub likely_attackers: Vec<ReplicaId>,
+    /// Members whose lanes use up the capacity, with filler or with their clients' load.
+    pub likely_fillers: Vec<ReplicaId>,
+    pub ordered_bytes_per_s: BTreeMap<ReplicaId, u64>,
+    /// What ready members say they refuse as busy, including retries.
+    pub busy_per_s: BTreeMap<ReplicaId, u64>,
+    pub capacity_bytes_per_s: u64,
+    /// Members whose event loops are rarely idle, by their own claim, and what to change.
+    pub small_hosts: Vec<SmallHost>,
+    pub sizing_advice: Vec<String>,
+    pub findings: Vec<Finding>,
+    pub sanctions: Vec<Sanction>,
+    pub disputes: Vec<Dispute>,
+    /// What members say about themselves, and why some gave no answer.
+    pub notes: BTreeMap<ReplicaId, String>,
+}
+
+fn describe_own_state(view: &View, group_height: u64) -> Option<String> {
+    let status = &view.status;
+    let is_new =
+        |warning: &&String| view.problem.as_ref().is_none_or(|problem| !problem.message.contains(*warning));
+    let warnings: Vec<_> = view.warnings.iter().filter(is_new).cloned().collect();
+    let notes = [
+        view.problem.as_ref().map(|problem| {
+            format!("is not ready ({}): {}", problem.cause.get_name(), escape_text(&problem.message))
+        }),
+        (status.role == Role::Recovering).then(|| "waits for a quorum to confirm its signing state".into()),
+        (status.role == Role::Observer).then(|| "follows the log without voting".into()),
+        (!status.is_ready && status.height < group_height)
+            .then(|| format!("is {} blocks behind", group_height - status.height)),
+        (!warnings.is_empty()).then(|| format!("warns: {}", escape_text(&warnings.join("; ")))),
+        status
+            .suspicion
+            .as_ref()
+            .map(|reason| format!("suspects leader {}: {}", status.leader, escape_text(reason))),
+    ];
+    Some(notes.into_iter().flatten().collect::<Vec<_>>().join("; ")).filter(|note| !note.is_empty())
+}
+
+pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Views) -> Diagnosis {
+    let (thresholds, mut progress) = (membership.thresholds, Progress::from_views(membership, before, after));
+    let (findings, sanctions) =
+        (list_findings(membership, before, after), list_sanctions(after, thresholds.one_honest));
+    let height = progress.height.unwrap_or(0);
+    let mut causes = Causes::default();
+    for replica in membership.members.iter() {
+        match after.get(&replica) {
+            Some(view) => causes.record_problem(replica, view.problem.as_ref()),
+            None => causes.record_missing_answer(replica),
+        }
+    }
+    let ready_count = after.values().filter(|view| view.status.is_ready).count();
+    let own_verdict = Verdict::from_counts(thresholds, after.len(), ready_count);
+    if own_verdict == Verdict::Stalled && progress.blockers.is_empty() {
+        progress
+            .blockers
+            .push(format!("{ready_count} of {} members accept messages", thresholds.member_count));
+    }
+
+    // A crash or a slow machine also causes the other symptoms, and an honest relay of a withheld lane stalls too.
+    let misbehaving = (findings.iter())
+        .filter(|finding| {
+            finding.is_confirmed && matches!(finding.symptom, Symptom::ProtocolViolation | Symptom::Flooding)
+        })
+        .map(|finding| finding.replica);
+    let sanctioned = sanctions
+        .iter()
+        .filter(|sanction| sanction.reason != "missing_votes")
+        .map(|sanction| sanction.replica);
+    let notes = after.iter().filter_map(|(&id, view)| Some((id, describe_own_state(view, height)?)));
+    let has_warning = |view: &View| !view.warnings.is_empty() || view.damaged_block_count > 0;
+    let ordered_bytes_per_s = measure_ordered_rates(membership, before, after);
+    let likely_fillers = list_fillers(membership, &ordered_bytes_per_s);
+    let busy_per_s = measure_busy_rates(before, after);
+    let small_hosts = list_small_hosts(membership, after, height);
+    let total_bytes_per_s = sum_rates(&ordered_bytes_per_s);
+    let is_degraded = progress.spare_vote_count != Some((thresholds.member_count - thresholds.quorum) as i64)
+        || progress.is_progressing.is_none()
+        || !likely_fillers.is_empty()
+        || !small_hosts.is_empty()
+        || !busy_per_s.is_empty()
+        || !sanctions.is_empty()
+        || findings.iter().any(|finding| finding.is_confirmed)
+        || after.values().any(has_warning);
+    Diagnosis {
+        verdict: match own_verdict {
+            Verdict::Healthy | Verdict::Degraded if !progress.blockers.is_empty() => Verdict::Stalled,
+            Verdict::Healthy if is_degraded => Verdict::Degraded,
+            verdict => verdict,
+        },
+        causes,
+        likely_fillers,
+        ordered_bytes_per_s,
+        sizing_advice: list_advice(membership, &small_hosts, total_bytes_per_s),
+        small_hosts,
+        busy_per_s,
+        capacity_bytes_per_s: membership.epoch.parameters.capacity_bytes_per_s,
+        name: membership.epoch.name.clone(),
+        epoch: membership.epoch.number,
+        member_count: thresholds.member_count,
+        quorum: thresholds.quorum,
+        complaint_threshold: thresholds.complaint,
+        likely_attackers: misbehaving.chain(sanctioned).collect::<BTreeSet<_>>().into_iter().collect(),
+        disputes: list_disputes(membership, after),
+        notes: notes.collect(),
+        progress,
+        findings,
+        sanctions,
+    }
+}
