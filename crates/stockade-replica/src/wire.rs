@@ -107,7 +107,7 @@ mod tests {
     /// Members with equal versions blame each other for a frame that does not decode.
     #[test]
     fn status_size_changes_only_with_the_wire_version() {
-        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (4, 142));
+        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (5, 142));
     }
 
     #[test]

@@ -223,7 +223,7 @@ impl Thresholds {
 
 /// Version of the packets and frames between replicas. Replicas with different versions refuse the link.
 /// Signed and stored data have their own version.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 /// Largest frame on [`Channel::Datagram`].
 pub const MAX_DATAGRAM_FRAME_BYTES: usize = 1100;
 /// A datagram frame of this size is limited by bytes, and a smaller one by `peer_datagrams_per_s`.

@@ -58,7 +58,7 @@ const STATUS_METRICS: &[Definition<StatusDocument>] = &[
     (Gauge, "stockade_clock_offset_seconds", "By how much the replica's clock is ahead of the group's.", |d| d.status.clock_offset_ms as f64 / 1e3),
     (Gauge, "stockade_members", "Members of the current epoch.", |d| d.thresholds.member_count as f64),
     (Gauge, "stockade_complaint_threshold", "Accusers that a sanction needs.", |d| d.thresholds.complaint as f64),
-    (Gauge, "stockade_spare_votes", "Votes that arrive beyond the quorum.", |d| d.status.list_voters().count() as f64 - d.thresholds.quorum as f64),
+    (Gauge, "stockade_spare_votes", "Members that can stop while a quorum still receives each other's votes.", |d| d.status.count_spare_votes(d.thresholds.quorum) as f64),
     (Counter, "stockade_saved_messages", "Messages in the group's log.", |d| d.status.message_count as f64),
     (Gauge, "stockade_unordered_bytes", "Admitted bytes that are not ordered yet.", |d| d.status.unordered_bytes as f64),
     (Gauge, "stockade_disk_used_bytes", "Size of the log and its indexes.", |d| d.disk_used_bytes as f64),

@@ -128,7 +128,7 @@ function createMemberRow(status, { replica, state }, elapsedS) {
 
 function renderStatus(status, samples) {
   const nowMs = performance.now();
-  const spareVoteCount = status.voters.length - status.thresholds.quorum;
+  const spareVoteCount = status.spare_vote_count;
   const newest = samples.at(-1);
   document.getElementById("title").textContent = `${status.group_name}: replica ${status.replica}`;
   document.getElementById("identity").textContent = `Group ${status.group_id} · Stockade ${status.version}`;
@@ -142,7 +142,7 @@ function renderStatus(status, samples) {
   const figures = {
     "This replica": status.is_ready ? ["ready", "good"] : [status.problem.cause.replaceAll("_", " "), "bad"],
     "Leader": [status.leader],
-    "Spare votes": [spareVoteCount, spareVoteCount <= 0 ? "bad" : status.voters.length < status.thresholds.member_count ? "warning" : "good"],
+    "Spare votes": [spareVoteCount, spareVoteCount <= 0 ? "bad" : spareVoteCount < status.thresholds.member_count - status.thresholds.quorum ? "warning" : "good"],
     "Saved/s": [formatNumber(newest?.saved_per_s)],
     "p99, ms": [formatNumber(newest?.p99_ms)],
     "Epoch / view": [`${status.epoch} / ${status.view}`],

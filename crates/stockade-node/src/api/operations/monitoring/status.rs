@@ -99,6 +99,8 @@ pub struct StatusDocument {
     pub version: &'static str,
     /// The members whose votes arrive.
     voters: Vec<ReplicaId>,
+    /// See [`ReplicaStatus::count_spare_votes`].
+    spare_vote_count: i64,
     pub complaints: Vec<ComplaintTally>,
     sanctions: Vec<SanctionSummary>,
     links: Vec<LinkStatus>,
@@ -130,6 +132,7 @@ impl StatusSource {
         status.is_ready = health.problem.is_none();
         StatusDocument {
             voters: status.list_voters().collect(),
+            spare_vote_count: status.count_spare_votes(membership.thresholds.quorum),
             complaints: snapshot.governance.list_complaint_tallies(),
             sanctions: snapshot.governance.list_sanctions(),
             links: snapshot.links.iter().map(LinkStatus::from_stats).collect(),
