@@ -13,7 +13,6 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -23,12 +22,12 @@ from pathlib import Path
 
 import pytest
 from selenium import webdriver
+from stockade_test_support import reserve_base_port
 
 DEPLOY_DIRECTORY = Path(__file__).parent
 BINARY = os.environ.get(
     "STOCKADE_TEST_BINARY", DEPLOY_DIRECTORY.parent / "target/debug/stockade"
 )
-BASE_PORT = 8_800
 TIME_DIVISOR = 5
 PHONE_WIDTH = 375
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -55,7 +54,13 @@ def wait_until(get_value, is_expected, timeout_s=150):
 
 
 @pytest.fixture
-def replicas(tmp_path):
+def base_port():
+    with reserve_base_port() as base_port:
+        yield base_port
+
+
+@pytest.fixture
+def replicas(tmp_path, base_port):
     directory = tmp_path / "group"
     options = [
         "--replicas",
@@ -63,7 +68,7 @@ def replicas(tmp_path):
         "--name",
         "g",
         "--base-port",
-        str(BASE_PORT),
+        str(base_port),
         "--output-directory",
         directory,
     ]
@@ -81,7 +86,7 @@ def replicas(tmp_path):
 
 
 @pytest.fixture
-def wait_for_verdict(replicas, tmp_path):
+def wait_for_verdict(replicas, tmp_path, base_port):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     flags = [
@@ -96,9 +101,9 @@ def wait_for_verdict(replicas, tmp_path):
         options, webdriver.ChromeService(shutil.which("chromedriver"))
     )
     wait_until(
-        lambda: send_request(BASE_PORT, "/readyz")[0], lambda status: status == 200
+        lambda: send_request(base_port, "/readyz")[0], lambda status: status == 200
     )
-    browser.get(f"http://127.0.0.1:{BASE_PORT}/")
+    browser.get(f"http://127.0.0.1:{base_port}/")
 
     def wait_for_text(state, detail):
         verdict = browser.find_element("id", "verdict")
@@ -153,14 +158,14 @@ def scale_duration(match):
 
 
 @pytest.fixture
-def list_group_alerts(tmp_path):
+def list_group_alerts(tmp_path, base_port):
     """Runs the shipped configuration. The target of replica 3 is hostile."""
     hostile = http.server.ThreadingHTTPServer(("127.0.0.1", 0), HostileTarget)
     threading.Thread(target=hostile.serve_forever, daemon=True).start()
     for name in ("prometheus.yml", "alerts.yml"):
         text = (DEPLOY_DIRECTORY / name).read_text()
         (tmp_path / name).write_text(re.sub(r"\b(\d+)([smh])\b", scale_duration, text))
-    ports = [BASE_PORT, BASE_PORT + 1, BASE_PORT + 2, hostile.server_port]
+    ports = [base_port, base_port + 1, base_port + 2, hostile.server_port]
     targets = [
         {
             "targets": [f"127.0.0.1:{port}"],
@@ -170,8 +175,8 @@ def list_group_alerts(tmp_path):
     ]
     (tmp_path / "targets").mkdir()
     (tmp_path / "targets/g.json").write_text(json.dumps(targets))
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    # The replicas use the first eight ports.
+    port = base_port + 8
     process = subprocess.Popen(
         [
             "prometheus",
@@ -225,10 +230,10 @@ def test_lost_member_stall_and_dead_replicas(
     wait_until(list_group_alerts, lambda alerts: alerts == outage)
 
 
-def test_full_disks(replicas, wait_for_verdict, list_group_alerts):
+def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):
     request = {"payload": base64.b64encode(bytes(256 << 10)).decode()}
     for _ in range(2000):
-        status, reply = send_request(BASE_PORT, "/v1/messages", request)
+        status, reply = send_request(base_port, "/v1/messages", request)
         if status != 200 and reply["error"].get("cause") == "disk_full":
             break
     assert status == 429

@@ -1,7 +1,6 @@
 """Real replica processes, and mock replicas that forward to them and alter the answers. All listen on loopback."""
 
 import json
-import random
 import socket
 import subprocess
 import time
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import grpc
 import pytest
+from stockade_test_support import reserve_base_port
 
 from stockade_client import Client, ClientOptions
 from stockade_client import stockade_pb2 as pb
@@ -39,25 +39,11 @@ def run_command(*arguments):
     return process.stdout
 
 
-def find_base_port():
-    """Return the first of ten ports below the ephemeral range that are free for TCP and UDP."""
-    while True:
-        base_port = random.SystemRandom().randrange(19000, 19490)
-        try:
-            with ExitStack() as stack:
-                for port in range(base_port, base_port + 10):
-                    for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                        stack.enter_context(socket.socket(type=kind)).bind(("127.0.0.1", port))
-            return base_port
-        except OSError:
-            continue
-
-
 class LocalGroup:
-    def __init__(self, directory, *init_options, replica_count=4):
+    def __init__(self, directory, base_port, *init_options, replica_count=4):
         self.directory = directory / "group"
         self.group_file = self.directory / "group.toml"
-        self.base_port = find_base_port()
+        self.base_port = base_port
         self.processes = {}
         self.run_command = run_command
         options = ["--replicas", replica_count, "--output-directory", self.directory, "--base-port", self.base_port]
@@ -117,7 +103,9 @@ def create_group(tmp_path):
     with ExitStack() as stack:
 
         def create_group(*init_options, replica_count=4):
-            group = LocalGroup(tmp_path, *init_options, replica_count=replica_count)
+            group = LocalGroup(
+                tmp_path, stack.enter_context(reserve_base_port()), *init_options, replica_count=replica_count
+            )
             stack.callback(group.kill_replicas)
             return group
 
@@ -127,14 +115,15 @@ def create_group(tmp_path):
 @pytest.fixture(scope="session")
 def shared_group(tmp_path_factory):
     """A running group whose log has at least 50 messages."""
-    group = LocalGroup(tmp_path_factory.mktemp("shared"))
-    try:
-        group.start_replicas()
-        with Client(group.group_file) as client:
-            client.submit_messages(b"initial %d" % number for number in range(50))
-        yield group
-    finally:
-        group.kill_replicas()
+    with reserve_base_port() as base_port:
+        group = LocalGroup(tmp_path_factory.mktemp("shared"), base_port)
+        try:
+            group.start_replicas()
+            with Client(group.group_file) as client:
+                client.submit_messages(b"initial %d" % number for number in range(50))
+            yield group
+        finally:
+            group.kill_replicas()
 
 
 @pytest.fixture

@@ -8,15 +8,23 @@ import subprocess
 import sys
 from pathlib import Path
 
-from test_ledger import STOCKADE, find_base_port
+import pytest
+from stockade_test_support import reserve_base_port
+from test_ledger import STOCKADE
 
 TIMEOUT_S = 300
 
 
-def test_three_groups_come_up_and_reject_a_double_spend(tmp_path):
+@pytest.fixture
+def base_port():
+    with reserve_base_port() as base_port:
+        yield base_port
+
+
+def test_three_groups_come_up_and_reject_a_double_spend(tmp_path, base_port):
     page = (Path(__file__).parents[3] / "docs/getting-started.md").read_text()
     _installation, *blocks = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
-    script = "".join(blocks).replace("base_port = 7000", f"base_port = {find_base_port()}")
+    script = "".join(blocks).replace("base_port = 7000", f"base_port = {base_port}")
     script = re.sub(r"^prometheus .*$", "", script, flags=re.MULTILINE)
     search_path = os.pathsep.join([str(Path(STOCKADE).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
     output_path = tmp_path / "output"

@@ -4,7 +4,6 @@ import base64
 import contextlib
 import json
 import os
-import random
 import re
 import shutil
 import socket
@@ -19,6 +18,7 @@ from pathlib import Path
 
 import pytest
 from stockade_client import Client, ClientOptions, InvalidMessageError, InvalidQueryError
+from stockade_test_support import reserve_base_port
 
 from stockade_ledger.cli import read_key
 from stockade_ledger.ledger import SUPPLY, create_transfer, sign_transfer
@@ -31,20 +31,9 @@ RELEASED_GROUP = Path(__file__).parents[3] / "crates/stockade-key-value/tests/co
 RELEASED_BASE_PORT = 8940
 
 
-def find_base_port():
-    while True:
-        base_port = random.randrange(17_000, 17_980)
-        with contextlib.suppress(OSError):
-            for port in range(base_port, base_port + 16):
-                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                    with socket.socket(type=kind) as probe:
-                        probe.bind(("127.0.0.1", port))
-            return base_port
-
-
 class Group:
-    def __init__(self, directory):
-        self.directory, self.base_port, self.processes = directory, find_base_port(), {}
+    def __init__(self, directory, base_port):
+        self.directory, self.base_port, self.processes = directory, base_port, {}
         options = (
             f"--replicas 4 --output-directory . --base-port {self.base_port} --set service.socket_path=service.sock"
         )
@@ -87,8 +76,8 @@ class Group:
 @pytest.fixture
 def group():
     # The path of a Unix socket has at most 107 bytes, so pytest's directory can be too long.
-    with tempfile.TemporaryDirectory() as directory:
-        group = Group(Path(directory))
+    with tempfile.TemporaryDirectory() as directory, reserve_base_port() as base_port:
+        group = Group(Path(directory), base_port)
         yield group
         for role, replica in list(group.processes):
             group.kill_process(role, replica)

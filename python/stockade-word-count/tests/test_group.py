@@ -6,9 +6,7 @@ import contextlib
 import http.client
 import json
 import os
-import random
 import shutil
-import socket
 import sqlite3
 import subprocess
 import sys
@@ -17,11 +15,11 @@ import time
 from pathlib import Path
 
 import pytest
+from stockade_test_support import TIMEOUT_S, reserve_base_port, wait_until
 
 from stockade_word_count.digests import DigestExchange
 
 STOCKADE = os.environ.get("STOCKADE_BINARY", Path(__file__).parents[3] / "target/debug/stockade")
-TIMEOUT_S = 90
 SETTINGS = """
 [service]
 socket_path = "service.sock"
@@ -34,27 +32,9 @@ segment_bytes = 1048576
 """
 
 
-def wait_until(description, is_met):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not is_met():
-        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
-        time.sleep(0.01)
-
-
-def find_base_port():
-    while True:
-        base_port = random.randrange(18_000, 18_980)
-        with contextlib.suppress(OSError):
-            for port in range(base_port, base_port + 16):
-                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                    with socket.socket(type=kind) as probe:
-                        probe.bind(("127.0.0.1", port))
-            return base_port
-
-
 class Group:
-    def __init__(self, directory):
-        self.directory, self.base_port, self.processes = directory, find_base_port(), {}
+    def __init__(self, directory, base_port):
+        self.directory, self.base_port, self.processes = directory, base_port, {}
         self.expected_counts = collections.Counter()
         options = f"--replicas 4 --output-directory . --base-port {self.base_port} --parameter block_interval_ms=5"
         subprocess.run([STOCKADE, "init", *options.split()], cwd=directory, check=True)
@@ -118,8 +98,8 @@ class Group:
 @pytest.fixture
 def group():
     # The path of a Unix socket has at most 107 bytes, so pytest's directory can be too long.
-    with tempfile.TemporaryDirectory() as directory:
-        group = Group(Path(directory))
+    with tempfile.TemporaryDirectory() as directory, reserve_base_port() as base_port:
+        group = Group(Path(directory), base_port)
         yield group
         for role, replica in list(group.processes):
             group.kill_process(role, replica)

@@ -1,11 +1,10 @@
 //! The files and the API of a local group, and replicas that run on threads of the test.
 
 use std::{
-    net::{SocketAddr, TcpListener, UdpSocket},
+    net::SocketAddr,
     path::PathBuf,
     sync::Arc,
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -16,19 +15,10 @@ use stockade_node::{
     Application, LocalGroup, LocalReplicaSpec, NodeConfig, NodeError, ServiceHandle, run_wrapped_service,
 };
 use stockade_replica::{Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaStatus};
+pub use stockade_test_support::wait_until;
+use stockade_test_support::{PortReservation, RESERVED_PORT_COUNT, TIMEOUT};
 use stockade_types::{Message, Now, Parameters, ReplicaId, SecretKey};
 use tempfile::TempDir;
-
-const TIMEOUT: Duration = Duration::from_secs(90);
-
-#[track_caller]
-pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !is_met() {
-        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
-        thread::sleep(Duration::from_millis(10));
-    }
-}
 
 /// Retries while the replica is starting, busy or unavailable, and returns the first other reply.
 #[track_caller]
@@ -39,19 +29,6 @@ pub fn retry_until_answered(send_request: impl Fn() -> (u16, Value)) -> (u16, Va
         ![0, 429, 503, 504].contains(&reply.0)
     });
     reply
-}
-
-/// Returns an address below the ephemeral range whose TCP and UDP ports are free. A listener on the next port
-/// reserves it against concurrent tests until this process ends.
-fn reserve_address() -> SocketAddr {
-    let reserve_port = |port: u16| {
-        let address = SocketAddr::from(([127, 0, 0, 1], port));
-        let reservation = TcpListener::bind((address.ip(), port + 1)).ok()?;
-        TcpListener::bind(address).and_then(|_| UdpSocket::bind(address)).ok()?;
-        std::mem::forget(reservation);
-        Some(address)
-    };
-    (12_000..13_000).step_by(2).find_map(reserve_port).expect("no port from 12000 to 12999 is free")
 }
 
 pub fn create_request(payload: &str, lifetime_ms: u64) -> Value {
@@ -69,12 +46,19 @@ pub struct Group {
     pub config_paths: Vec<PathBuf>,
     pub configs: Vec<NodeConfig>,
     _directory: TempDir,
+    _ports: PortReservation,
 }
 
 impl Group {
     pub fn create(replica_count: usize, configure: impl Fn(&mut NodeConfig)) -> Self {
+        assert!(
+            replica_count <= RESERVED_PORT_COUNT.into(),
+            "replica_count {replica_count} exceeds the reserved ports"
+        );
+        let ports = PortReservation::reserve_ports();
         let replicas = (0..replica_count).map(|index| {
-            let (key, address) = (SecretKey::from_seed([index as u8; 32]), reserve_address());
+            let key = SecretKey::from_seed([index as u8; 32]);
+            let address = SocketAddr::from(([127, 0, 0, 1], ports.get_base_port() + index as u16));
             LocalReplicaSpec {
                 key,
                 peer_listen_address: address,
@@ -89,7 +73,7 @@ impl Group {
         let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let config_paths = group.write_to(directory.path()).unwrap();
         let configs = config_paths.iter().map(|path| NodeConfig::read_from(path).unwrap()).collect();
-        Self { config_paths, configs, _directory: directory }
+        Self { config_paths, configs, _directory: directory, _ports: ports }
     }
 
     /// Returns the HTTP status, or 0 without a reply, and the body.

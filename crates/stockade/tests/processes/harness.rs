@@ -2,10 +2,8 @@
 
 use std::{
     fs::{self, File},
-    net::{TcpListener, UdpSocket},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    time::{Duration, Instant},
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,11 +12,12 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::{Value, json};
+use stockade_test_support::PortReservation;
+pub use stockade_test_support::{TIMEOUT, wait_until};
 use stockade_types::{EpochChain, GroupFile};
 use tempfile::TempDir;
 
 pub const REPLICA_COUNT: usize = 4;
-pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// `STOCKADE_TEST_BINARY` selects another build, to confirm that a regression test fails on it.
 pub fn get_binary_path() -> PathBuf {
@@ -53,34 +52,9 @@ pub fn assert_command_fails(directory: &Path, arguments: &str, expected: &str) {
     assert!(message.contains(expected), "{arguments}: expected {expected:?} in {message}");
 }
 
-#[track_caller]
-pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !is_met() {
-        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
-/// Returns the first of `2 * REPLICA_COUNT` free ports. They are below the ephemeral range, so no outgoing
-/// connection takes one while its replica is down. A listener on the next port reserves them against concurrent
-/// tests until this process ends.
+/// Returns the first port of a [`PortReservation`] that lasts until this process ends.
 pub fn reserve_base_port() -> u16 {
-    reserve_ports(9_000..12_000, 2 * REPLICA_COUNT as u16)
-}
-
-/// Returns the first of `port_count` reserved ports. Each `port_count` needs its own `search_range`.
-pub fn reserve_ports(search_range: std::ops::Range<u16>, port_count: u16) -> u16 {
-    let is_free =
-        |port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok();
-    let reserve_range = |base_port| {
-        let reservation = TcpListener::bind(("127.0.0.1", base_port + port_count)).ok()?;
-        (base_port..base_port + port_count).all(is_free).then(|| {
-            std::mem::forget(reservation);
-            base_port
-        })
-    };
-    search_range.step_by(usize::from(port_count) + 1).find_map(reserve_range).expect("no port range is free")
+    PortReservation::reserve_ports().into_base_port()
 }
 
 pub fn create_request(payload: &[u8]) -> Value {
@@ -91,13 +65,15 @@ pub struct Group {
     pub directory: TempDir,
     pub base_port: u16,
     replicas: [Option<Child>; REPLICA_COUNT],
+    _ports: PortReservation,
 }
 
 impl Group {
     /// Returns a group without files.
     pub fn new() -> Self {
         let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Self { directory, base_port: reserve_base_port(), replicas: Default::default() }
+        let ports = PortReservation::reserve_ports();
+        Self { directory, base_port: ports.get_base_port(), replicas: Default::default(), _ports: ports }
     }
 
     pub fn initialize(options: &str) -> Self {

@@ -81,7 +81,7 @@ fn drain_is_not_safe_while_the_others_lack_their_services() {
 fn one_of_two_simultaneous_drains_succeeds_beside_a_service_outage() {
     let group = Group::new();
     let path = group.get_path();
-    let base_port = crate::harness::reserve_ports(8_600..8_900, 14);
+    let base_port = group.base_port;
     run_command(
         path,
         &format!(
