@@ -1,7 +1,7 @@
 //! The threads on which the service judges submitted messages and other members' artifacts.
 //!
 //! Invariant: a submission gets its verdicts or `busy` within [`SCREENING_TIMEOUT`] plus one call.
-//! Memory: [`MAX_SCREENED_BYTES`] of messages plus one submission. The replica bounds the artifacts.
+//! Memory: the screener bounds the messages, and the replica the artifacts.
 
 use std::{
     collections::BTreeMap,
@@ -19,8 +19,6 @@ use super::{
 };
 use crate::driver::{Notification, Notifier};
 
-/// Beyond it, submissions get busy replies.
-pub(super) const MAX_SCREENED_BYTES: usize = 8 << 20;
 /// Messages that are in no call by then get busy replies. It leaves time to repeat a call that has timed out.
 const SCREENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Queued submissions share one call until it has this size.

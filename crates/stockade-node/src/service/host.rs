@@ -1,42 +1,22 @@
 //! The event loop's side of the service and snapshot threads. No method waits for either.
 
-use std::{
-    ops::Range,
-    path::PathBuf,
-    sync::{Arc, mpsc},
-    thread::JoinHandle,
-    time::{Duration, Instant},
-};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use stockade_recovery::LogExecutor;
-use stockade_replica::{
-    Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncBlocker, SyncStatus,
-};
+use stockade_replica::{Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncBlocker, SyncStatus};
 use stockade_storage::{Reader, Writer};
 use stockade_types::{Digest, EpochChain, FinalBlock, HistoryReader, Now};
 
 use super::{
-    Application, ArtifactEvent, Message, ServiceGateway, ServiceHandle, ServiceSetupError, ServiceState,
-    ServiceStatus, SlotId,
-    admission::{MAX_SCREENED_BYTES, Screening, start_admission, start_validation},
-    applier::Applier,
-    findings::{FINDINGS_FILE, Findings},
-    grpc::RemoteApplication,
-    lock,
-    progress::Progress,
+    Application, ArtifactEvent, Message, ServiceHandle, ServiceSetupError, ServiceStatus,
+    admission::Screening,
+    attachment::{Attachment, Service},
     snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
-    spawn_thread,
 };
 use crate::{
-    DriverHandle, MemoryBudget, NodeConfig, NodeEvent,
+    DriverHandle, NodeConfig,
     driver::{Notification, Notifier},
 };
-
-const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(200) };
-/// A ready replica soon has every block that any correct service can have applied. A service that stays above its
-/// growing log for this long has therefore applied other blocks.
-const AHEAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) enum ServiceNotification {
     Input(ServiceInput),
@@ -51,50 +31,6 @@ pub(crate) enum ServiceNotification {
 impl Notifier {
     pub(super) fn send_service_input(&self, input: ServiceInput) {
         self.send_notification(Notification::Service(ServiceNotification::Input(input)));
-    }
-}
-
-struct Attachment {
-    handle: ServiceHandle,
-    progress: Arc<Progress>,
-    /// Since when, and from which delivered height, the service has been above the log of a ready replica.
-    ahead_since: Option<(Instant, u64)>,
-    findings_path: PathBuf,
-    stored_findings: Findings,
-    screenings: mpsc::Sender<Screening>,
-    screened_bytes: usize,
-    validations: mpsc::Sender<(SlotId, Digest, Bytes)>,
-    /// Of an embedded service, so that no block is applied after the node has returned.
-    joined_thread: Option<JoinHandle<()>>,
-}
-
-impl Attachment {
-    /// Repeats a failed write at the next call.
-    fn store_findings(&mut self) {
-        let findings = self.progress.get_findings();
-        if findings != self.stored_findings && findings.write_to(&self.findings_path).is_ok() {
-            self.stored_findings = findings;
-        }
-    }
-
-    fn detect_foreign_state(&mut self, is_ready_and_ahead: bool) {
-        let height = self.progress.get_delivered_height();
-        self.ahead_since = is_ready_and_ahead.then(|| self.ahead_since.unwrap_or((Instant::now(), height)));
-        let applied_height = self.progress.get_applied_height();
-        if self.ahead_since.is_some_and(|since| since.0.elapsed() >= AHEAD_TIMEOUT && height > since.1 + 1)
-            && applied_height > height
-        {
-            lock(&self.progress.health).foreign_height = Some(applied_height);
-        }
-    }
-}
-
-impl Drop for Attachment {
-    fn drop(&mut self) {
-        self.progress.stop_applier();
-        self.progress.wait_for_applied_block();
-        self.handle.close_subscriptions();
-        self.joined_thread.take().map(JoinHandle::join);
     }
 }
 
@@ -133,25 +69,7 @@ impl ServiceHost {
         reader: Reader,
         notifier: &Notifier,
     ) -> Result<Self, ServiceSetupError> {
-        let is_embedded = embedded.is_some();
-        let service = match (&config.service.socket_path, embedded) {
-            (Some(path), Some(_)) => return Err(ServiceSetupError::TwoServices(path.clone())),
-            (Some(path), None) => {
-                let (handle, artifact_path) =
-                    (ServiceHandle::default(), config.service.artifact_socket_path.as_deref());
-                Some((
-                    Arc::new(RemoteApplication::start(
-                        path,
-                        artifact_path,
-                        &config.data_directory,
-                        &handle,
-                        reader.clone(),
-                    )?) as Arc<dyn Application>,
-                    handle,
-                ))
-            }
-            (None, embedded) => embedded,
-        };
+        let service = Service::from_config(config, embedded, &reader)?;
         let path = config.data_directory.join(SNAPSHOT_DIRECTORY);
         let (stored_snapshots, store) = SnapshotStore::open(path.clone())
             .and_then(|store| Ok((store.describe_snapshots()?, Arc::new(store))))
@@ -173,50 +91,9 @@ impl ServiceHost {
         let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
         notifier.send_service_input(host.describe_scrub());
         notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
-        if let Some((application, handle)) = service {
-            let findings_path = config.data_directory.join(FINDINGS_FILE);
-            let findings = Findings::read_from(&findings_path)
-                .map_err(|cause| ServiceSetupError::Findings { path: findings_path.clone(), cause })?;
-            if let Some(height) = findings.diverged_height {
-                notifier.send_service_input(ServiceInput::ServiceDiverged { height });
-            }
-            let progress = Arc::new(Progress::new(
-                config.service.max_lag_blocks.get(),
-                host.reader.get_final_height(),
-                findings,
-            ));
-            // The protocol's first step may require snapshots of stored blocks, which the service must not pass before.
-            progress.set_paused(true);
-            handle
-                .limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, epochs.get_newest()))?;
-            handle.connect_event_loop(notifier.clone());
-            let attachment = host.attachment.insert(Attachment {
-                handle,
-                progress: progress.clone(),
-                ahead_since: None,
-                findings_path,
-                stored_findings: findings,
-                screenings: start_admission(application.clone(), progress.clone(), notifier.clone())?,
-                screened_bytes: 0,
-                validations: start_validation(application.clone(), notifier.clone())?,
-                joined_thread: None,
-            });
-            let (reader, store, jobs) = (host.reader.clone(), host.store.clone(), host.jobs.clone());
-            let (group_id, notifier) = (config.group_id, notifier.clone());
-            let applier = Applier {
-                application,
-                group_id,
-                reader,
-                store,
-                jobs,
-                progress,
-                notifier,
-                unreadable_since: None,
-                executor: LogExecutor::new(epochs.get_genesis().clone()),
-            };
-            let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
-            attachment.joined_thread = is_embedded.then_some(thread);
-        }
+        let stores = (&host.reader, &host.store, &host.jobs);
+        host.attachment =
+            service.map(|service| Attachment::start(service, config, epochs, stores, notifier)).transpose()?;
         Ok(host)
     }
 
@@ -263,22 +140,7 @@ impl ServiceHost {
             ..ServiceStatus::default()
         };
         let Some(attachment) = &mut self.attachment else { return status };
-        let reports = std::mem::take(&mut *lock(&attachment.progress.reports));
-        for (member, (epoch, timestamp_ms)) in reports {
-            protocol.handle_input(now, Input::InadmissibleMessage { member, epoch, timestamp_ms });
-        }
-        let outage = attachment.progress.find_outage();
-        let state = outage.as_ref().map_or(ServiceState::Current, |outage| outage.state);
-        attachment.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);
-        attachment.store_findings();
-        ServiceStatus {
-            is_service_current: Some(outage.is_none()),
-            service_state: Some(state),
-            service_error: outage.map(|outage| outage.message),
-            service_applied_height: Some(attachment.progress.get_applied_height()),
-            gateway: Some(ServiceGateway(attachment.progress.clone())),
-            ..status
-        }
+        attachment.refresh_status(now, protocol, status)
     }
 
     /// Called after each step of the protocol.
@@ -296,21 +158,16 @@ impl ServiceHost {
         self.attachment.is_some()
     }
 
-    /// Passes a submission to the service, or refuses it at once if the service is not current.
-    pub fn screen_messages(&mut self, token: u64, messages: Vec<Message>, api: &DriverHandle) {
-        let screening = Screening::new(token, messages, std::time::Instant::now());
-        let has_room = |service: &&mut Attachment| {
-            service.progress.find_outage().is_none() && service.screened_bytes <= MAX_SCREENED_BYTES
-        };
-        let refused = match self.attachment.as_mut().filter(has_room) {
-            Some(attachment) => {
-                attachment.screened_bytes += screening.get_charged_bytes();
-                attachment.screenings.send(screening).err().map(|error| error.0)
-            }
-            None => Some(screening),
-        };
-        if let Some(screening) = refused {
-            report_admissions(screening, api, |_| BUSY);
+    /// Call it only if [`Self::has_service`].
+    pub fn screen_messages(
+        &mut self,
+        now: Now,
+        token: u64,
+        messages: Vec<Message>,
+        recipients: (&mut impl Protocol, &DriverHandle),
+    ) {
+        if let Some(attachment) = &mut self.attachment {
+            attachment.screener.screen_messages(now, token, messages, recipients);
         }
     }
 
@@ -330,8 +187,7 @@ impl ServiceHost {
             }
             (ServiceNotification::Screened(screenings), Some(attachment)) => {
                 for screening in screenings {
-                    attachment.screened_bytes -= screening.get_charged_bytes();
-                    report_admissions(screening, api, |message| protocol.submit_message(now, message));
+                    attachment.screener.finish_screening(now, screening, (protocol, api));
                 }
             }
             (_, None) => {}
@@ -364,7 +220,7 @@ impl ServiceHost {
                 if let Some(height) = status.diverged_height.filter(|_| self.sync.diverged_height.is_none()) {
                     tracing::error!(
                         height,
-                        "the service has diverged from f + 1 members, and answers nothing until it is reset"
+                        "the service has diverged from f + 1 members, and answers nothing"
                     );
                 }
                 attachment.iter().for_each(|attachment| attachment.progress.set_sync_status(status.clone()));
@@ -372,34 +228,5 @@ impl ServiceHost {
             }
             (output, _) => self.jobs.execute_output(output),
         }
-    }
-}
-
-/// Reports the service's rejections, and the result of `admit_message` for each run of the other messages.
-/// A message that the service has not judged gets a busy reply.
-fn report_admissions(
-    screening: Screening,
-    api: &DriverHandle,
-    mut admit_message: impl FnMut(Message) -> Admission,
-) {
-    let (mut reasons, mut rejections) = (screening.rejections, Vec::new());
-    let (mut token, mut admissions) = (screening.token, Vec::new());
-    for (index, message) in screening.messages.into_iter().enumerate() {
-        let Some(reason) = reasons.remove(&index) else {
-            let is_judged = index < screening.judged_count;
-            admissions.push((message.get_id(), if is_judged { admit_message(message) } else { BUSY }));
-            continue;
-        };
-        if !admissions.is_empty() {
-            api.push_event(NodeEvent::Admissions { token, admissions: std::mem::take(&mut admissions) });
-        }
-        rejections.push((screening.token + index as u64, message.get_id(), reason));
-        token = screening.token + index as u64 + 1;
-    }
-    if !admissions.is_empty() {
-        api.push_event(NodeEvent::Admissions { token, admissions });
-    }
-    if !rejections.is_empty() {
-        api.push_event(NodeEvent::Rejections(rejections));
     }
 }

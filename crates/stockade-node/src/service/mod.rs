@@ -6,6 +6,7 @@
 mod admission;
 mod application;
 mod applier;
+mod attachment;
 mod config;
 mod findings;
 mod gateway;
@@ -15,6 +16,7 @@ mod host;
 mod progress;
 mod query_queue;
 mod results;
+mod screener;
 mod snapshots;
 mod status;
 

@@ -1,0 +1,182 @@
+//! The event loop's side of an attached service: it starts the service's threads, and exchanges state with them.
+//!
+//! Invariant: no method waits for the service, except that dropping the attachment waits for the running block.
+//! Memory: the bounds of [`Progress`] and [`Screener`].
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use stockade_recovery::LogExecutor;
+use stockade_replica::{Input, Protocol, ServiceInput};
+use stockade_storage::Reader;
+use stockade_types::{Digest, EpochChain, Now};
+
+use super::{
+    Application, ServiceGateway, ServiceHandle, ServiceSetupError, ServiceState, ServiceStatus, SlotId,
+    admission::start_validation,
+    applier::Applier,
+    findings::{FINDINGS_FILE, Findings},
+    grpc::RemoteApplication,
+    lock,
+    progress::Progress,
+    screener::Screener,
+    snapshots::{SnapshotJobs, SnapshotStore},
+    spawn_thread,
+};
+use crate::{MemoryBudget, NodeConfig, driver::Notifier};
+
+/// A ready replica soon has every block that any correct service can have applied. A service that stays above its
+/// growing log for this long has therefore applied other blocks.
+const AHEAD_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A service that no thread calls yet.
+pub(super) struct Service {
+    application: Arc<dyn Application>,
+    handle: ServiceHandle,
+    is_embedded: bool,
+}
+
+impl Service {
+    /// Returns `embedded`, or else the service at `service.socket_path`, if there is one.
+    pub fn from_config(
+        config: &NodeConfig,
+        embedded: Option<(Arc<dyn Application>, ServiceHandle)>,
+        reader: &Reader,
+    ) -> Result<Option<Self>, ServiceSetupError> {
+        match (&config.service.socket_path, embedded) {
+            (Some(path), Some(_)) => Err(ServiceSetupError::TwoServices(path.clone())),
+            (Some(path), None) => {
+                let handle = ServiceHandle::default();
+                let application = Arc::new(RemoteApplication::start(
+                    path,
+                    config.service.artifact_socket_path.as_deref(),
+                    &config.data_directory,
+                    &handle,
+                    reader.clone(),
+                )?);
+                Ok(Some(Self { application, handle, is_embedded: false }))
+            }
+            (None, embedded) => {
+                Ok(embedded.map(|(application, handle)| Self { application, handle, is_embedded: true }))
+            }
+        }
+    }
+}
+
+pub(super) struct Attachment {
+    pub handle: ServiceHandle,
+    pub progress: Arc<Progress>,
+    pub screener: Screener,
+    pub validations: mpsc::Sender<(SlotId, Digest, Bytes)>,
+    /// Since when, and from which delivered height, the service has been above the log of a ready replica.
+    ahead_since: Option<(Instant, u64)>,
+    findings_path: PathBuf,
+    stored_findings: Findings,
+    /// Of an embedded service, so that no block is applied after the node has returned.
+    joined_thread: Option<JoinHandle<()>>,
+}
+
+impl Attachment {
+    pub fn start(
+        Service { application, handle, is_embedded }: Service,
+        config: &NodeConfig,
+        epochs: &EpochChain,
+        (reader, store, jobs): (&Reader, &Arc<SnapshotStore>, &SnapshotJobs),
+        notifier: &Notifier,
+    ) -> Result<Self, ServiceSetupError> {
+        let findings_path = config.data_directory.join(FINDINGS_FILE);
+        let findings = Findings::read_from(&findings_path)
+            .map_err(|cause| ServiceSetupError::Findings { path: findings_path.clone(), cause })?;
+        if let Some(height) = findings.diverged_height {
+            notifier.send_service_input(ServiceInput::ServiceDiverged { height });
+        }
+        let progress =
+            Arc::new(Progress::new(config.service.max_lag_blocks.get(), reader.get_final_height(), findings));
+        // The protocol's first step may require snapshots of stored blocks, which the service must not pass before.
+        progress.set_paused(true);
+        handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, epochs.get_newest()))?;
+        handle.connect_event_loop(notifier.clone());
+        let mut attachment = Self {
+            handle,
+            progress: progress.clone(),
+            screener: Screener::start(application.clone(), progress.clone(), notifier.clone())?,
+            validations: start_validation(application.clone(), notifier.clone())?,
+            ahead_since: None,
+            findings_path,
+            stored_findings: findings,
+            joined_thread: None,
+        };
+        let applier = Applier {
+            application,
+            group_id: config.group_id,
+            reader: reader.clone(),
+            store: store.clone(),
+            jobs: jobs.clone(),
+            progress,
+            notifier: notifier.clone(),
+            unreadable_since: None,
+            executor: LogExecutor::new(epochs.get_genesis().clone()),
+        };
+        let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
+        attachment.joined_thread = is_embedded.then_some(thread);
+        Ok(attachment)
+    }
+
+    /// Adds the service's fields to `status`, and tells the replica which members the service has reported.
+    pub fn refresh_status(
+        &mut self,
+        now: Now,
+        protocol: &mut impl Protocol,
+        status: ServiceStatus,
+    ) -> ServiceStatus {
+        let reports = std::mem::take(&mut *lock(&self.progress.reports));
+        for (member, (epoch, timestamp_ms)) in reports {
+            protocol.handle_input(now, Input::InadmissibleMessage { member, epoch, timestamp_ms });
+        }
+        let outage = self.progress.find_outage();
+        let state = outage.as_ref().map_or(ServiceState::Current, |outage| outage.state);
+        self.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);
+        self.store_findings();
+        ServiceStatus {
+            is_service_current: Some(outage.is_none()),
+            service_state: Some(state),
+            service_error: outage.map(|outage| outage.message),
+            service_applied_height: Some(self.progress.get_applied_height()),
+            gateway: Some(ServiceGateway(self.progress.clone())),
+            ..status
+        }
+    }
+
+    /// Repeats a failed write at the next call.
+    fn store_findings(&mut self) {
+        let findings = self.progress.get_findings();
+        if findings != self.stored_findings && findings.write_to(&self.findings_path).is_ok() {
+            self.stored_findings = findings;
+        }
+    }
+
+    fn detect_foreign_state(&mut self, is_ready_and_ahead: bool) {
+        let height = self.progress.get_delivered_height();
+        self.ahead_since = is_ready_and_ahead.then(|| self.ahead_since.unwrap_or((Instant::now(), height)));
+        let applied_height = self.progress.get_applied_height();
+        if self.ahead_since.is_some_and(|since| since.0.elapsed() >= AHEAD_TIMEOUT && height > since.1 + 1)
+            && applied_height > height
+        {
+            lock(&self.progress.health).foreign_height = Some(applied_height);
+        }
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.progress.stop_applier();
+        self.progress.wait_for_applied_block();
+        self.handle.close_subscriptions();
+        self.joined_thread.take().map(JoinHandle::join);
+    }
+}

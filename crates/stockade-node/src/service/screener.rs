@@ -1,0 +1,98 @@
+//! The event loop's side of admission: submissions go to the service, and its verdicts to the replica and the API.
+//!
+//! Invariant: a message that the service has not judged is never admitted, and gets `busy` only if the replica has no
+//! other answer for it. A retry of a saved message thus gets its receipt whatever the service's state is.
+//! Memory: [`MAX_SCREENED_BYTES`] of messages plus one submission.
+
+use std::{
+    io,
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use stockade_replica::{Admission, Protocol};
+use stockade_types::Now;
+
+use super::{
+    Application, Message,
+    admission::{Screening, start_admission},
+    progress::Progress,
+};
+use crate::{DriverHandle, NodeEvent, driver::Notifier};
+
+/// Beyond it, submissions get busy replies.
+const MAX_SCREENED_BYTES: usize = 8 << 20;
+const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(200) };
+
+pub(super) struct Screener {
+    progress: Arc<Progress>,
+    screenings: mpsc::Sender<Screening>,
+    screened_bytes: usize,
+}
+
+impl Screener {
+    pub fn start(
+        application: Arc<dyn Application>,
+        progress: Arc<Progress>,
+        notifier: Notifier,
+    ) -> io::Result<Self> {
+        let screenings = start_admission(application, progress.clone(), notifier)?;
+        Ok(Self { progress, screenings, screened_bytes: 0 })
+    }
+
+    /// Passes a submission to the service, or answers it at once if the service is not current.
+    pub fn screen_messages(
+        &mut self,
+        now: Now,
+        token: u64,
+        messages: Vec<Message>,
+        (protocol, api): (&mut impl Protocol, &DriverHandle),
+    ) {
+        let screening = Screening::new(token, messages, Instant::now());
+        if self.progress.find_outage().is_some() || self.screened_bytes > MAX_SCREENED_BYTES {
+            return report_admissions(now, screening, protocol, api);
+        }
+        self.screened_bytes += screening.get_charged_bytes();
+        if let Err(mpsc::SendError(screening)) = self.screenings.send(screening) {
+            self.finish_screening(now, screening, (protocol, api));
+        }
+    }
+
+    pub fn finish_screening(
+        &mut self,
+        now: Now,
+        screening: Screening,
+        (protocol, api): (&mut impl Protocol, &DriverHandle),
+    ) {
+        self.screened_bytes -= screening.get_charged_bytes();
+        report_admissions(now, screening, protocol, api);
+    }
+}
+
+/// Reports the service's rejections, and the replica's answers for each run of the other messages.
+fn report_admissions(now: Now, screening: Screening, protocol: &mut impl Protocol, api: &DriverHandle) {
+    let (mut reasons, mut rejections) = (screening.rejections, Vec::new());
+    let (mut token, mut admissions) = (screening.token, Vec::new());
+    for (index, message) in screening.messages.into_iter().enumerate() {
+        let id = message.get_id();
+        let Some(reason) = reasons.remove(&index) else {
+            let admission = match index < screening.judged_count {
+                true => protocol.submit_message(now, message),
+                false => protocol.find_refusal(now, &message).unwrap_or(BUSY),
+            };
+            admissions.push((id, admission));
+            continue;
+        };
+        if !admissions.is_empty() {
+            api.push_event(NodeEvent::Admissions { token, admissions: std::mem::take(&mut admissions) });
+        }
+        rejections.push((screening.token + index as u64, id, reason));
+        token = screening.token + index as u64 + 1;
+    }
+    if !admissions.is_empty() {
+        api.push_event(NodeEvent::Admissions { token, admissions });
+    }
+    if !rejections.is_empty() {
+        api.push_event(NodeEvent::Rejections(rejections));
+    }
+}
