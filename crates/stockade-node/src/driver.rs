@@ -275,14 +275,17 @@ impl<P: Protocol> Driver<P> {
                 Submission::Messages { token, messages }
                     if refusal.is_none() && self.service.has_service() =>
                 {
-                    self.service.screen_messages(token, messages, &self.api);
+                    self.service.screen_messages(now, token, messages, (&mut self.protocol, &self.api));
                 }
                 Submission::Messages { token, messages } => {
                     let admissions = messages.into_iter().map(|message| {
-                        (
-                            message.get_id(),
-                            refusal.unwrap_or_else(|| self.protocol.submit_message(now, message)),
-                        )
+                        let id = message.get_id();
+                        let Some(refusal) = refusal else {
+                            return (id, self.protocol.submit_message(now, message));
+                        };
+                        // A replica that waits for its disk soon has no quorum, but `refusal` states the cause.
+                        let answer = self.protocol.find_refusal(now, &message);
+                        (id, answer.filter(|answer| *answer != Admission::Unavailable).unwrap_or(refusal))
                     });
                     self.api.push_event(NodeEvent::Admissions { token, admissions: admissions.collect() });
                 }

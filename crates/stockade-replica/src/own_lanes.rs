@@ -272,6 +272,15 @@ impl OwnLanes {
         now < self.table_full_until
     }
 
+    /// Returns the answer that the final blocks determine.
+    pub fn find_final_admission(orderer: &Orderer, message: &Message) -> Option<Admission> {
+        let (ledger, expiry_ms) = (orderer.get_ledger(), message.get_expiry_ms());
+        match ledger.find_final_index(message.get_id(), expiry_ms) {
+            Some(index) => Some(Admission::Duplicate { index }),
+            None => (expiry_ms < ledger.get_head().timestamp_ms).then_some(Admission::PastExpiry),
+        }
+    }
+
     pub fn admit_message(
         &mut self,
         context: &Context,
@@ -280,13 +289,10 @@ impl OwnLanes {
         message: Message,
     ) -> Admission {
         let (ledger, parameters) = (orderer.get_ledger(), context.get_parameters());
-        if let Some(index) = ledger.find_final_index(message.get_id(), message.get_expiry_ms()) {
-            return Admission::Duplicate { index };
+        if let Some(admission) = Self::find_final_admission(orderer, &message) {
+            return admission;
         }
         let block_time_ms = ledger.get_head().timestamp_ms;
-        if message.get_expiry_ms() < block_time_ms {
-            return Admission::PastExpiry;
-        }
         // A replica that is behind may have outdated parameters, so it rejects nothing for good.
         let Some(writer) = self.writer.as_mut().filter(|_| is_ready) else { return Admission::Unavailable };
         let max_ahead_ms = get_max_ahead_ms(parameters);

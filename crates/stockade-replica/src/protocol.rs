@@ -171,6 +171,12 @@ pub trait Protocol {
 
     fn submit_message(&mut self, now: Now, message: Message) -> Admission;
 
+    /// Returns the answer for a message that the caller cannot submit now: [`Admission::Duplicate`],
+    /// [`Admission::PastExpiry`], or [`Admission::Unavailable`] if the replica is not ready. Admits nothing.
+    fn find_refusal(&self, _now: Now, _message: &Message) -> Option<Admission> {
+        None
+    }
+
     /// Verifies an encoded governance record, such as an operator's approval, and queues it for ordering.
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection>;
 

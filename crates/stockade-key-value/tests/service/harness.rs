@@ -214,6 +214,10 @@ impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
         self.replica.submit_message(now, message)
     }
 
+    fn find_refusal(&self, now: Now, message: &Message) -> Option<Admission> {
+        self.replica.find_refusal(now, message)
+    }
+
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {
         self.replica.submit_record(now, record)
     }

@@ -1,6 +1,8 @@
 //! The service contract, snapshots and artifacts, on groups with real sockets and disks.
 
+mod admission;
 mod artifacts;
+mod counter;
 mod divergence;
 mod embedded;
 mod harness;

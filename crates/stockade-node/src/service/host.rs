@@ -3,7 +3,9 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use stockade_replica::{Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncBlocker, SyncStatus};
+use stockade_replica::{
+    Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncBlocker, SyncStatus,
+};
 use stockade_storage::{Reader, Writer};
 use stockade_types::{Digest, EpochChain, FinalBlock, HistoryReader, Now};
 
@@ -92,8 +94,9 @@ impl ServiceHost {
         notifier.send_service_input(host.describe_scrub());
         notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
         let stores = (&host.reader, &host.store, &host.jobs);
-        host.attachment =
-            service.map(|service| Attachment::start(service, config, epochs, stores, notifier)).transpose()?;
+        host.attachment = service
+            .map(|service| Attachment::start(service, config, epochs, stores, notifier))
+            .transpose()?;
         Ok(host)
     }
 

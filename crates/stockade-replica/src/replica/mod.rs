@@ -692,6 +692,11 @@ impl Protocol for Replica {
         }
     }
 
+    fn find_refusal(&self, now: Now, message: &Message) -> Option<Admission> {
+        OwnLanes::find_final_admission(&self.orderer, message)
+            .or_else(|| self.get_unready_cause(now).map(|_| Admission::Unavailable))
+    }
+
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {
         self.group.now = now;
         self.admit_record(self.group.id, &record)

@@ -1,0 +1,90 @@
+//! A counter service whose rule, state and availability a test controls, and a group of four of them.
+
+use std::{
+    io::{Cursor, Read},
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use serde_json::Value;
+use stockade_node::{Application, BlockOutcome, NodeConfig, ServiceBlock, ServiceError};
+
+use crate::harness::{Group, Node, wait_until};
+
+#[derive(Default)]
+pub struct CounterState {
+    pub height: u64,
+    pub total: u64,
+    pub is_down: bool,
+}
+
+/// Each message adds 1 to the total, which is its result.
+#[derive(Default)]
+pub struct Counter(Mutex<CounterState>);
+
+impl Counter {
+    pub fn lock_state(&self) -> MutexGuard<'_, CounterState> {
+        self.0.lock().unwrap()
+    }
+}
+
+impl Application for Counter {
+    fn get_applied_height(&self) -> Result<u64, ServiceError> {
+        let state = self.lock_state();
+        if state.is_down { Err("the service is stopped".into()) } else { Ok(state.height) }
+    }
+
+    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
+        let mut state = self.lock_state();
+        if state.is_down || state.height + 1 != block.height {
+            return Err(format!("height {} does not follow {}", block.height, state.height).into());
+        }
+        let results = block.messages.iter().map(|_| {
+            state.total += 1;
+            state.total.to_string().into()
+        });
+        let outcome = BlockOutcome { results: results.collect(), ..BlockOutcome::default() };
+        state.height = block.height;
+        Ok(outcome)
+    }
+
+    fn create_snapshot(&self, _height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
+        Ok(Box::new(Cursor::new(self.lock_state().total.to_le_bytes())))
+    }
+
+    fn restore_snapshot(&self, height: u64, _: u64, mut snapshot: &mut dyn Read) -> Result<(), ServiceError> {
+        let mut state = self.lock_state();
+        (state.total, state.height) = (borsh::from_reader(&mut snapshot)?, height);
+        Ok(())
+    }
+}
+
+pub struct CounterGroup {
+    pub nodes: [Option<Node>; 4],
+    pub services: [Arc<Counter>; 4],
+    pub group: Group,
+}
+
+impl CounterGroup {
+    pub fn start(configure: impl Fn(&mut NodeConfig)) -> Self {
+        let (nodes, services) = Default::default();
+        let mut counters = Self { nodes, services, group: Group::create(4, configure) };
+        (0..4).for_each(|replica| counters.start_node(replica));
+        counters
+    }
+
+    /// Stops the running node first. The service keeps its state.
+    pub fn start_node(&mut self, replica: usize) {
+        self.nodes[replica] = None;
+        self.nodes[replica] = Some(self.group.start_node(replica, self.services[replica].clone()));
+    }
+
+    #[track_caller]
+    pub fn wait_for_state(&self, replica: usize, expected: &str) -> Value {
+        let mut status = Value::Null;
+        wait_until(&format!("the service of replica {replica} is {expected}"), || {
+            status = self.group.get_status(replica);
+            status["service_state"] == expected
+        });
+        status
+    }
+}
