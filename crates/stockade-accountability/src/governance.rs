@@ -9,7 +9,7 @@ use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_types::{
     BlockHeader, Digest, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, Member, MemberSet, Membership,
-    PublicKey, RULES_VERSION, Record, ReplicaId, Thresholds,
+    PublicKey, RULES_VERSION, Record, ReplicaId, Thresholds, is_bug_planted,
 };
 
 use crate::{
@@ -162,7 +162,7 @@ impl Governance {
         budget.consume_tokens(time_ms, if is_single_check { 1 } else { 2 });
         let state = Arc::make_mut(this);
         state.check_budgets.insert(lane_owner, budget);
-        if state.verify_record(epochs, &record).is_err() {
+        if state.verify_record(epochs, &record).is_err() && !is_bug_planted("unverified_governance_record") {
             return false;
         }
         match record {

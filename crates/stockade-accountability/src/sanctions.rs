@@ -11,7 +11,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     Class, Complaint, ComplaintCertificate, ComplaintStatement, Evidence, MemberSet, Membership, Proof,
-    ReplicaId, Thresholds,
+    ReplicaId, Thresholds, is_bug_planted,
 };
 
 /// A first demotion ends this long after the observations that justify it.
@@ -139,9 +139,11 @@ impl Sanctions {
             })
             .collect();
         convicted.sort_unstable();
-        self.disconnected = convicted.into_iter().take(max_faulty).map(|(.., replica)| replica).collect();
+        let disconnection_limit = max_faulty + usize::from(is_bug_planted("more_than_f_disconnected"));
+        self.disconnected =
+            convicted.into_iter().take(disconnection_limit).map(|(.., replica)| replica).collect();
 
-        let demotion_limit = max_faulty - self.disconnected.len();
+        let demotion_limit = disconnection_limit - self.disconnected.len();
         let mut demoted: Vec<_> = (self.demoted & membership.members).iter().collect();
         demoted.sort_by_key(|replica| Reverse(self.demotions[replica].expires_at_ms));
         self.demoted = demoted.into_iter().take(demotion_limit).collect();
@@ -173,7 +175,8 @@ impl Sanctions {
         class: Class,
         time_ms: u64,
     ) -> Option<ComplaintCertificate> {
-        let threshold = membership.thresholds.complaint;
+        let threshold =
+            membership.thresholds.complaint - usize::from(is_bug_planted("sanction_with_too_few_complaints"));
         let tally = self.tallies.get(&(accused, class)).filter(|tally| tally.len() >= threshold)?;
         let mut complaints: Vec<_> = tally.values().copied().collect();
         complaints.sort_by_key(|complaint| Reverse(complaint.statement.timestamp_ms));

@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     ApprovalStatement, CONFIRMATION_LIFETIME_MS, Change, ChangeProposal, ConfirmationStatement, Digest,
     Epoch, EpochChain, EvidenceError, JoinStatement, KeptBlock, MIN_MEMBERS, MemberSet, Membership,
-    PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement, ReplicaId,
+    PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement, ReplicaId, is_bug_planted,
 };
 
 use crate::{
@@ -76,7 +76,8 @@ impl OpenProposal {
     }
 
     fn has_quorum(&self, quorum: usize) -> bool {
-        (self.approvers - self.get_learners()).len() >= quorum
+        (self.approvers - self.get_learners()).len() + usize::from(is_bug_planted("change_without_quorum"))
+            >= quorum
     }
 }
 

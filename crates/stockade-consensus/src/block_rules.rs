@@ -2,7 +2,7 @@
 
 use stockade_types::{
     BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, BlockHeader, Digest, FORMAT_VERSION, LaneId, LaneTip, MAX_LANES,
-    Membership, Parameters,
+    Membership, Parameters, is_bug_planted,
 };
 
 use crate::{LedgerState, tuning::*};
@@ -109,11 +109,11 @@ impl ChainEnd {
         {
             return Err(BlockError::WrongContext);
         }
-        if self.is_closed {
+        if self.is_closed && !is_bug_planted("child_of_closing_block") {
             return Err(BlockError::ChildOfClosingBlock);
         }
         let earliest_ms = self.get_earliest_timestamp(parameters);
-        if header.timestamp_ms < earliest_ms {
+        if header.timestamp_ms < earliest_ms && !is_bug_planted("block_time_decreases") {
             return Err(BlockError::EarlyTimestamp { timestamp_ms: header.timestamp_ms, earliest_ms });
         }
         let mut expected = self.get_backlog_at(header.timestamp_ms, parameters);

@@ -14,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, TipSignature};
+use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, TipSignature, is_bug_planted};
 
 use crate::{BlockId, RETAINED_FINAL_BLOCKS, tuning::*};
 
@@ -187,7 +187,12 @@ impl BodyStore {
             let is_valid =
                 collected.first().is_some_and(|tip| tip.to_tip() == range.tip && tip.is_message_boundary())
                     && collected.iter().all(|batch| Some(batch.header.incarnation) == incarnation)
-                    && charged_bytes <= if is_charge_waived { window_bytes } else { range.stated_bytes };
+                    && charged_bytes
+                        <= if is_charge_waived || is_bug_planted("unchecked_charges") {
+                            window_bytes
+                        } else {
+                            range.stated_bytes
+                        };
             if !is_valid {
                 return Err(BodyError::Invalid);
             }

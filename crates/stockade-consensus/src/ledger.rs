@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     Batch, BatchKind, BlockHeader, Certificate, DeliveredBlock, DeliveredMessage, DeliverySummary, Digest,
     Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, Membership, MerkleTree, Message, Record, ReplicaId,
-    assemble_message,
+    assemble_message, is_bug_planted,
 };
 
 use crate::dedup::{BUCKET_MS, DedupEntry, DedupTable, Key, TableShares, to_key};
@@ -270,18 +270,21 @@ impl Ledger {
         self.dedup.set_time(header.timestamp_ms);
         let message_count = batches.iter().map(|batch| batch.messages.len()).sum();
         let (mut locations, mut records) = (Vec::with_capacity(message_count), Vec::new());
-        let mut deliver_message =
-            |message: &Message, owner: ReplicaId, batch_index: usize, entry_index: usize| {
-                let (id, expires_at_ms) = (message.get_id(), message.get_expiry_ms());
-                let index = parent.message_count + locations.len() as u64;
-                if lifetime.contains(&expires_at_ms)
-                    && has_room_for(&self.dedup, owner, &shares)
-                    && self.dedup.insert_entry(DedupEntry { id, expires_at_ms, owner }, index, header.height)
-                {
-                    let (batch_index, entry_index) = (batch_index as u32, entry_index as u32);
-                    locations.push(DeliveredMessage { id, expires_at_ms, batch_index, entry_index });
-                }
-            };
+        let mut deliver_message = |message: &Message,
+                                   owner: ReplicaId,
+                                   batch_index: usize,
+                                   entry_index: usize| {
+            let (id, expires_at_ms) = (message.get_id(), message.get_expiry_ms());
+            let index = parent.message_count + locations.len() as u64;
+            if (lifetime.contains(&expires_at_ms) || is_bug_planted("delivery_outside_lifetime"))
+                && has_room_for(&self.dedup, owner, &shares)
+                && (self.dedup.insert_entry(DedupEntry { id, expires_at_ms, owner }, index, header.height)
+                    || is_bug_planted("no_deduplication"))
+            {
+                let (batch_index, entry_index) = (batch_index as u32, entry_index as u32);
+                locations.push(DeliveredMessage { id, expires_at_ms, batch_index, entry_index });
+            }
+        };
         for (batch_index, batch) in batches.iter().enumerate() {
             let owner = batch.header.lane.get_owner();
             match batch.header.kind {

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     BlockRef, CertificateError, Membership, PrepareCertificate, ReplicaId, Signature, Statement,
+    is_bug_planted,
 };
 
 /// "I vote in no view below `view`, and `prepared` is my highest available prepare certificate."
@@ -60,7 +61,7 @@ impl NewView {
     pub fn verify(&self, membership: &Membership) -> Result<(), ViewChangeError> {
         let (epoch, view) = (self.epoch, self.view);
         let highest = self.prepared.as_ref().map(|certificate| certificate.block);
-        if self.reports.iter().any(|report| report.1 > highest)
+        if self.reports.iter().any(|report| report.1 > highest && !is_bug_planted("anchor_below_reports"))
             || highest.is_some_and(|block| block.view >= view)
         {
             return Err(ViewChangeError::WrongCertificate(view));
@@ -76,8 +77,11 @@ impl NewView {
             .zip(&signed_bytes)
             .map(|(report, bytes)| (report.0, bytes.as_slice(), report.2))
             .collect();
-        membership.verify_quorum(epoch, &checks)?;
-        Ok(self.prepared.as_ref().map_or(Ok(()), |certificate| certificate.verify(membership))?)
+        if !is_bug_planted("view_start_without_quorum") {
+            membership.verify_quorum(epoch, &checks)?;
+        }
+        let prepared = self.prepared.as_ref().filter(|_| !is_bug_planted("unverified_anchor_certificate"));
+        Ok(prepared.map_or(Ok(()), |certificate| certificate.verify(membership))?)
     }
 }
 

@@ -14,7 +14,8 @@
 use std::sync::Arc;
 
 use stockade_types::{
-    BlockRef, CommitStatement, Digest, LaneTip, PrepareCertificate, PrepareStatement, SecretKey, SigningState,
+    BlockRef, CommitStatement, Digest, LaneTip, PrepareCertificate, PrepareStatement, SecretKey,
+    SigningState, is_bug_planted,
 };
 
 use crate::{BlockId, BlockStore, NewView, Phase, Report, ReportStatement, Vote};
@@ -35,8 +36,10 @@ const EPOCH_BASE: BlockId = BlockId { height: 0, digest: Digest::ZERO };
 impl Voter {
     pub fn new(signing_id: Digest, key: SecretKey, state: SigningState) -> Self {
         let prepared = state.prepared.as_ref().map(|certificate| certificate.block);
-        let in_view =
-            [state.last_prepare, prepared].into_iter().flatten().filter(|block| block.view == state.view);
+        let in_view = [state.last_prepare.filter(|_| !is_bug_planted("restart_forgets_anchor")), prepared]
+            .into_iter()
+            .flatten()
+            .filter(|block| block.view == state.view);
         // `max_by_key` returns the last of equal elements, so a certificate replaces a vote of the same height.
         let anchor = in_view
             .max_by_key(|block| block.height)
@@ -126,7 +129,8 @@ impl Voter {
 
     /// Returns whether `view` is above the previous view.
     pub fn enter_view(&mut self, view: u64) -> bool {
-        let is_higher = view > self.state.view;
+        let is_higher =
+            view > self.state.view || (view < self.state.view && is_bug_planted("return_to_lower_view"));
         if is_higher {
             (self.state.view, self.anchor, self.is_changed) = (view, None, true);
         }
@@ -136,8 +140,8 @@ impl Voter {
     /// Adopts the anchor of the current view's verified start.
     pub fn observe_new_view(&mut self, new_view: &NewView) {
         if (new_view.epoch, new_view.view) == (self.state.epoch, self.state.view) && self.anchor.is_none() {
-            self.anchor =
-                Some(new_view.prepared.as_ref().map_or(EPOCH_BASE, |certificate| certificate.block.into()));
+            let prepared = new_view.prepared.as_ref().filter(|_| !is_bug_planted("view_ignores_reports"));
+            self.anchor = Some(prepared.map_or(EPOCH_BASE, |certificate| certificate.block.into()));
         }
     }
 
@@ -152,7 +156,11 @@ impl Voter {
     /// Records a verified, available prepare certificate of the current view. The caller logs its chain first.
     pub fn observe_prepare_certificate(&mut self, certificate: Arc<PrepareCertificate>) {
         let block = certificate.block;
-        let is_highest = self.state.prepared.as_ref().is_none_or(|known| known.block < block);
+        let is_highest = self
+            .state
+            .prepared
+            .as_ref()
+            .is_none_or(|known| known.block < block || is_bug_planted("prepared_certificate_decreases"));
         if (block.epoch, block.view) == (self.state.epoch, self.state.view) && is_highest {
             self.observe_certified_block(block);
             (self.state.prepared, self.is_changed) = (Some(certificate), true);
@@ -179,8 +187,11 @@ impl Voter {
         let anchor = self.get_anchor(final_block)?;
         let parent = BlockId { height: block.height.checked_sub(1)?, digest: parent };
         let extends_anchor = parent == anchor
-            || (parent.height > anchor.height && blocks.resolve_path(anchor, parent).is_ok());
-        let is_higher = self.get_last_prepare_in_view().is_none_or(|last| last.height < block.height);
+            || (parent.height > anchor.height && blocks.resolve_path(anchor, parent).is_ok())
+            || is_bug_planted("prepare_ignores_anchor");
+        let is_higher = self
+            .get_last_prepare_in_view()
+            .is_none_or(|last| last.height < block.height || is_bug_planted("prepare_below_last_prepare"));
         if !is_higher || !(extends_anchor || block == anchor) {
             return None;
         }
@@ -212,7 +223,8 @@ impl Voter {
     pub fn sign_commit(&self, block: BlockId, summary: Option<Digest>, blocks: &BlockStore) -> Option<Vote> {
         let prepared = BlockId::from(self.get_prepared_in_view()?);
         let is_covered = prepared == block
-            || (prepared.height > block.height && blocks.resolve_path(block, prepared).is_ok());
+            || (prepared.height > block.height && blocks.resolve_path(block, prepared).is_ok())
+            || is_bug_planted("commit_outside_prepared_chain");
         is_covered.then(|| {
             let signature = self.key.sign_statement(
                 self.signing_id,
@@ -224,19 +236,15 @@ impl Voter {
 
     /// Reports to the current view's leader, unless the view has already started.
     pub fn sign_report(&self) -> Option<Report> {
-        let SigningState { epoch, view, ref prepared, .. } = self.state;
+        let SigningState { epoch, view, .. } = self.state;
+        let prepared = self.state.prepared.clone().filter(|_| !is_bug_planted("report_omits_certificate"));
         self.anchor.is_none().then(|| {
             let statement = ReportStatement {
                 epoch,
                 view,
                 prepared: prepared.as_ref().map(|certificate| certificate.block),
             };
-            Report {
-                epoch,
-                view,
-                prepared: prepared.clone(),
-                signature: self.key.sign_statement(self.signing_id, &statement),
-            }
+            Report { epoch, view, prepared, signature: self.key.sign_statement(self.signing_id, &statement) }
         })
     }
 }

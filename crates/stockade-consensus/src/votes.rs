@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     BlockRef, Certificate, CommitSignature, CommitStatement, Digest, MemberSet, Membership,
-    PrepareCertificate, PrepareStatement, Proof, Proposal, ReplicaId, Signature, Statement,
+    PrepareCertificate, PrepareStatement, Proof, Proposal, ReplicaId, Signature, Statement, is_bug_planted,
 };
 
 /// Final heights whose votes are kept, to compare them with the votes that other members received.
@@ -298,15 +298,16 @@ impl VoteTable {
                     (*signer, signed_bytes[usize::from(vote.summary.is_some())].as_slice(), vote.signature)
                 })
                 .collect();
-            let forgers: MemberSet = if membership.verify_signatures(&checks) {
-                MemberSet::EMPTY
-            } else {
-                checks
-                    .iter()
-                    .filter(|check| !membership.verify_signature(check))
-                    .map(|check| check.0)
-                    .collect()
-            };
+            let forgers: MemberSet =
+                if membership.verify_signatures(&checks) || is_bug_planted("unverified_votes") {
+                    MemberSet::EMPTY
+                } else {
+                    checks
+                        .iter()
+                        .filter(|check| !membership.verify_signature(check))
+                        .map(|check| check.0)
+                        .collect()
+                };
             round.verified = round.verified | signers;
             if forgers.is_empty() {
                 return Some((BlockRef { epoch, view, height, digest }, summary, votes));

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
+use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId, is_bug_planted};
 
 use crate::{
     BodyId, Layout, Limits, Symbol, TokenBucket, coding::HASH_LANE_COUNT, decode_body, verify_paths,
@@ -60,7 +60,10 @@ impl Assembly {
         let mut remaining = results.as_slice();
         for slice in self.slices.values_mut() {
             let result_count = remaining.len().min(slice.symbols.len() - slice.verified_count);
-            let valid_count = remaining[..result_count].iter().take_while(|is_valid| **is_valid).count();
+            let valid_count = remaining[..result_count]
+                .iter()
+                .take_while(|is_valid| **is_valid || is_bug_planted("unverified_symbols"))
+                .count();
             remaining = &remaining[result_count..];
             slice.verified_count += valid_count;
             if valid_count < result_count {

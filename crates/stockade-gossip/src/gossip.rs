@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
     Channel, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MIN_LARGE_DATAGRAM_BYTES, MemberSet, Reason,
-    ReplicaId, Thresholds,
+    ReplicaId, Thresholds, is_bug_planted,
 };
 
 use crate::{
@@ -259,6 +259,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             }
             Frame::Response { request_id, body } => match self.fetcher.match_response(peer, request_id) {
                 Ok(artifact) => Some(Received::Response { request_id, artifact, body }),
+                Err(ResponseError::Late) if is_bug_planted("blame_late_response") => {
+                    return Err(Reason::UnrequestedDelivery);
+                }
                 Err(ResponseError::Late) => None,
                 // A correct member answers each request of this link at most once.
                 Err(ResponseError::Unrequested) => return Err(Reason::UnrequestedDelivery),

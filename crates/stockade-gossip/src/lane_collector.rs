@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_types::{
     BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Membership, Message,
-    Reason, ReplicaId,
+    Reason, ReplicaId, is_bug_planted,
 };
 
 use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT};
@@ -98,7 +98,7 @@ impl LaneCollector {
     ) -> Result<(), Reason> {
         // A correct member sends only batches that it sealed itself, and those decode in every epoch.
         let header = Batch::decode_header(&encoding).map_err(|_| Reason::MalformedFrame)?;
-        if header.lane.get_owner() != owner {
+        if header.lane.get_owner() != owner && !is_bug_planted("batch_of_foreign_lane") {
             return Err(Reason::UnrequestedDelivery);
         }
         if membership.epoch.get_member(owner).is_none_or(|member| member.incarnation != header.incarnation) {
@@ -110,7 +110,8 @@ impl LaneCollector {
         let head = buffer.advance_base(base);
         let is_next = header.sequence == head.sequence + 1;
         let is_useful = if is_next {
-            header.parent == head.digest && header.offset <= base.offset + window_bytes
+            (header.parent == head.digest || is_bug_planted("batch_outside_lane_chain"))
+                && header.offset <= base.offset + window_bytes
         } else {
             header.sequence > head.sequence
                 && !buffer.batches.contains_key(&header.sequence)

@@ -2,8 +2,7 @@
 //!
 //! # Rules
 //!
-//! A group has `n` members, of which `f` may be hostile and `q` are a quorum. `tuning.rs` has every tuning constant, and
-//! `stockade-simulator/mutations/dissemination.sh` disables each rule in turn to show that a test then fails.
+//! A group has `n` members, of which `f` may be hostile and `q` are a quorum. `tuning.rs` has every tuning constant.
 //!
 //! 1. **No byte is delivered without a request.** Control frames, batches and symbols have *standing requests*:
 //!    cumulative credit per link, granted in advance. Everything else answers an explicit request. Exceeding either is

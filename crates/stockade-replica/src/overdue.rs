@@ -19,7 +19,7 @@ use stockade_consensus::{Context, Orderer};
 use stockade_gossip::CheckPurpose;
 use stockade_types::{
     BATCH_CHARGE_BYTES, Batch, Channel, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, MAX_MEMBERS,
-    ReplicaId, encode,
+    ReplicaId, encode, is_bug_planted,
 };
 
 use crate::{tuning::*, wire::Gossip};
@@ -233,7 +233,11 @@ impl OverdueBatches {
                 chain.relay_at = (!is_repeated).then_some(now + OVERDUE_INTERVAL);
             }
         }
-        self.chains.values().filter_map(|chain| chain.relayed_at).min()
+        self.chains
+            .values()
+            .filter_map(|chain| chain.relayed_at)
+            .min()
+            .filter(|_| !is_bug_planted("omission_not_suspected"))
     }
 
     /// Returns the batches that extend `tip`.

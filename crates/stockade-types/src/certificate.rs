@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockRef, Digest, MemberSet, Membership, ReplicaId, Signature, Statement};
+use crate::{BlockRef, Digest, MemberSet, Membership, ReplicaId, Signature, Statement, is_bug_planted};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PrepareStatement {
@@ -47,20 +47,23 @@ impl Membership {
         epoch: u64,
         signatures: &[crate::SignatureCheck<'_>],
     ) -> Result<(), CertificateError> {
-        if epoch != self.epoch.number {
+        if epoch != self.epoch.number && !is_bug_planted("certificate_of_other_epoch") {
             return Err(CertificateError::WrongEpoch { actual: epoch, expected: self.epoch.number });
         }
         let mut signers = MemberSet::EMPTY;
         for &(signer, ..) in signatures {
-            if !self.members.contains(signer) || !signers.insert(signer) {
+            let is_repeated = !signers.insert(signer) && !is_bug_planted("certificate_with_repeated_signer");
+            if !self.members.contains(signer) || is_repeated {
                 return Err(CertificateError::InvalidSigner(signer));
             }
         }
         let quorum = self.thresholds.quorum;
-        if signers.len() < quorum {
+        if signatures.len() < quorum && !is_bug_planted("certificate_without_quorum") {
             return Err(CertificateError::TooFewSignatures { signer_count: signers.len(), quorum });
         }
-        self.verify_signatures(signatures).then_some(()).ok_or(CertificateError::InvalidSignature)
+        (self.verify_signatures(signatures) || is_bug_planted("unverified_certificate_signatures"))
+            .then_some(())
+            .ok_or(CertificateError::InvalidSignature)
     }
 }
 
@@ -112,7 +115,7 @@ impl Certificate {
         membership.verify_quorum(self.block.epoch, &checks)?;
         let attester_count = self.signatures.iter().filter(|vote| vote.attests_summary).count();
         let required = membership.thresholds.one_honest;
-        if attester_count < required {
+        if attester_count < required && !is_bug_planted("unattested_summary") {
             return Err(CertificateError::TooFewAttestations { attester_count, required });
         }
         Ok(())

@@ -6,7 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochChain, EvidenceError, MemberSet, Membership, ReplicaId, SecretKey, Signature, Statement};
+use crate::{
+    EpochChain, EvidenceError, MemberSet, Membership, ReplicaId, SecretKey, Signature, Statement,
+    is_bug_planted,
+};
 
 /// How far the timestamp of a complaint or of a change proposal may be ahead of block time.
 pub const MAX_RECORD_SKEW_MS: u64 = 10_000;
@@ -222,7 +225,7 @@ impl ComplaintCertificate {
             membership.check_signature(accuser, statement, signature)?;
         }
         let (accuser_count, required) = (accusers.len(), membership.thresholds.complaint);
-        (accuser_count >= required)
+        (accuser_count >= required || is_bug_planted("too_few_complaints_in_evidence"))
             .then_some(())
             .ok_or(EvidenceError::TooFewComplaints { accuser_count, required })
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, MemberSet, Membership, PublicKey,
-    ReceiptError, ReplicaId,
+    ReceiptError, ReplicaId, is_bug_planted,
 };
 
 /// The lowest view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
@@ -131,12 +131,15 @@ impl EpochChain {
             return Err(EpochChainError::NotNext { epoch: epoch.number, newest_known });
         }
         let block = (closing_header.height, closing_header.compute_digest());
-        if closing_header.next_epoch != Some(epoch_digest)
+        if (closing_header.next_epoch != Some(epoch_digest)
+            && !is_bug_planted("epoch_not_named_by_closing_block"))
             || (certificate.block.height, certificate.block.digest) != block
         {
             return Err(EpochChainError::NotNamed(epoch.number));
         }
-        self.verify_certificate(certificate)?;
+        if !is_bug_planted("uncertified_epoch") {
+            self.verify_certificate(certificate)?;
+        }
         self.memberships.push(Arc::new(newest.create_successor(closing_header, epoch.clone())?));
         self.kept_blocks.extend(epoch.kept_blocks.iter().map(|block| (block.height, block.digest)));
         self.proofs.push(proof);
@@ -239,6 +242,8 @@ impl EpochChain {
             1 => digest != closing.parent,
             _ => self.kept_blocks.get(&height).is_some_and(|&kept| kept != digest),
         });
-        (!is_abandoned).then_some(()).ok_or(ReceiptError::AbandonedBlock { height, epoch })
+        (!is_abandoned || is_bug_planted("abandoned_block_accepted"))
+            .then_some(())
+            .ok_or(ReceiptError::AbandonedBlock { height, epoch })
     }
 }

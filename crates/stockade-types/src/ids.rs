@@ -5,6 +5,8 @@ use std::{fmt, io, ops};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::is_bug_planted;
+
 /// Upper bound on the members of a group. Every [`ReplicaId`] is below it.
 pub const MAX_MEMBERS: usize = 128;
 
@@ -208,14 +210,18 @@ pub struct Thresholds {
 }
 
 impl Thresholds {
-    pub const fn from_member_count(member_count: usize) -> Self {
+    pub fn from_member_count(member_count: usize) -> Self {
         let max_faulty = member_count.saturating_sub(1) / 3;
         Self {
             member_count,
             max_faulty,
             one_honest: max_faulty + 1,
             majority: member_count / 2 + 1,
-            quorum: 2 * member_count / 3 + 1,
+            quorum: if is_bug_planted("quorum_of_half") {
+                member_count / 2
+            } else {
+                2 * member_count / 3 + 1
+            },
             complaint: member_count / 3 + 1,
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchStatement, BlockRef, CommitStatement, EpochChain, EvidenceError, Membership, PrepareStatement,
-    RECOVERY_VIEW, ReplicaId, Signature, Statement,
+    RECOVERY_VIEW, ReplicaId, Signature, Statement, is_bug_planted,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ impl Proof {
                     && first.incarnation == member.incarnation
             }
         };
-        if !is_conflict {
+        if !is_conflict && !is_bug_planted("proof_without_conflict") {
             return Err(EvidenceError::NoConflict);
         }
         let is_signed = match self {
@@ -89,6 +89,8 @@ impl Proof {
             Self::Commit { first, second, .. } => verify_pair(membership, signer, [first, second]),
             Self::Batch { first, second } => verify_pair(membership, signer, [first, second]),
         };
-        is_signed.then_some(()).ok_or(EvidenceError::InvalidSignature(signer))
+        (is_signed || is_bug_planted("unverified_proof_signatures"))
+            .then_some(())
+            .ok_or(EvidenceError::InvalidSignature(signer))
     }
 }

@@ -6,7 +6,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Certificate, CertificateError, Digest, EpochChain, FORMAT_VERSION, compute_root_from_path};
+use crate::{
+    Certificate, CertificateError, Digest, EpochChain, FORMAT_VERSION, compute_root_from_path, is_bug_planted,
+};
 
 /// The result of delivering one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -71,11 +73,9 @@ impl BlockProof {
     pub fn verify_summary_chain(&self) -> Result<&DeliverySummary, ReceiptError> {
         let expected_digests =
             self.summaries.iter().skip(1).map(|next| next.previous).chain([self.certificate.summary]);
-        let is_linked = self
-            .summaries
-            .iter()
-            .zip(expected_digests)
-            .all(|(summary, digest)| summary.compute_digest() == digest);
+        let is_linked = self.summaries.iter().zip(expected_digests).all(|(summary, digest)| {
+            summary.compute_digest() == digest || is_bug_planted("unlinked_summaries")
+        });
         let ends_at_block = self.summaries.last().is_some_and(|last| {
             (last.height, last.block) == (self.certificate.block.height, self.certificate.block.digest)
         });
@@ -96,7 +96,7 @@ impl Inclusion {
         let root = self.index.checked_sub(summary.first_index).and_then(|leaf_index| {
             compute_root_from_path(self.message_id, leaf_index, summary.message_count.into(), &self.path)
         });
-        (root == Some(summary.root))
+        (root == Some(summary.root) || is_bug_planted("unverified_inclusion_path"))
             .then_some(())
             .ok_or(ReceiptError::InvalidPath { message_id: self.message_id, index: self.index })
     }

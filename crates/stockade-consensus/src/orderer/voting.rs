@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stockade_types::{
     Batch, BatchStatement, LogRecord, MAX_BATCH_BODY_BYTES, PrepareStatement, Proof, Proposal, Reason,
-    ReplicaId, Statement,
+    ReplicaId, Statement, is_bug_planted,
 };
 
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE};
@@ -26,7 +26,7 @@ use crate::{
 
 /// Appends the batches of a held block, once per view.
 pub(super) fn log_body(block: &mut PipelineBlock) -> impl Iterator<Item = OrderEvent> {
-    let was_logged = std::mem::replace(&mut block.is_body_logged, true);
+    let was_logged = std::mem::replace(&mut block.is_body_logged, true) || is_bug_planted("unlogged_body");
     let batches = block.body.iter().filter(move |_| !was_logged).flatten();
     batches.map(|batch| OrderEvent::Append(LogRecord::Batch(batch.clone())))
 }
@@ -157,7 +157,9 @@ impl Orderer {
             return Err(Reason::MalformedFrame);
         }
         let leader = membership.get_leader(block.view);
-        if !membership.verify_statement(leader, &PrepareStatement { block }, &proposal.signature) {
+        if !membership.verify_statement(leader, &PrepareStatement { block }, &proposal.signature)
+            && !is_bug_planted("unverified_proposal")
+        {
             return Err(Reason::InvalidSignature);
         }
         // The vote table cannot be relied on for this proof, because it may hold an invalid vote of the leader.
@@ -263,7 +265,7 @@ impl Orderer {
         let kept_count = self.pipeline.keep_common_prefix(&route, &mut self.ledger);
         for (index, proposal) in route.into_iter().enumerate().skip(kept_count) {
             let is_deferred = index >= anchored_count
-                && (index >= 2 * MAX_PIPELINE_DEPTH
+                && ((index >= 2 * MAX_PIPELINE_DEPTH && !is_bug_planted("unbounded_pipeline"))
                     || self.pipeline.get_stated_bytes()
                         >= get_voter_pipeline_limit(context.get_parameters()));
             if is_deferred
@@ -320,7 +322,12 @@ impl Orderer {
         let final_height = self.get_final_height();
         let prepared_height =
             self.voter.get_prepared_in_view().map_or(0, |block| block.height).max(final_height);
-        let held_height = final_height + self.pipeline.count_held_blocks() as u64;
+        let held_count = if is_bug_planted("report_unavailable_certificate") {
+            self.pipeline.blocks.len()
+        } else {
+            self.pipeline.count_held_blocks()
+        };
+        let held_height = final_height + held_count as u64;
         let heights = prepared_height + 1..=held_height.min(self.anchored_height);
         if let Some(certificate) = self.votes.form_prepare_certificate(heights, context.membership)
             && let Some(index) = self.pipeline.find_index(certificate.block.into())
@@ -361,7 +368,7 @@ impl Orderer {
                 checks.is_empty() || membership.verify_signatures(&checks)
             });
         }
-        block.is_authentic == Some(true)
+        block.is_authentic == Some(true) || is_bug_planted("unverified_tips")
     }
 
     pub(super) fn cast_prepares(&mut self, context: &Context) {
@@ -395,7 +402,9 @@ impl Orderer {
             let header = &proposal.header;
             // Block time cannot go back, so the faulty members and one wrong clock must not suffice to advance it.
             let is_timely = context.clock.is_timestamp_acceptable(context.now, header.timestamp_ms)
-                || (index < endorsed_count && header.timestamp_ms < context.now.unix_ms)
+                || (index < endorsed_count
+                    && (header.timestamp_ms < context.now.unix_ms
+                        || is_bug_planted("leader_endorses_timestamp")))
                 || proposal.digest == anchor.digest
                 || self.votes.get_preparers(header.height, proposal.digest).without(leader).len()
                     >= one_honest;
@@ -404,7 +413,7 @@ impl Orderer {
             if proposal.view == view
                 && header.height > last_height
                 && is_timely
-                && header.next_epoch.is_none_or(is_justified)
+                && (header.next_epoch.is_none_or(is_justified) || is_bug_planted("unjustified_epoch"))
                 && let Some(vote) = self.voter.sign_prepare(
                     proposal.to_block_ref().into(),
                     header.parent,

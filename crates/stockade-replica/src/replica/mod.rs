@@ -21,6 +21,7 @@ use stockade_gossip::{FetchSpec, LaneCollector, Transmit, Urgency};
 use stockade_sync::CatchUp;
 use stockade_types::{
     Channel, Instant, LaneId, LogRecord, MemberSet, Message, Now, Proof, Reason, Record, ReplicaId, encode,
+    is_bug_planted,
 };
 
 use crate::{
@@ -726,7 +727,12 @@ impl Protocol for Replica {
         self.request_artifacts();
         self.handle_order_events();
         if let Some(token) = self.durability.start_sync(now.instant) {
-            self.outputs.push_back(Output::Sync { token, signing_state: self.orderer.take_changed_state() });
+            let signing_state =
+                self.orderer.take_changed_state().filter(|_| !is_bug_planted("unsaved_signing_state"));
+            self.outputs.push_back(Output::Sync { token, signing_state });
+            if is_bug_planted("publish_before_sync") {
+                self.handle_input(now, Input::Synced { token });
+            }
         }
         if self.group.is_in_newest_epoch(&self.orderer) {
             self.send_view_frames();
