@@ -1,17 +1,21 @@
 """Records how the archives in this directory were made. Each has the files of the release in its name; never regenerate one with later binaries.
 
-    python3 create_fixture.py BINARY_DIRECTORY OUTPUT_DIRECTORY pruned|pending|recovered BASE_PORT
+    python3 create_fixture.py BINARY_DIRECTORY OUTPUT_DIRECTORY pruned|backfilled|pending|recovered BASE_PORT
     tar -czSf RELEASE-SCENARIO.tar.gz --owner=0 --group=0 -C OUTPUT_DIRECTORY .
 
 Debian's libfaketime sets the clock back, so that the blocks are in the past everywhere. The keys are public.
 Every scenario ends by killing all four replicas under load, so they hold batches and proposals that are not final.
-A release with the command `backup` then backs up replica 1.
+A release with the command `backup` then backs up replica 1, or replica 3 of a backfilled group.
+The configurations lose `retention_s`, because every block has expired when a test runs.
 
-pruned:    Replica 0 has the whole history, replicas 1 and 2 have pruned, and replica 3 has restored a snapshot and
-           rejoined. Epoch 2 changes a parameter.
-pending:   The log has a quorum's approvals of epoch 1, but its closing block is not final. strace delays each sync.
-           Try values of KILL_DELAY_S until the kill falls into that interval, which the tests assert.
-recovered: Replicas 2 and 3 lost their disks, and `recovery` started epoch 1.
+pruned:     Replica 0 has the whole history, replicas 1 and 2 have pruned, and replica 3 has restored a snapshot and
+            rejoined. Epoch 2 changes a parameter.
+backfilled: As pruned, but replica 3 has then fetched the pruned blocks from replica 0 into its earlier log. Their
+            records are unconfirmed, because they had one holder. It needs storage version 2.
+pending:    The log has a quorum's approvals of epoch 1, but its closing block is not final. strace delays each sync.
+            Try values of KILL_DELAY_S until the kill falls into that interval, which the tests assert.
+recovered:  Replicas 2 and 3 lost their disks, and `recovery` started epoch 1. In storage version 2, replica 2 then
+            rejoined in epoch 2.
 """
 
 import base64
@@ -47,7 +51,7 @@ def run_command(arguments: str) -> Any:
     return json.loads(subprocess.check_output(command, cwd=output_directory))
 
 
-def start_replica(replica: int, has_retention: bool) -> None:
+def write_config(replica: int, has_retention: bool) -> Path:
     path = output_directory / f"replica-{replica}/config.toml"
     text = path.read_text().replace("retention_s = 0\n", "")
     path.write_text(
@@ -55,6 +59,11 @@ def start_replica(replica: int, has_retention: bool) -> None:
         if has_retention
         else text
     )
+    return path
+
+
+def start_replica(replica: int, has_retention: bool) -> None:
+    path = write_config(replica, has_retention)
     command = [str(binary_directory / "stockade-key-value"), "--config", str(path)]
     if SCENARIO == "pending":
         tracer = "strace -Df --seccomp-bpf -o /dev/null -e fdatasync -e inject=fdatasync:delay_exit=50000"
@@ -153,8 +162,10 @@ def create_pruned_group() -> None:
     wait_until(lambda: save_message(3, 10, 60_000))
     for index in (1, 2, 3):
         stop_replica(index)
-        start_replica(index, has_retention=False)
+        start_replica(index, has_retention=(SCENARIO, index) != ("backfilled", 3))
         wait_until(lambda replica=index: save_message(replica, 10, 60_000))
+    if SCENARIO == "backfilled":
+        wait_until(lambda: send_request(3, "/v1/status").get("first_height") == 1)
 
     proposal = run_command(
         "member propose --config replica-0/config.toml --parameter block_interval_ms=5"
@@ -202,6 +213,10 @@ def create_recovered_group() -> None:
     for index in (0, 1):
         shutil.rmtree(output_directory / f"recovery-{index}")
     start_group()
+    wait_until(
+        lambda: all(send_request(i, "/v1/status").get("is_ready") for i in range(4))
+    )
+    run_command("group update --group group.toml")
     start_load()
 
 
@@ -213,6 +228,7 @@ run_command(
 try:
     {
         "pruned": create_pruned_group,
+        "backfilled": create_pruned_group,
         "pending": create_pending_group,
         "recovered": create_recovered_group,
     }[SCENARIO]()
@@ -221,7 +237,9 @@ finally:
 if "backup" in subprocess.check_output(
     [binary_directory / "stockade", "--help"], text=True
 ):
-    create_backup(1, "backup")
+    create_backup(3 if SCENARIO == "backfilled" else 1, "backup")
+for replica_index in range(4):
+    write_config(replica_index, has_retention=False)
 for path in [*output_directory.rglob("ballast"), *output_directory.rglob("*.sock")]:
     path.unlink()
 (output_directory / "receipts.json").write_text(json.dumps(saved_messages))

@@ -30,7 +30,20 @@ struct Fixture {
 
 impl Fixture {
     fn is_pruned(self) -> bool {
-        self.name.ends_with("pruned")
+        self.name.ends_with("pruned") || self.is_backfilled()
+    }
+
+    fn is_backfilled(self) -> bool {
+        self.name.ends_with("backfilled")
+    }
+
+    fn has_whole_log(self, replica: u16) -> bool {
+        replica == 0 || !self.is_pruned() || (replica == 3 && self.is_backfilled())
+    }
+
+    /// Snapshots are stored with their signatures since storage version 2.
+    fn has_signed_snapshots(self) -> bool {
+        self.name.starts_with("96fea77")
     }
 
     fn has_pending_epoch(self) -> bool {
@@ -43,6 +56,10 @@ const FIRST_PENDING: Fixture = Fixture { name: "171778e-pending", base_port: 891
 const SECOND_PRUNED: Fixture = Fixture { name: "66b9789-pruned", base_port: 8920, epoch: 2 };
 const SECOND_PENDING: Fixture = Fixture { name: "66b9789-pending", base_port: 8930, epoch: 0 };
 const SECOND_RECOVERED: Fixture = Fixture { name: "66b9789-recovered", base_port: 8940, epoch: 1 };
+const THIRD_PRUNED: Fixture = Fixture { name: "96fea77-pruned", base_port: 8950, epoch: 2 };
+const THIRD_PENDING: Fixture = Fixture { name: "96fea77-pending", base_port: 8960, epoch: 0 };
+const THIRD_RECOVERED: Fixture = Fixture { name: "96fea77-recovered", base_port: 8970, epoch: 2 };
+const THIRD_BACKFILLED: Fixture = Fixture { name: "96fea77-backfilled", base_port: 8980, epoch: 2 };
 
 struct SavedMessage {
     request: Value,
@@ -109,7 +126,9 @@ fn check_stored_files(fixture: Fixture) {
         let expected_epochs = epochs.get_proofs().iter().map(|proof| &proof.epoch);
         assert!(recovered.epoch_proofs.iter().map(|proof| &proof.epoch).eq(expected_epochs));
         assert_eq!(storage.replay.last().unwrap().header.height, reader.get_stored_height());
-        assert_eq!(reader.get_first_height() == 1, replica == 0 || !fixture.is_pruned());
+        assert_eq!(reader.get_first_height() == 1, fixture.has_whole_log(replica));
+        let is_unconfirmed = reader.read_block(reader.get_first_height()).unwrap().is_unconfirmed();
+        assert_eq!(is_unconfirmed, replica == 3 && fixture.is_backfilled());
         has_closing_proposal |= recovered.proposals.iter().any(|proposal| {
             proposal.header.next_epoch.is_some() && proposal.header.height > reader.get_final_height()
         });
@@ -138,6 +157,14 @@ fn check_stored_files(fixture: Fixture) {
 #[test]
 fn reads_the_group_file_receipts_and_logs() {
     for fixture in [FIRST_PRUNED, FIRST_PENDING, SECOND_PRUNED, SECOND_PENDING, SECOND_RECOVERED] {
+        eprintln!("fixture {}", fixture.name);
+        check_stored_files(fixture);
+    }
+}
+
+#[test]
+fn reads_the_group_file_receipts_and_logs_of_storage_version_2() {
+    for fixture in [THIRD_PRUNED, THIRD_PENDING, THIRD_RECOVERED, THIRD_BACKFILLED] {
         eprintln!("fixture {}", fixture.name);
         check_stored_files(fixture);
     }
@@ -173,12 +200,15 @@ fn send_request(port: u16, path: &str, body: Option<&Value>) -> Value {
     })
 }
 
-/// Replaces the data of replica 3 with the backup of replica 1.
+/// Replaces the data of replica 3 with the fixture's backup.
 fn restore_from_backup(directory: &Path, fixture: Fixture) {
     let epochs = GroupFile::read_from(&directory.join("group.toml")).unwrap().epochs;
     let backup = Backup::open(&directory.join("backup"), &epochs).unwrap();
     let report = backup.verify().unwrap();
-    assert_eq!((report.epoch, report.first_height > 1), (fixture.epoch, fixture.is_pruned()));
+    assert_eq!(
+        (report.epoch, report.first_height > 1),
+        (fixture.epoch, fixture.is_pruned() && !fixture.is_backfilled())
+    );
     assert!(report.damaged_heights.is_empty() && report.rebuilt_heights.is_empty(), "{report:?}");
     assert!(report.damaged_snapshot_heights.is_empty() && !report.lacks_snapshot, "{report:?}");
     assert!(report.end_index - report.first_index >= 40 && !report.snapshot_heights.is_empty(), "{report:?}");
@@ -186,8 +216,8 @@ fn restore_from_backup(directory: &Path, fixture: Fixture) {
     let target = config.to_storage_config(load_identity(&config).unwrap().0.get_public_key());
     fs::remove_dir_all(&target.directory).unwrap();
     let result = restore_backup(&backup, &target);
-    assert_eq!(report.is_state_verified, !fixture.is_pruned());
-    if fixture.is_pruned() {
+    assert_eq!(report.is_state_verified, !fixture.is_pruned() || fixture.has_signed_snapshots());
+    if !report.is_state_verified {
         assert!(report.is_state_replayed, "{report:?}");
         assert!(matches!(result, Err(RecoveryError::UnverifiedState { .. })), "{result:?}");
         restore_trusted_backup(&backup, &target).unwrap();
@@ -236,7 +266,7 @@ fn continue_group(fixture: Fixture, restores_backup: bool) {
             // The services of replicas 1 to 3 get the pruned messages from a snapshot.
             let (key, value) = str::from_utf8(&message.payload[4..]).unwrap().split_once(' ').unwrap();
             assert!(process.query_store(&format!("get {key}")).trim_matches('"') == value, "{key}");
-            if replica == 0 || !fixture.is_pruned() || Some(message.index) >= status["first_index"].as_u64() {
+            if fixture.has_whole_log(replica) || Some(message.index) >= status["first_index"].as_u64() {
                 let page = send_request(
                     replica,
                     &format!("/v1/messages?from_index={}&limit=1", message.index),
@@ -272,4 +302,28 @@ fn restores_a_replica_from_a_backup() {
     for fixture in [SECOND_RECOVERED, SECOND_PENDING, SECOND_PRUNED] {
         continue_group(fixture, true);
     }
+}
+
+#[test]
+fn continues_and_restores_a_pruned_group_of_storage_version_2() {
+    continue_group(THIRD_PRUNED, false);
+    continue_group(THIRD_PRUNED, true);
+}
+
+#[test]
+fn continues_and_restores_a_group_of_storage_version_2_with_a_pending_epoch() {
+    continue_group(THIRD_PENDING, false);
+    continue_group(THIRD_PENDING, true);
+}
+
+#[test]
+fn continues_and_restores_a_recovered_group_of_storage_version_2() {
+    continue_group(THIRD_RECOVERED, false);
+    continue_group(THIRD_RECOVERED, true);
+}
+
+#[test]
+fn continues_and_restores_a_group_of_storage_version_2_with_an_earlier_log() {
+    continue_group(THIRD_BACKFILLED, false);
+    continue_group(THIRD_BACKFILLED, true);
 }
