@@ -1,8 +1,8 @@
 //! A replicated key-value store. Clients write to it by submitting `set KEY VALUE` or `delete KEY` to the group.
 //! A message's result says what it did, and a query is a key.
 //!
-//! The state is in memory only: after a restart the replica replays the log, or restores a snapshot if the log is
-//! pruned.
+//! The state is in memory only: after a restart the replica restores the newest certified snapshot, and replays
+//! the later blocks.
 
 use std::{
     collections::BTreeMap,

@@ -15,6 +15,17 @@ pub struct CounterState {
     pub height: u64,
     pub total: u64,
     pub is_down: bool,
+    pub refuses_snapshots: bool,
+    pub refused_snapshot_count: usize,
+    pub restored_height: Option<u64>,
+    pub attachment_count: usize,
+}
+
+impl CounterState {
+    fn check_snapshot_call(&mut self) -> Result<(), ServiceError> {
+        self.refused_snapshot_count += usize::from(self.refuses_snapshots);
+        if self.refuses_snapshots { Err("the snapshot call is refused".into()) } else { Ok(()) }
+    }
 }
 
 /// Each message adds 1 to the total, which is its result.
@@ -29,7 +40,8 @@ impl Counter {
 
 impl Application for Counter {
     fn get_applied_height(&self) -> Result<u64, ServiceError> {
-        let state = self.lock_state();
+        let mut state = self.lock_state();
+        state.attachment_count += 1;
         if state.is_down { Err("the service is stopped".into()) } else { Ok(state.height) }
     }
 
@@ -48,12 +60,16 @@ impl Application for Counter {
     }
 
     fn create_snapshot(&self, _height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
-        Ok(Box::new(Cursor::new(self.lock_state().total.to_le_bytes())))
+        let mut state = self.lock_state();
+        state.check_snapshot_call()?;
+        Ok(Box::new(Cursor::new(state.total.to_le_bytes())))
     }
 
     fn restore_snapshot(&self, height: u64, _: u64, mut snapshot: &mut dyn Read) -> Result<(), ServiceError> {
         let mut state = self.lock_state();
+        state.check_snapshot_call()?;
         (state.total, state.height) = (borsh::from_reader(&mut snapshot)?, height);
+        state.restored_height = Some(height);
         Ok(())
     }
 }

@@ -8,4 +8,5 @@ mod embedded;
 mod harness;
 mod processes;
 mod retention;
+mod snapshot_calls;
 mod state_sync;

@@ -88,7 +88,7 @@ pub trait Application: Send + Sync + 'static {
     fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError>;
 
     /// Replaces the state with the `size_bytes` of a certified snapshot, and makes `height` the applied height. It is
-    /// called only when the next block is pruned or stays damaged. After an error the old state must remain.
+    /// called at height 0, and when the next block is pruned or stays damaged. After an error the old state must remain.
     fn restore_snapshot(
         &self,
         height: u64,

@@ -4,6 +4,8 @@
 //! - The service gets exactly the block after the height that it last reported or applied, or a certified snapshot
 //!   above that height if the block is pruned or stays damaged or unconfirmed. Without such a snapshot, the unconfirmed
 //!   records of a log that starts at height 1 are derived by execution.
+//! - A service without state restores a certified snapshot if the disk has one, so a restart costs no replay of the whole
+//!   log, and the blocks below that snapshot never run under another release.
 //! - A service whose state is of another group, or above the log, gets nothing.
 //! - While the log ends with a recovery, the service passes the height of a required snapshot only once that is stored.
 //!
@@ -16,7 +18,7 @@ use std::{
 };
 
 use stockade_recovery::LogExecutor;
-use stockade_replica::{ServiceInput, StateSample};
+use stockade_replica::{ServiceInput, SnapshotManifest, StateSample};
 use stockade_storage::{ReadError, Reader};
 use stockade_types::{Digest, FinalBlock, MemberSet};
 
@@ -169,6 +171,7 @@ impl Applier {
                 continue;
             }
             parent_timestamp_ms = match self.read_next_block(height) {
+                Ok(_) if height == 1 && self.restore_initial_state() => None,
                 Ok((block, epoch)) => {
                     self.apply_block(&block, epoch, parent_timestamp_ms).map(|()| Some(block.timestamp_ms))?
                 }
@@ -200,9 +203,14 @@ impl Applier {
 
     /// Returns whether a certified snapshot at `min_height` or above has the state of a service.
     fn has_service_snapshot(&self, min_height: u64) -> bool {
+        self.list_certified_snapshots(min_height).iter().any(|manifest| manifest.service_bytes.is_some())
+    }
+
+    /// Returns the stored ones from `min_height`, best first.
+    fn list_certified_snapshots(&self, min_height: u64) -> Vec<Arc<SnapshotManifest>> {
         let ids = lock(&self.progress.health).sync.certified_snapshots.clone();
-        (ids.into_iter().filter_map(|id| self.store.get_manifest(id)))
-            .any(|manifest| manifest.height >= min_height && manifest.service_bytes.is_some())
+        let ids = ids.into_iter().filter(|id| id.height >= min_height);
+        ids.filter_map(|id| self.store.get_manifest(id)).collect()
     }
 
     fn apply_block(
@@ -252,7 +260,8 @@ impl Applier {
         self.create_due_snapshot(height, Some(block.timestamp_ms))
     }
 
-    /// A diverged service's snapshot is not signed. A required snapshot needs no `timestamp_ms`.
+    /// A diverged service's snapshot is not signed. Only a required snapshot can fail the call, and it needs no
+    /// `timestamp_ms`.
     fn create_due_snapshot(&self, height: u64, timestamp_ms: Option<u64>) -> Result<(), Outage> {
         let is_allowed =
             |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).sync.diverged_height.is_none();
@@ -285,7 +294,9 @@ impl Applier {
             let message = format!("the recovery's snapshot at height {height} cannot be stored");
             return result.and(Err(Outage::new(ServiceState::Failing, message)));
         }
-        result
+        // If the failure has closed the connection, the next block shows it.
+        result.inspect_err(|outage| tracing::warn!("{}", outage.message)).ok();
+        Ok(())
     }
 
     /// Restores a certified snapshot that includes the unreadable block at `height`, or asks for its download.
@@ -303,34 +314,50 @@ impl Applier {
             return Err(outage);
         }
         let min_height = height.max(self.reader.get_first_height() - 1);
-        let ids = lock(&self.progress.health).sync.certified_snapshots.clone();
-        let ids = ids.into_iter().filter(|id| id.height >= min_height);
-        let mut can_download_help = since.elapsed() >= CERTIFICATE_TIMEOUT;
-        for manifest in ids.filter_map(|id| self.store.get_manifest(id)) {
-            let Some(size_bytes) =
-                manifest.service_bytes.filter(|_| manifest.height <= self.progress.get_delivered_height())
-            else {
-                can_download_help = false;
-                continue;
-            };
-            let Ok(mut state) = self.store.open_service_state(&manifest) else { continue };
-            let height = manifest.height;
-            let message = format!("the service is restoring the snapshot at height {height}");
-            lock(&self.progress.health).outage = Some(Outage::new(ServiceState::Restoring, message));
-            self.application.restore_snapshot(height, size_bytes, &mut state).map_err(|error| {
-                let message =
-                    format!("the service fails to restore the snapshot at height {height}: {error}");
-                Outage::new(ServiceState::Failing, message)
-            })?;
-            tracing::info!(height, size_bytes, "the service restored a snapshot");
-            self.forget_state_above(0);
-            self.progress.set_applied_height(height);
-            return Ok(());
+        let manifests = self.list_certified_snapshots(min_height);
+        for manifest in &manifests {
+            if self.load_snapshot(manifest)? {
+                return Ok(());
+            }
         }
-        if can_download_help {
+        if since.elapsed() >= CERTIFICATE_TIMEOUT
+            && manifests.iter().all(|manifest| self.is_restorable(manifest))
+        {
             self.notifier.send_service_input(ServiceInput::NeedSnapshot(Some(min_height)));
         }
         Err(outage)
+    }
+
+    /// Gives a service at height 0 the best snapshot that it can restore. Returns `false` if it has to replay the log.
+    fn restore_initial_state(&mut self) -> bool {
+        self.list_certified_snapshots(1).iter().any(|manifest| {
+            // If the failure has closed the connection, the first block fails too, and the next connection tries again.
+            self.load_snapshot(manifest).inspect_err(|outage| tracing::warn!("{}", outage.message))
+                == Ok(true)
+        })
+    }
+
+    fn is_restorable(&self, manifest: &SnapshotManifest) -> bool {
+        manifest.service_bytes.is_some() && manifest.height <= self.progress.get_delivered_height()
+    }
+
+    /// Replaces the service's state. Returns `false` if the snapshot is not restorable or cannot be opened.
+    fn load_snapshot(&mut self, manifest: &Arc<SnapshotManifest>) -> Result<bool, Outage> {
+        let Some(size_bytes) = manifest.service_bytes.filter(|_| self.is_restorable(manifest)) else {
+            return Ok(false);
+        };
+        let Ok(mut state) = self.store.open_service_state(manifest) else { return Ok(false) };
+        let height = manifest.height;
+        let message = format!("the service is restoring the snapshot at height {height}");
+        lock(&self.progress.health).outage = Some(Outage::new(ServiceState::Restoring, message));
+        self.application.restore_snapshot(height, size_bytes, &mut state).map_err(|error| {
+            let message = format!("the service fails to restore the snapshot at height {height}: {error}");
+            Outage::new(ServiceState::Failing, message)
+        })?;
+        tracing::info!(height, size_bytes, "the service restored a snapshot");
+        self.forget_state_above(0);
+        self.progress.set_applied_height(height);
+        Ok(true)
     }
 
     fn answer_queries(&self, height: u64) {

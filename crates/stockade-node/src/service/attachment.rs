@@ -17,7 +17,8 @@ use stockade_storage::Reader;
 use stockade_types::{Digest, EpochChain, Now};
 
 use super::{
-    Application, ServiceGateway, ServiceHandle, ServiceSetupError, ServiceState, ServiceStatus, SlotId,
+    Application, ServiceGateway, ServiceHandle, ServiceNotification, ServiceSetupError, ServiceState,
+    ServiceStatus, SlotId,
     admission::start_validation,
     applier::Applier,
     findings::{FINDINGS_FILE, Findings},
@@ -28,7 +29,10 @@ use super::{
     snapshots::{SnapshotJobs, SnapshotStore},
     spawn_thread,
 };
-use crate::{MemoryBudget, NodeConfig, driver::Notifier};
+use crate::{
+    MemoryBudget, NodeConfig,
+    driver::{Notification, Notifier},
+};
 
 /// A ready replica soon has every block that any correct service can have applied. A service that stays above its
 /// growing log for this long has therefore applied other blocks.
@@ -97,8 +101,9 @@ impl Attachment {
         }
         let progress =
             Arc::new(Progress::new(config.service.max_lag_blocks.get(), reader.get_final_height(), findings));
-        // The protocol's first step may require snapshots of stored blocks, which the service must not pass before.
+        // Before its first block, the service needs to know which snapshots are certified, and which are required.
         progress.set_paused(true);
+        notifier.send_notification(Notification::Service(ServiceNotification::Attached));
         handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, epochs.get_newest()))?;
         handle.connect_event_loop(notifier.clone());
         let mut attachment = Self {

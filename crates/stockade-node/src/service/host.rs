@@ -22,6 +22,8 @@ use crate::{
 
 pub(crate) enum ServiceNotification {
     Input(ServiceInput),
+    /// Follows the inputs that describe the disk at the start.
+    Attached,
     /// The [`ServiceHandle`] has requests.
     Requests,
     Screened(Vec<Screening>),
@@ -183,6 +185,7 @@ impl ServiceHost {
         match (notification, &mut self.attachment) {
             (ServiceNotification::Input(input), _) => protocol.handle_input(now, Input::Service(input)),
             (ServiceNotification::Prune { height }, _) => writer.prune_below(height),
+            (ServiceNotification::Attached, _) => protocol.run_state_sync(now),
             (ServiceNotification::Requests, Some(attachment)) => {
                 for input in attachment.handle.take_inputs() {
                     protocol.handle_input(now, Input::Service(input));

@@ -8,12 +8,14 @@ use std::{
 };
 
 use futures_util::stream::{self, BoxStream, StreamExt};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
+use prost::Message;
 use tokio::net::UnixListener;
 use tonic::{Request, Response, Status};
 use tower::ServiceExt;
 
 use super::{
+    http2,
     proto::{
         self,
         artifacts_server::{Artifacts, ArtifactsServer},
@@ -46,8 +48,7 @@ pub async fn serve_artifacts(listener: UnixListener, handle: ServiceHandle) {
         };
         let server = server.clone();
         let service = hyper::service::service_fn(move |request| server.clone().oneshot(request));
-        let builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
-        tokio::spawn(builder.serve_connection(TokioIo::new(stream), service));
+        tokio::spawn(http2::create_server_builder().serve_connection(TokioIo::new(stream), service));
     }
 }
 
@@ -104,7 +105,9 @@ impl Artifacts for ServiceHandle {
             to_u16("kind", request.into_inner().kind).and_then(|kind| self.subscribe_artifacts(kind));
         let events = stream::unfold(subscription.map_err(to_status)?, async |mut subscription| {
             let event = subscription.receive_event().await?;
-            Some((Ok(to_proto_artifact(event.slot, event.body)), subscription))
+            let mut artifact = to_proto_artifact(event.slot, event.body);
+            artifact.padding = http2::create_padding(artifact.encoded_len());
+            Some((Ok(artifact), subscription))
         });
         Ok(Response::new(events.boxed()))
     }

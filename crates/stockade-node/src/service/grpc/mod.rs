@@ -6,6 +6,9 @@
 mod artifacts;
 mod block_call;
 mod call_record;
+mod http2;
+#[cfg(test)]
+mod socket_tests;
 
 mod proto {
     tonic::include_proto!("stockade.v1");
@@ -28,10 +31,7 @@ use hyper_util::rt::TokioIo;
 use stockade_storage::Reader;
 use stockade_types::{MemberSet, ReplicaId};
 use tokio::{net::UnixStream, runtime::Runtime};
-use tonic::{
-    Code, Status, Streaming,
-    transport::{Channel, Endpoint},
-};
+use tonic::{Code, Status, Streaming, transport::Channel};
 
 use self::{
     block_call::call_apply_block,
@@ -86,7 +86,8 @@ fn describe_status(status: Status) -> String {
 }
 
 fn to_proto_artifact(SlotId { kind, origin, slot }: SlotId, body: Option<Bytes>) -> proto::Artifact {
-    proto::Artifact { kind: kind.into(), origin: origin.to_index() as u32, slot: slot.into(), body }
+    let origin = origin.to_index() as u32;
+    proto::Artifact { kind: kind.into(), origin, slot: slot.into(), body, padding: Bytes::new() }
 }
 
 impl RemoteApplication {
@@ -141,7 +142,7 @@ impl RemoteApplication {
                 stream.take().map(TokioIo::new).ok_or(io::Error::from(io::ErrorKind::ConnectionReset)),
             )
         });
-        Ok(Endpoint::from_static("http://localhost").connect_with_connector(connector).await?)
+        Ok(http2::create_endpoint().connect_with_connector(connector).await?)
     }
 
     fn get_channel(&self) -> Result<Channel, Status> {
@@ -259,19 +260,23 @@ impl Application for RemoteApplication {
         let (mut client, (sender, mut receiver)) = (self.get_client()?, tokio::sync::mpsc::channel(2));
         let requests = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
         let call = self.runtime.spawn(async move { client.restore_snapshot(requests).await });
-        for _ in 0..size_bytes.div_ceil(RESTORE_CHUNK_BYTES).max(1) {
-            let mut data = Vec::new();
-            snapshot.take(RESTORE_CHUNK_BYTES).read_to_end(&mut data)?;
-            if sender
-                .blocking_send(proto::RestoreSnapshotRequest { height, size_bytes, data: data.into() })
-                .is_err()
-            {
-                break;
+        let mut send_chunks = || {
+            for _ in 0..size_bytes.div_ceil(RESTORE_CHUNK_BYTES).max(1) {
+                let mut data = Vec::new();
+                snapshot.take(RESTORE_CHUNK_BYTES).read_to_end(&mut data)?;
+                let request = proto::RestoreSnapshotRequest { height, size_bytes, data: data.into() };
+                if sender.blocking_send(request).is_err() {
+                    break;
+                }
             }
-        }
+            io::Result::Ok(())
+        };
+        let read_result = send_chunks();
         drop(sender);
-        self.runtime.block_on(call)??;
-        Ok(())
+        // The next call must not overlap this one, also if the snapshot is unreadable.
+        let call_result = self.runtime.block_on(call)?;
+        read_result?;
+        Ok(call_result.map(drop).map_err(describe_status)?)
     }
 
     fn admit_messages(&self, messages: &[Message]) -> Result<BTreeMap<usize, String>, ServiceError> {
