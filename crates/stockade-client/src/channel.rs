@@ -39,6 +39,11 @@ pub(crate) fn create_channel(address: &str, tls: Option<&ClientTlsConfig>) -> Re
         .initial_stream_window_size(4 << 20)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES);
+    #[cfg(feature = "testing")]
+    if crate::testing::is_memory_address(address) {
+        let channel = endpoint.connect_with_connector_lazy(crate::testing::create_connector(address.into()));
+        return Ok(MapResponse::new(channel, remove_status_details));
+    }
     Ok(MapResponse::new(endpoint.connect_lazy(), remove_status_details))
 }
 

@@ -65,8 +65,9 @@ impl Group {
     pub async fn confirm_epoch(self: &Arc<Self>, max_age: Duration) -> Result<(), Failures> {
         let called_at = Instant::now();
         let mut newest_check = self.epoch_check.lock().await;
+        // A check with the same timestamp may have started before this call.
         if let Some(check) = newest_check.as_ref().filter(|check| {
-            called_at <= check.started_at + if check.result.is_ok() { max_age } else { Duration::ZERO }
+            called_at < check.started_at + if check.result.is_ok() { max_age } else { Duration::ZERO }
         }) {
             return check.result.clone();
         }

@@ -41,6 +41,8 @@ mod service;
 mod status;
 mod submission;
 mod subscription;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod window;
 
 pub use client::{Client, ClientConfig};

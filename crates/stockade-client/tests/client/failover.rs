@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use stockade_client::{Client, ClientConfig, ClientError, ClientTlsConfig, ErrorCode, SubmitOptions};
+use stockade_client::{
+    Client, ClientConfig, ClientError, ClientTlsConfig, ErrorCode, SubmitOptions,
+    testing::{MemoryListener, open_memory_connection},
+};
 use stockade_types::testing::TestGroup;
 use tokio::{
-    io::{AsyncReadExt, copy},
-    net::{TcpListener, TcpSocket, TcpStream},
+    io::{AsyncReadExt, copy, split},
     time::{sleep, timeout},
 };
 
@@ -17,7 +19,7 @@ use crate::{
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refused_epoch_request_is_not_a_refusal_of_the_saved_message() {
     let group = MockGroup::start(&[]);
     group.lock_log().replace_keys();
@@ -28,7 +30,7 @@ async fn refused_epoch_request_is_not_a_refusal_of_the_saved_message() {
     assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn malformed_status_details_cause_a_failover() {
     let group = MockGroup::start(&[Behavior::MalformedStatus; 4]);
     let client =
@@ -45,7 +47,7 @@ async fn malformed_status_details_cause_a_failover() {
     assert_saved_once(&group, &submit_to_first_replica(&group.create_client(ClientConfig::default())).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn submission_without_a_timeout_waits_through_an_outage() {
     let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
     let client = group.create_client(ClientConfig { submit_timeout: Duration::MAX, ..Default::default() });
@@ -61,7 +63,7 @@ async fn submission_without_a_timeout_waits_through_an_outage() {
     assert_saved_once(&group, &outcome);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn result_that_one_member_serves_is_not_pruned_while_another_is_down() {
     let pruned = Behavior::Refuse(ErrorCode::Pruned);
     let group = MockGroup::start(&[pruned, pruned, Behavior::Refuse(ErrorCode::Unavailable)]);
@@ -71,37 +73,36 @@ async fn result_that_one_member_serves_is_not_pruned_while_another_is_down() {
     assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn unanswered_tls_handshake_is_replaced() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut listener = MemoryListener::bind_address();
     let config = ClientConfig {
-        api_addresses: [(FIRST_REPLICA, listener.local_addr().unwrap().to_string())].into(),
+        api_addresses: [(FIRST_REPLICA, listener.get_address())].into(),
         tls: Some(ClientTlsConfig::new()),
         ..Default::default()
     };
     let client = Client::new(TestGroup::new(4).epochs, config);
     tokio::spawn(async move { while client.get_status(FIRST_REPLICA).await.is_err() {} });
-    let _unanswered = listener.accept().await.unwrap();
-    timeout(TEST_TIMEOUT, listener.accept()).await.expect("the client connects again").unwrap();
+    let _unanswered = listener.accept_connection().await;
+    timeout(TEST_TIMEOUT, listener.accept_connection()).await.expect("the client connects again");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn failures_of_an_earlier_outage_do_not_end_a_submission() {
     let group = MockGroup::start(&[]);
-    // A bound socket refuses connections until it listens.
-    let sockets = [(); 4].map(|()| TcpSocket::new_v4().unwrap());
-    sockets.iter().for_each(|socket| socket.bind("127.0.0.1:0".parse().unwrap()).unwrap());
-    let addresses = sockets.iter().map(|socket| socket.local_addr().unwrap().to_string());
+    let mut listeners = [(); 4].map(|()| MemoryListener::bind_address());
+    listeners.iter_mut().for_each(MemoryListener::stop_listening);
+    let addresses = listeners.iter().map(MemoryListener::get_address);
     let api_addresses = group.api_addresses.keys().copied().zip(addresses).collect();
     let client = Client::new(TestGroup::new(4).epochs, ClientConfig { api_addresses, ..Default::default() });
     assert!(matches!(submit_to_first_replica(&client).await.result, Err(ClientError::Unavailable(_))));
 
-    let [_refusing, sockets @ ..] = sockets;
-    for (socket, target) in sockets.into_iter().zip(group.api_addresses.values().skip(1).cloned()) {
-        let listener = socket.listen(1).unwrap();
+    let [_refusing, listeners @ ..] = listeners;
+    for (mut listener, target) in listeners.into_iter().zip(group.api_addresses.values().skip(1).cloned()) {
+        listener.resume_listening();
         tokio::spawn(async move {
-            let (mut inbound, _) = listener.accept().await?;
-            tokio::io::copy_bidirectional(&mut inbound, &mut TcpStream::connect(target).await?).await
+            let mut inbound = listener.accept_connection().await;
+            tokio::io::copy_bidirectional(&mut inbound, &mut open_memory_connection(&target)?).await
         });
     }
     // The first replica is tried first only once its backoff has ended.
@@ -109,7 +110,7 @@ async fn failures_of_an_earlier_outage_do_not_end_a_submission() {
     assert_saved_once(&group, &submit_to_first_replica(&client).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn short_pages_do_not_hold_a_subscriber_that_never_waits() {
     let group = MockGroup::start(&[Behavior::ShortPages]);
     (0..60).for_each(|_| group.lock_log().append_block(1, &[]));
@@ -121,7 +122,7 @@ async fn short_pages_do_not_hold_a_subscriber_that_never_waits() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn page_that_hedged_calls_delay_beyond_the_timeout_is_read_alone() {
     let group = MockGroup::start(&[]);
     group.lock_log().append_block(1, &[]);
@@ -129,7 +130,7 @@ async fn page_that_hedged_calls_delay_beyond_the_timeout_is_read_alone() {
     assert_eq!(group.create_client(ClientConfig::default()).read_messages(0, 1).await.unwrap().len(), 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn polling_subscriber_leaves_a_silent_replica_and_one_that_sends_empty_pages() {
     let poll_past_first_replica = async |behavior| {
         let group = MockGroup::start(&[behavior]);
@@ -150,7 +151,7 @@ async fn polling_subscriber_leaves_a_silent_replica_and_one_that_sends_empty_pag
     tokio::join!(poll_past_first_replica(Behavior::Stall), poll_past_first_replica(Behavior::HideLog));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn query_finds_a_common_height_if_many_blocks_pass_during_a_call() {
     let group = MockGroup::start(&[]);
     group.lock_log().blocks_per_query = 100;
@@ -159,7 +160,7 @@ async fn query_finds_a_common_height_if_many_blocks_pass_during_a_call() {
     client.query_service("height", None).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn read_retries_while_every_member_is_busy() {
     let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Busy); 4]);
     group.lock_log().append_block(1, &[]);
@@ -172,7 +173,7 @@ async fn read_retries_while_every_member_is_busy() {
     assert_eq!(tokio::join!(client.read_messages(0, 1), end_overload).0.unwrap().len(), 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn busy_epoch_check_does_not_fail_a_query() {
     let group = MockGroup::start(&[]);
     group.lock_log().epoch_refusals.fill(Some(ErrorCode::Busy));
@@ -184,7 +185,7 @@ async fn busy_epoch_check_does_not_fail_a_query() {
     tokio::join!(client.query_service("key", None), end_overload).0.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hedge_waits_for_the_slowest_upload_of_a_large_message() {
     let group = MockGroup::start(&[Behavior::Stall; 4]);
     let client =
@@ -195,16 +196,16 @@ async fn hedge_waits_for_the_slowest_upload_of_a_large_message() {
 }
 
 /// Each proxy accepts one connection, and delays the rest of an upload and the pings behind it, as a slow link does.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn connection_survives_a_ping_that_waits_behind_an_upload() {
     let mut group = MockGroup::start(&[]);
     for address in group.api_addresses.values_mut() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
+        let mut listener = MemoryListener::bind_address();
+        let target = std::mem::replace(address, listener.get_address());
         tokio::spawn(async move {
-            let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
+            let (mut client_reader, mut client_writer) = split(listener.accept_connection().await);
             drop(listener);
-            let (mut replica_reader, mut replica_writer) = TcpStream::connect(target).await?.into_split();
+            let (mut replica_reader, mut replica_writer) = split(open_memory_connection(&target)?);
             tokio::spawn(async move { copy(&mut replica_reader, &mut client_writer).await });
             copy(&mut (&mut client_reader).take(10_000), &mut replica_writer).await?;
             sleep(Duration::from_secs(12)).await;
@@ -216,16 +217,15 @@ async fn connection_survives_a_ping_that_waits_behind_an_upload() {
 }
 
 /// Replica 0 receives 120 kB/s. On a shared uplink of that rate, a second copy makes both too slow.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "a hedge competes with the upload")]
 async fn upload_at_120_kb_per_s_is_not_hedged() {
     let mut group = MockGroup::start(&[]);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let target =
-        group.api_addresses.insert(FIRST_REPLICA, listener.local_addr().unwrap().to_string()).unwrap();
+    let mut listener = MemoryListener::bind_address();
+    let target = group.api_addresses.insert(FIRST_REPLICA, listener.get_address()).unwrap();
     tokio::spawn(async move {
-        let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
-        let (mut replica_reader, mut replica_writer) = TcpStream::connect(target).await?.into_split();
+        let (mut client_reader, mut client_writer) = split(listener.accept_connection().await);
+        let (mut replica_reader, mut replica_writer) = split(open_memory_connection(&target)?);
         tokio::spawn(async move { copy(&mut replica_reader, &mut client_writer).await });
         while copy(&mut (&mut client_reader).take(12_000), &mut replica_writer).await? > 0 {
             sleep(Duration::from_millis(100)).await;
@@ -239,7 +239,7 @@ async fn upload_at_120_kb_per_s_is_not_hedged() {
     assert_eq!(hedge_count, 0, "a hedge competes with the upload");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_looks_for_a_later_epoch_before_every_member_has_timed_out() {
     let group = MockGroup::start(&[Behavior::Stall; 4]);
     group.lock_log().replace_last_member();
@@ -255,13 +255,13 @@ async fn subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(
 async fn check_slow_transfer(behaviors: &[Behavior]) {
     let mut group = MockGroup::start(behaviors);
     for address in group.api_addresses.values_mut() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
+        let mut listener = MemoryListener::bind_address();
+        let target = std::mem::replace(address, listener.get_address());
         tokio::spawn(async move {
             loop {
-                let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
+                let (mut client_reader, mut client_writer) = split(listener.accept_connection().await);
                 let (mut replica_reader, mut replica_writer) =
-                    TcpStream::connect(&target).await.unwrap().into_split();
+                    split(open_memory_connection(&target).unwrap());
                 tokio::spawn(async move { copy(&mut client_reader, &mut replica_writer).await });
                 tokio::spawn(async move {
                     while copy(&mut (&mut replica_reader).take(4_000), &mut client_writer).await? > 0 {
@@ -280,13 +280,13 @@ async fn check_slow_transfer(behaviors: &[Behavior]) {
     assert_eq!(messages[0].message, expected);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     check_slow_transfer(&[]).await;
 }
 
 /// Open, see `journal/bugs/page-outlasts-stall-timeout.md`.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "every attempt discards the partial page")]
 async fn subscription_receives_a_message_whose_transfer_from_the_only_archive_takes_30_seconds() {
     check_slow_transfer(&[Behavior::Refuse(ErrorCode::Pruned); 3]).await;
@@ -315,7 +315,7 @@ async fn paused_subscriptions_do_not_block_other_calls_on_their_connection() {
 }
 
 /// No later message overtakes the burst, which exceeds the budget for hedges.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn burst_at_a_silent_replica_is_saved_through_the_others() {
     let group = MockGroup::start(&[Behavior::Stall]);
     let client = group.create_client(ClientConfig::default());

@@ -1,4 +1,4 @@
-//! Four gRPC servers and a spare one, over one in-memory log with real certificates.
+//! Four gRPC servers and a spare one, with in-memory connections, over one log with real certificates.
 
 use std::{
     collections::BTreeMap,
@@ -12,14 +12,11 @@ use stockade_client::{
         self, MessageState,
         stockade_server::{Stockade, StockadeServer},
     },
+    testing::MemoryListener,
 };
 use stockade_types::{testing::TestGroup, *};
 use tokio_stream::StreamExt;
-use tonic::{
-    Request, Response, Status, Streaming,
-    codegen::BoxStream,
-    transport::{Server, server::TcpIncoming},
-};
+use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, transport::Server};
 
 const SERVER_COUNT: usize = 5;
 
@@ -597,6 +594,10 @@ impl Stockade for MockReplica {
 
 pub const FIRST_REPLICA: ReplicaId = ReplicaId::from_index(0);
 
+pub fn create_refusing_address() -> String {
+    MemoryListener::bind_address().get_address()
+}
+
 pub struct MockGroup {
     log: Arc<Mutex<Log>>,
     pub api_addresses: BTreeMap<ReplicaId, String>,
@@ -633,12 +634,11 @@ impl MockGroup {
         let log = Arc::new(Mutex::new(log));
         let downlink = Arc::new(tokio::sync::Mutex::new(()));
         let start_replica = |index| {
-            let incoming =
-                TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap().with_nodelay(Some(true));
-            let address = incoming.local_addr().unwrap().to_string();
+            let listener = MemoryListener::bind_address();
+            let address = listener.get_address();
             let service =
                 StockadeServer::new(MockReplica { index, log: log.clone(), downlink: downlink.clone() });
-            tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
+            tokio::spawn(Server::builder().serve_with_incoming(service, listener.into_stream()));
             (ReplicaId::from_index(index), address)
         };
         Self { api_addresses: (0..SERVER_COUNT).map(start_replica).collect(), log }

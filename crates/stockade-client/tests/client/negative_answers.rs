@@ -6,7 +6,7 @@ use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup};
 use stockade_types::Message;
 
 use crate::{
-    mock::{Behavior, MockGroup},
+    mock::{Behavior, MockGroup, create_refusing_address},
     submitting::{assert_saved_once, submit_to_first_replica},
 };
 
@@ -30,7 +30,7 @@ fn start_with_replaced_member(hostile: Behavior, correct: Behavior) -> (MockGrou
     (group, message)
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn replaced_member_does_not_count_toward_a_refusal() {
     for code in [ErrorCode::Expired, ErrorCode::Invalid, ErrorCode::TooLarge, ErrorCode::Unavailable] {
         let (group, _) = start_with_replaced_member(Behavior::Refuse(code), UNAVAILABLE);
@@ -41,7 +41,7 @@ async fn replaced_member_does_not_count_toward_a_refusal() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn replaced_member_does_not_count_toward_a_negative_read() {
     for hostile in [Behavior::HideLog, Behavior::Lag, PRUNED, UNAVAILABLE] {
         let (group, message) = start_with_replaced_member(hostile, UNAVAILABLE);
@@ -55,7 +55,7 @@ async fn replaced_member_does_not_count_toward_a_negative_read() {
     assert_eq!(subscription.receive_messages().await.unwrap()[0].message, message);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hostile_member_and_lagging_member_cannot_hide_a_message() {
     let (group, message) = start_with_message(&[Behavior::Lag; 2]);
     for _ in 0..REPETITION_COUNT {
@@ -65,7 +65,7 @@ async fn hostile_member_and_lagging_member_cannot_hide_a_message() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn log_never_ends_below_a_verified_message() {
     let (group, _) = start_with_message(&[]);
     let client =
@@ -75,7 +75,7 @@ async fn log_never_ends_below_a_verified_message() {
     assert!(matches!(client.read_messages(0, 1).await, Err(ClientError::Unavailable(_))));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_member_cannot_name_the_cause_of_an_outage() {
     for code in [ErrorCode::Pruned, ErrorCode::GroupMismatch, ErrorCode::Forbidden] {
         let group = MockGroup::start(&[Behavior::Refuse(code), UNAVAILABLE, UNAVAILABLE, UNAVAILABLE]);
@@ -84,7 +84,7 @@ async fn one_member_cannot_name_the_cause_of_an_outage() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn history_is_pruned_only_if_every_member_lacks_it() {
     let (group, message) = start_with_message(&[PRUNED; 3]);
     let client = group.create_client(ClientConfig::default());
@@ -105,7 +105,7 @@ async fn history_is_pruned_only_if_every_member_lacks_it() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn message_whose_receipt_was_lost_is_never_called_invalid_or_busy() {
     for code in [ErrorCode::Invalid, ErrorCode::Busy] {
         let refusal = Behavior::Refuse(code);
@@ -126,7 +126,7 @@ async fn message_whose_receipt_was_lost_is_never_called_invalid_or_busy() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn member_that_missed_an_epoch_does_not_confirm_the_old_one() {
     let (group, message) = start_with_replaced_member(Behavior::HideLog, UNAVAILABLE);
     group.lock_log().stale_replicas = vec![1];
@@ -135,7 +135,7 @@ async fn member_that_missed_an_epoch_does_not_confirm_the_old_one() {
     assert!(matches!(lookup, Ok(Lookup::Saved(_))), "{lookup:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn clock_that_is_behind_does_not_skip_the_epoch_check() {
     let group = MockGroup::start(&[]);
     group.lock_log().timestamp_offset_ms = 1 << 50;
@@ -147,7 +147,7 @@ async fn clock_that_is_behind_does_not_skip_the_epoch_check() {
     assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn history_that_one_member_serves_without_sufficient_proof_is_not_pruned() {
     let (group, _) = start_with_message(&[Behavior::ForgeFirstBlock, PRUNED, PRUNED, PRUNED]);
     group.lock_log().replace_keys();
@@ -163,7 +163,7 @@ async fn history_that_one_member_serves_without_sufficient_proof_is_not_pruned()
 }
 
 /// On a slow link, every member opens the stream and then times out before its first page.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_continues_after_a_first_round_of_open_streams_without_a_page() {
     let (group, expected) = start_with_message(&[Behavior::Stall; 4]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
@@ -176,7 +176,7 @@ async fn subscription_continues_after_a_first_round_of_open_streams_without_a_pa
     assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_retries_an_archive_that_timed_out() {
     let (group, expected) = start_with_message(&[Behavior::Stall, PRUNED, PRUNED, PRUNED]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
@@ -192,7 +192,7 @@ async fn subscription_retries_an_archive_that_timed_out() {
     assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn history_is_unavailable_while_the_archive_times_out() {
     let (group, _) = start_with_message(&[Behavior::Stall, PRUNED, PRUNED, PRUNED]);
     group.lock_log().page_transfer_time = Duration::from_secs(3600);
@@ -205,7 +205,7 @@ async fn history_is_unavailable_while_the_archive_times_out() {
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn resubmission_gets_the_receipt_of_the_only_archive() {
     let group = MockGroup::start(&[PRUNED; 3]);
     for _ in 0..REPETITION_COUNT {
@@ -214,7 +214,7 @@ async fn resubmission_gets_the_receipt_of_the_only_archive() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn resubmission_is_not_pruned_when_the_stream_to_the_archive_is_lost() {
     let group = MockGroup::start(&[PRUNED, PRUNED, PRUNED, Behavior::SaveAndDisconnect]);
     let config = ClientConfig { submit_timeout: Duration::from_secs(3), ..Default::default() };
@@ -222,7 +222,7 @@ async fn resubmission_is_not_pruned_when_the_stream_to_the_archive_is_lost() {
     assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn resubmission_waits_for_the_archive_without_repeating_refused_uploads() {
     let group = MockGroup::start(&[PRUNED, PRUNED, PRUNED, Behavior::Stall]);
     let config = ClientConfig { submit_timeout: Duration::from_secs(4), ..Default::default() };
@@ -231,7 +231,7 @@ async fn resubmission_waits_for_the_archive_without_repeating_refused_uploads() 
     assert!(outcome.attempt_count <= 4, "attempt_count is {} for 4 members", outcome.attempt_count);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn large_message_is_uploaded_once_per_second_during_an_outage() {
     let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
     let client =
@@ -261,16 +261,14 @@ async fn check_history_is_not_pruned(group: &MockGroup, message: &Message) {
     assert!(matches!(outcome.result, Err(ClientError::OutcomeUnknown { .. })), "{outcome:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn history_is_not_pruned_while_the_archive_refuses_connections() {
     let (mut group, message) = start_with_message(&[Behavior::Honest, PRUNED, PRUNED, PRUNED]);
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    group.api_addresses.first_entry().unwrap().insert(socket.local_addr().unwrap().to_string());
+    group.api_addresses.first_entry().unwrap().insert(create_refusing_address());
     check_history_is_not_pruned(&group, &message).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn history_is_not_pruned_while_the_archive_is_busy_or_unavailable() {
     for code in [ErrorCode::Busy, ErrorCode::Unavailable] {
         let (group, message) = start_with_message(&[Behavior::Refuse(code), PRUNED, PRUNED, PRUNED]);
@@ -278,7 +276,7 @@ async fn history_is_not_pruned_while_the_archive_is_busy_or_unavailable() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn read_retries_a_busy_archive() {
     let (group, expected) = start_with_message(&[Behavior::Refuse(ErrorCode::Busy), PRUNED, PRUNED, PRUNED]);
     let client =
@@ -291,7 +289,7 @@ async fn read_retries_a_busy_archive() {
 }
 
 /// A keep-alive timeout also ends a call without an error code.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_retries_an_archive_whose_call_ends_without_an_error_code() {
     let (group, expected) = start_with_message(&[Behavior::MalformedStatus, PRUNED, PRUNED, PRUNED]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
@@ -303,7 +301,7 @@ async fn subscription_retries_an_archive_whose_call_ends_without_an_error_code()
     assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn client_whose_key_is_denied_after_a_receipt_gets_forbidden() {
     let group = MockGroup::start(&[]);
     let client = group.create_client(ClientConfig::default());
@@ -317,7 +315,7 @@ async fn client_whose_key_is_denied_after_a_receipt_gets_forbidden() {
     submit_to_first_replica(&client).await.result.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn message_whose_receipt_was_lost_is_never_called_forbidden() {
     let refusal = Behavior::Refuse(ErrorCode::Forbidden);
     let group = MockGroup::start(&[Behavior::SaveAndDisconnect, refusal, refusal, refusal]);

@@ -1,9 +1,9 @@
 //! Busy replies, outages, and replicas that do not read.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use stockade_client::{ClientConfig, ClientError, ErrorCode, SubmitOptions};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     mock::{Behavior, MockGroup},
@@ -12,7 +12,7 @@ use crate::{
 
 const BUSY: Behavior = Behavior::Refuse(ErrorCode::Busy);
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn message_is_busy_only_if_no_member_has_room() {
     let group = MockGroup::start(&[BUSY; 3]);
     let create_client = || group.create_client(ClientConfig::default());
@@ -24,7 +24,7 @@ async fn message_is_busy_only_if_no_member_has_room() {
     assert!(matches!(outcome.result, Err(ClientError::Busy { .. })), "{outcome:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn overloaded_group_gets_each_message_at_most_twice() {
     let group = MockGroup::start(&[BUSY; 4]);
     let client = group.create_client(ClientConfig::default());
@@ -37,7 +37,7 @@ async fn overloaded_group_gets_each_message_at_most_twice() {
 }
 
 /// The messages exceed the replicas' flow-control windows, but not the bytes that the client may queue.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn messages_that_no_replica_reads_end_as_busy() {
     for (payload_bytes, message_count) in [(32 << 10, 220), (4 << 10, 1760)] {
         let group = MockGroup::start(&[Behavior::IgnoreStream; 4]);
@@ -52,7 +52,7 @@ async fn messages_that_no_replica_reads_end_as_busy() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn busy_error_names_the_cause_that_the_replicas_gave() {
     let group = MockGroup::start(&[BUSY; 4]);
     let error =
@@ -60,7 +60,7 @@ async fn busy_error_names_the_cause_that_the_replicas_gave() {
     assert!(error.to_string().contains(": refused); retry with the same message after"), "{error}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn outage_costs_one_probe_per_member_and_pause_and_its_messages_are_saved_afterwards() {
     let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
     let (client, mut results) = (group.create_client(ClientConfig::default()), JoinSet::new());

@@ -18,7 +18,7 @@ fn start_with_history(behaviors: &[Behavior]) -> (MockGroup, Vec<Message>) {
     (group, messages)
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn forged_pages_are_never_returned() {
     for behavior in FORGERIES {
         let (group, expected) = start_with_history(&[behavior; 4]);
@@ -30,7 +30,7 @@ async fn forged_pages_are_never_returned() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_replica_cannot_hide_the_log() {
     let (group, expected) = start_with_history(&[Behavior::HideLog]);
     let client = group.create_client(ClientConfig::default());
@@ -45,7 +45,7 @@ async fn one_replica_cannot_hide_the_log() {
     assert_eq!(client.lookup_message(Digest::ZERO, None).await, Ok(Lookup::Expired));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn lookup_rejects_the_valid_receipt_of_another_message() {
     let (group, expected) = start_with_history(&[Behavior::WrongIndex; 4]);
     let result =
@@ -53,7 +53,7 @@ async fn lookup_rejects_the_valid_receipt_of_another_message() {
     assert!(matches!(result, Err(ClientError::Unavailable(_))));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_fails_over_without_a_gap_or_a_repeat() {
     for behavior in FORGERIES.into_iter().chain([Behavior::HideLog]) {
         let (group, _) = start_with_history(&[]);
@@ -81,7 +81,7 @@ async fn subscription_fails_over_without_a_gap_or_a_repeat() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_leaves_a_replica_that_replays_old_empty_blocks() {
     let group = MockGroup::start(&[Behavior::ReplayEmptyBlocks]);
     (0..120).for_each(|_| group.lock_log().append_block(0, &[]));
@@ -93,16 +93,14 @@ async fn subscription_leaves_a_replica_that_replays_old_empty_blocks() {
 }
 
 async fn stall_until_page_limit(group: &MockGroup, subscription: &mut Subscription) {
-    tokio::time::pause();
     while !group.lock_log().subscription_limits.contains(&256) {
         tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages()).await.unwrap_err();
     }
     group.lock_log().behaviors.fill(Behavior::Honest);
     tokio::time::advance(Duration::from_secs(24)).await;
-    tokio::time::resume();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_requests_full_pages_after_a_recent_block() {
     let group = MockGroup::start(&[Behavior::Stall; 4]);
     group.lock_log().timestamp_offset_ms = 1 << 50;
@@ -123,7 +121,7 @@ async fn subscription_requests_full_pages_after_a_recent_block() {
     tokio::time::timeout(Duration::from_secs(600), read_log).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_requests_small_pages_after_timeouts_and_full_ones_on_a_fast_link() {
     let (group, _) = start_with_history(&[Behavior::Stall; 4]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
@@ -142,7 +140,7 @@ async fn subscription_requests_small_pages_after_timeouts_and_full_ones_on_a_fas
     assert!(!messages.is_empty() && group.lock_log().list_messages().starts_with(&messages));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_reports_an_outage_until_a_replica_answers() {
     let (group, expected) = start_with_history(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
@@ -162,7 +160,7 @@ async fn subscription_reports_an_outage_until_a_replica_answers() {
     assert_eq!(subscription.get_outage(), None);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn certificate_of_retired_keys_needs_confirmation_by_current_members() {
     let (group, expected) = start_with_history(&[Behavior::ForgeFirstBlock; 4]);
     group.lock_log().replace_keys();
@@ -176,7 +174,7 @@ async fn certificate_of_retired_keys_needs_confirmation_by_current_members() {
 
 /// The certificate has the vote of hostile member 0, the commit vote of member 1 for a block that a view change
 /// dropped, and a later signature with the retired key of member 2.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuses_a_dropped_block_whose_certificate_one_retired_key_completes() {
     let (group, expected) = start_with_history(&[
         Behavior::ForgeFirstBlock,
@@ -214,13 +212,13 @@ async fn read_archive(behavior: Behavior, close_epoch: fn(&mut Log)) -> Result<[
     Ok(range_counts)
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn descendants_prove_pruned_blocks_that_rest_on_retired_keys() {
     assert_eq!(read_archive(Behavior::Honest, |log| log.replace_key(2)).await.unwrap(), [1, 1]);
     assert_eq!(read_archive(Behavior::Honest, Log::replace_keys).await.unwrap(), [5, 1]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refuses_a_forged_block_at_a_height_that_a_quorum_has_pruned() {
     for close_epoch in [|log: &mut Log| log.replace_key(2), Log::replace_keys] {
         let result = read_archive(Behavior::ForgeFirstBlock, close_epoch).await;

@@ -19,7 +19,7 @@ fn start_group(recovered_epoch_version: u16) -> MockGroup {
     group
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_fails_only_if_a_recovery_abandons_one_of_its_messages() {
     for epoch_version in EPOCH_VERSIONS {
         for kept_height in [1, 2] {
@@ -41,7 +41,7 @@ async fn subscription_fails_only_if_a_recovery_abandons_one_of_its_messages() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn client_discards_the_blocks_that_a_recovery_has_abandoned() {
     for epoch_version in EPOCH_VERSIONS {
         let group = start_group(epoch_version);
@@ -56,7 +56,7 @@ async fn client_discards_the_blocks_that_a_recovery_has_abandoned() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_checks_a_block_that_is_far_below_the_closing_block() {
     for epoch_version in EPOCH_VERSIONS {
         for is_replaced in [false, true] {
@@ -80,7 +80,7 @@ async fn subscription_checks_a_block_that_is_far_below_the_closing_block() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn query_does_not_wait_for_a_height_that_a_recovery_has_abandoned() {
     for epoch_version in EPOCH_VERSIONS {
         let group = start_group(epoch_version);
@@ -95,7 +95,7 @@ async fn query_does_not_wait_for_a_height_that_a_recovery_has_abandoned() {
 }
 
 /// The position has the number of the recovered epoch, so no closing header excludes it.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its_height() {
     let group = MockGroup::start(&[]);
     group.lock_log().replace_keys();
@@ -112,7 +112,7 @@ async fn subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its
     assert_eq!(result.await, Ok(Err(ClientError::HistoryReplaced { height: 9, next_index: 8 })));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_archive_proves_it() {
     for (pruned_count, is_replaced) in [(2, false), (2, true), (3, false), (3, true), (4, false), (4, true)] {
         let group = MockGroup::start(&[]);
@@ -140,7 +140,7 @@ async fn subscription_at_a_pruned_block_continues_after_a_recovery_only_if_an_ar
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_fails_if_the_certificate_of_a_recovery_proves_a_block_that_replaces_its_own() {
     for epoch_version in EPOCH_VERSIONS {
         let group = start_group(epoch_version);
@@ -158,7 +158,7 @@ async fn subscription_fails_if_the_certificate_of_a_recovery_proves_a_block_that
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a_recovery() {
     let group = MockGroup::start(&[]);
     group.lock_log().append_block(1, &[]);
@@ -177,7 +177,7 @@ async fn subscription_at_a_pruned_block_waits_for_an_unavailable_archive_after_a
     assert!(result.is_err(), "a kept block is reported as replaced");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_after_a_recovery() {
     let group = MockGroup::start(&[]);
     group.lock_log().append_block(1, &[]);
@@ -199,7 +199,7 @@ async fn subscription_at_a_pruned_block_is_unavailable_if_a_member_stays_down_af
     assert_eq!(subscription.receive_messages().await, Err(expected));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn subscription_at_a_pruned_block_does_not_accept_an_empty_block_of_a_fork_as_proof() {
     let group = MockGroup::start(&[Behavior::SinglePage; 4]);
     group.lock_log().append_block(1, &[]);
@@ -226,7 +226,7 @@ async fn subscription_at_a_pruned_block_does_not_accept_an_empty_block_of_a_fork
     assert_eq!(result, Err(ClientError::HistoryUnverifiable { height: 1, next_index: 1 }));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the recovery kept the block: HistoryUnverifiable")]
 async fn subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block() {
     let group = MockGroup::start(&[]);

@@ -5,11 +5,11 @@ use std::time::Duration;
 use stockade_client::{ClientConfig, ClientError, ErrorCode};
 
 use crate::{
-    mock::{Behavior, MockGroup},
+    mock::{Behavior, MockGroup, create_refusing_address},
     submitting::submit_to_first_replica,
 };
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn answer_of_one_member_is_not_believed() {
     for hostile in
         [Behavior::AlterPayload, Behavior::Refuse(ErrorCode::Invalid), Behavior::Refuse(ErrorCode::Pruned)]
@@ -22,7 +22,7 @@ async fn answer_of_one_member_is_not_believed() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn answers_that_do_not_agree_are_unavailable() {
     let unavailable = Behavior::Refuse(ErrorCode::Unavailable);
     let group = MockGroup::start(&[Behavior::AlterPayload, unavailable, unavailable]);
@@ -33,7 +33,7 @@ async fn answers_that_do_not_agree_are_unavailable() {
     assert!(matches!(client.wait_for_result(7).await, Err(ClientError::NotFound(_))));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn query_reflects_the_clients_own_message() {
     let group = MockGroup::start(&[Behavior::Lag; 2]);
     (0..10).for_each(|_| group.lock_log().append_block(1, &[]));
@@ -44,14 +44,14 @@ async fn query_reflects_the_clients_own_message() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn value_that_differs_at_every_height_is_read_at_a_common_height() {
     let client = MockGroup::start(&[]).create_client(ClientConfig::default());
     let answer = client.query_service("height", None).await.unwrap();
     assert_eq!(answer.result, answer.height.to_string());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn silent_member_does_not_delay_a_refusal() {
     let refusal = Behavior::Refuse(ErrorCode::Pruned);
     let group = MockGroup::start(&[Behavior::Stall, refusal, refusal, refusal]);
@@ -62,7 +62,7 @@ async fn silent_member_does_not_delay_a_refusal() {
 }
 
 /// A pause of the test could hide a cached epoch check, so it has several attempts.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn member_that_was_just_removed_does_not_confirm_a_result() {
     for _ in 0..5 {
         let group = MockGroup::start(&[]);
@@ -79,7 +79,7 @@ async fn member_that_was_just_removed_does_not_confirm_a_result() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn consecutive_results_need_no_epoch_check_each() {
     for behavior in
         [Behavior::Honest, Behavior::Stall, Behavior::AlterPayload, Behavior::Refuse(ErrorCode::Pruned)]
@@ -95,7 +95,7 @@ async fn consecutive_results_need_no_epoch_check_each() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn equal_results_of_a_later_epoch_cause_an_epoch_check() {
     let group = MockGroup::start(&[]);
     let client = group.create_client(ClientConfig::default());
@@ -105,7 +105,7 @@ async fn equal_results_of_a_later_epoch_cause_an_epoch_check() {
     assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn query_of_a_common_height_does_not_wait_for_an_epoch_check() {
     let group = MockGroup::start(&[]);
     group.lock_log().epoch_delays.fill(Duration::from_secs(600));
@@ -124,17 +124,14 @@ async fn query_of_a_common_height_does_not_wait_for_an_epoch_check() {
 }
 
 /// Open, see `journal/bugs/rust-service-calls-fail-during-restart.md`.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "both calls fail before submit_timeout")]
 async fn service_calls_wait_for_submit_timeout_while_every_member_refuses_connections() {
-    // A bound socket that does not listen refuses connections, and no other test can take its port.
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let mut group = MockGroup::start(&[]);
-    group.api_addresses.values_mut().for_each(|address| *address = socket.local_addr().unwrap().to_string());
+    group.api_addresses.values_mut().for_each(|address| *address = create_refusing_address());
     let submit_timeout = Duration::from_secs(60);
     let client = group.create_client(ClientConfig { submit_timeout, ..Default::default() });
-    let started_at = std::time::Instant::now();
+    let started_at = tokio::time::Instant::now();
     let results = tokio::join!(client.wait_for_result(7), client.query_service("key", None));
     assert!(
         matches!(results, (Err(ClientError::Unavailable(_)), Err(ClientError::Unavailable(_)))),

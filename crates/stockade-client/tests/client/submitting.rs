@@ -31,7 +31,7 @@ pub fn assert_saved_once(group: &MockGroup, outcome: &SubmitOutcome) {
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn forged_receipts_are_rejected_and_another_replica_answers() {
     for behavior in [Behavior::WrongIndex, Behavior::SkippedDuplicate, Behavior::UnorderedFork] {
         let group = MockGroup::start(&[behavior]);
@@ -41,7 +41,7 @@ async fn forged_receipts_are_rejected_and_another_replica_answers() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn false_refusal_of_a_saved_message_yields_its_only_receipt() {
     for code in [ErrorCode::Expired, ErrorCode::Busy, ErrorCode::Invalid, ErrorCode::OutcomeUnknown] {
         let group = MockGroup::start(&[Behavior::SaveAndRefuse(code)]);
@@ -51,7 +51,7 @@ async fn false_refusal_of_a_saved_message_yields_its_only_receipt() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refusal_is_final_after_one_honest_member_confirms_it() {
     for code in [ErrorCode::Expired, ErrorCode::Invalid] {
         let group = MockGroup::start(&[Behavior::Refuse(code); 4]);
@@ -61,7 +61,7 @@ async fn refusal_is_final_after_one_honest_member_confirms_it() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn expiry_counts_from_a_block_time_that_is_ahead_of_the_clock() {
     let group = MockGroup::start(&[]);
     let [client, refused_client] = [(); 2].map(|()| group.create_client(ClientConfig::default()));
@@ -78,7 +78,7 @@ async fn expiry_counts_from_a_block_time_that_is_ahead_of_the_clock() {
     assert_eq!(refused_client.choose_expiry_ms(), block_time_ms + 30_000);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn false_expiry_of_one_member_does_not_move_later_expiries() {
     let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Expired)]);
     let client = group.create_client(ClientConfig::default());
@@ -86,7 +86,7 @@ async fn false_expiry_of_one_member_does_not_move_later_expiries() {
     assert!(client.choose_expiry_ms() < expires_at_ms + 30_000);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn unconfirmed_expiry_ends_as_outcome_unknown() {
     let unavailable = Behavior::Refuse(ErrorCode::Unavailable);
     let group =
@@ -96,7 +96,7 @@ async fn unconfirmed_expiry_ends_as_outcome_unknown() {
     assert!(matches!(submit_to_first_replica(&client).await.result, Err(ClientError::OutcomeUnknown { .. })));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn waiting_client_is_saved_once_the_overload_ends() {
     let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Busy); 4]);
     let client = group.create_client(ClientConfig { retries_busy: true, ..Default::default() });
@@ -109,7 +109,7 @@ async fn waiting_client_is_saved_once_the_overload_ends() {
     assert_saved_once(&group, &tokio::join!(submit_to_first_replica(&client), end_overload).0);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn replica_that_serves_and_then_stalls_is_hedged_and_avoided() {
     let group = MockGroup::start(&[]);
     // Without it, connection setup and scheduling delays are the typical latency, and every hedge is unusually fast.
@@ -132,7 +132,7 @@ async fn replica_that_serves_and_then_stalls_is_hedged_and_avoided() {
     assert!(stalled_count > 0);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn receipt_of_a_later_epoch_makes_the_client_fetch_that_epoch() {
     let group = MockGroup::start(&[]);
     let client = group.create_client(ClientConfig::default());
@@ -141,6 +141,7 @@ async fn receipt_of_a_later_epoch_makes_the_client_fetch_that_epoch() {
     assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
 }
 
+/// The error comes from a real socket, so the clock is not paused.
 #[tokio::test]
 async fn unreachable_group_fails_with_the_cause() {
     // Bound sockets that do not listen refuse connections and keep their ports from other tests.
@@ -163,6 +164,7 @@ async fn unreachable_group_fails_with_the_cause() {
     }
 }
 
+/// The load generator has threads of its own, so the clock is not paused.
 #[tokio::test]
 async fn load_reports_every_scheduled_message_once() {
     let duration = Duration::from_millis(100);
@@ -192,6 +194,7 @@ async fn load_reports_every_scheduled_message_once() {
     assert_eq!((report.busy_count, report.saved_count, report.p50_ms), (100, 0, f64::INFINITY));
 }
 
+/// The load generator has threads of its own, so the clock is not paused.
 #[tokio::test]
 async fn dense_schedule_is_completed_by_shards() {
     let group = MockGroup::start(&[]);
@@ -205,6 +208,7 @@ async fn dense_schedule_is_completed_by_shards() {
     assert_eq!((run.take_interval().saved_count, run.take_interval().saved_count), (200, 0));
 }
 
+/// The error comes from a real socket, so the clock is not paused.
 #[tokio::test]
 async fn plaintext_client_is_told_that_the_replica_expects_tls() {
     // A TLS server's fatal alert `decode_error`.
