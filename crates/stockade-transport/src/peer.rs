@@ -41,7 +41,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Both timeouts double, up to this factor, after a dial that timed out although the member's packets arrived.
 /// A partition therefore keeps the short timeouts, and heals quickly.
 const MAX_TIMEOUT_FACTOR: u32 = 8;
-/// Bounds the time for which a stalled handshake delays the next dial.
+/// Bounds the time for which a stalled handshake delays the next dial, unless three of its round trips are longer.
 const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(12);
 /// Bounds quinn's packet records. A handshake needs about ten packets.
 const MAX_HANDSHAKE_PACKETS: u64 = 128;
@@ -75,7 +75,9 @@ impl Handshake {
         let connection = &self.session.connection;
         let is_unanswered = connection.side().is_client() && connection.stats().udp_rx.datagrams == 0;
         let timeout = if is_unanswered { DIAL_RESPONSE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
-        self.started_at + (self.timeout_factor * timeout).min(MAX_HANDSHAKE_TIMEOUT)
+        // The side with the higher id adopts its dial only after two round trips.
+        let round_trip = connection.rtt().min(MAX_TIMEOUT_FACTOR * DIAL_RESPONSE_TIMEOUT);
+        self.started_at + (self.timeout_factor * timeout).min(MAX_HANDSHAKE_TIMEOUT.max(3 * round_trip))
     }
 }
 

@@ -82,6 +82,19 @@ fn link_lasts_at_a_round_trip_above_the_idle_timeout() {
     group.run_until(|group| !group.get_frames(1, Channel::Bulk).is_empty());
 }
 
+/// A dial of the member with the higher id completes only after two round trips, with the other member's credit.
+#[test]
+fn link_starts_at_a_round_trip_of_seven_seconds_if_only_the_higher_id_dials() {
+    let silent_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut replicas: Vec<_> =
+        (0..2).map(|index| Replica::bind(create_config(index, &Limits::default()))).collect();
+    let addresses = replicas.iter().map(|replica| replica.transport.get_local_address()).collect();
+    let relay = Relay::start(addresses, create_delay(3_500).unwrap());
+    let members = create_members(&[relay.advertised_addresses[0], silent_socket.local_addr().unwrap()]);
+    replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&members));
+    Group { replicas, members, relay: Some(relay) }.run_until(|group| group.is_connected());
+}
+
 /// A known bug: an unanswered dial is abandoned after at most 9.6 s.
 #[test]
 #[should_panic(expected = "no link starts")]
