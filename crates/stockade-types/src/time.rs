@@ -20,6 +20,10 @@ impl ops::Sub for Instant {
     }
 }
 
+/// How long a replica serves reads after a quorum has confirmed it. A recovery plan is complete only this long after its
+/// last signature, so changing it needs a new wire version.
+pub const READ_LEASE_DURATION: Duration = Duration::from_secs(5);
+
 /// Both clocks of a replica. Timeouts use `instant`; block timestamps and expiry use `unix_ms`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {

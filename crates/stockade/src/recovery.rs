@@ -15,7 +15,7 @@ use stockade_recovery::{
     ApplyOutcome, Backup, OpenedBackup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind,
     StatelessBackup, apply_plan, create_plan, merge_with_stateless_backups, select_backup, sign_plan,
 };
-use stockade_types::{Change, Digest, EpochChain, Membership};
+use stockade_types::{Change, Digest, EpochChain, Membership, READ_LEASE_DURATION};
 use tokio::{net::TcpStream, task::JoinSet};
 
 use crate::{
@@ -437,6 +437,18 @@ async fn find_listener(addresses: impl Iterator<Item = &String>, timeout: Durati
     connections.join_all().await.into_iter().flatten().flatten().next()
 }
 
+/// A lease needs the echoes of a quorum, and the signers of a complete plan have stopped. After the wait, no member of the
+/// old epoch therefore answers a plain read, wherever it runs.
+fn write_signed_plan(recovery: &Recovery, path: &Path) -> anyhow::Result<()> {
+    if recovery.get_round().is_none() {
+        print_progress(format_args!(
+            "Waiting {READ_LEASE_DURATION:?} for the read leases of the old epoch to end"
+        ));
+        std::thread::sleep(READ_LEASE_DURATION);
+    }
+    Ok(recovery.get_plan().write_to(path)?)
+}
+
 fn run_apply(
     config_path: &Path,
     options: &PlanOptions,
@@ -521,7 +533,7 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
                 ))?;
             }
             if sign_plan(&mut recovery, &backup, &member, Digest(generate_seed()), force)? {
-                recovery.get_plan().write_to(&options.plan)?;
+                write_signed_plan(&recovery, &options.plan)?;
             }
             print_recovery(&recovery, options.format)
         }
@@ -532,7 +544,7 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
                     .merge_signatures(&Plan::read_from(&path)?)
                     .with_context(|| format!("COPY {}", path.display()))?;
             }
-            recovery.get_plan().write_to(&options.plan)?;
+            write_signed_plan(&recovery, &options.plan)?;
             print_recovery(&recovery, options.format)
         }
         RecoveryCommand::Apply { config, options, embedded_service } => {
