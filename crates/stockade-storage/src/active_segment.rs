@@ -85,11 +85,6 @@ impl ActiveSegment {
         })
     }
 
-    /// Returns the space that records of `size_bytes` take at most without an explicit write between them.
-    pub fn add_padding_bytes(size_bytes: usize) -> usize {
-        size_bytes + (size_bytes / WRITE_BUFFER_BYTES + 1) * SECTOR_BYTES
-    }
-
     pub fn get_signing_state(&self) -> Option<&SigningState> {
         self.commit.signing_state.as_ref()
     }

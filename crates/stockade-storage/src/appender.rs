@@ -4,39 +4,35 @@
 //! record and its index entry are written. A segment is synced before its successor is created.
 //! Memory: the manifest and one write buffer.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_types::{Batch, Checkpoint, EpochProof, FinalBlock, LogRecord, SigningState, encode};
 
 use crate::{
     StorageError,
     active_segment::ActiveSegment,
-    block_store::{BlockStore, Extent, StoredBlock},
+    block_store::{BlockStore, StoredBlock, UnpublishedBlock},
     disk::{PAGE_BYTES, SECTOR_BYTES},
     earlier_log::EarlierLog,
     eviction::{self, EVICTION_INTERVAL_BYTES, REWRITE_DISTANCE_BYTES},
-    height_index::HeightEntry,
+    gaps::{Gaps, RangeStart},
+    item_merge::{PendingBlock, merge_records},
     manifest::{CheckpointLocation, CheckpointPrefix, Manifest, get_batch_key},
     record::{Location, MAX_RECORD_BODY_BYTES, RecordKind},
     segments::Segment,
 };
 
-/// A final block that is appended but not yet visible to readers.
-struct UnpublishedBlock {
-    stored: StoredBlock,
-    location: Location,
-    is_repair: bool,
-}
-
 pub struct Appender {
-    blocks: Arc<BlockStore>,
+    pub blocks: Arc<BlockStore>,
     segment_bytes: u64,
     /// Created by the first write, so that a start that fails leaves the log unchanged.
     active: Option<ActiveSegment>,
     /// The signing state until `active` exists.
     recovered_state: Option<SigningState>,
-    manifest: Manifest,
+    pub manifest: Manifest,
     unpublished_blocks: Vec<UnpublishedBlock>,
+    /// By height.
+    pub pending_blocks: BTreeMap<u64, PendingBlock>,
     pub earlier_log: EarlierLog,
     /// No batch is evicted before the log reaches this position.
     next_eviction_position: u64,
@@ -58,6 +54,7 @@ impl Appender {
             recovered_state,
             manifest,
             unpublished_blocks: Vec::new(),
+            pending_blocks: BTreeMap::new(),
             earlier_log,
             next_eviction_position: 0,
         };
@@ -80,14 +77,15 @@ impl Appender {
         self.active.as_ref().map_or(self.recovered_state.as_ref(), ActiveSegment::get_signing_state)
     }
 
-    fn switch_segment(&mut self, next_body_bytes: usize) -> Result<(), StorageError> {
+    pub fn switch_segment(&mut self, next_body_bytes: usize) -> Result<(), StorageError> {
         self.sync_records(None)?;
         let segment =
             Segment { base: self.get_written_position(), previous_height: self.manifest.stored_height };
         let (state, record_bytes) =
             (self.get_signing_state().cloned(), self.segment_bytes.max(next_body_bytes as u64));
+        self.manifest.tail.rewrites = self.blocks.segments.rewrites.lock().clone();
         self.active =
-            Some(self.blocks.start_segment(segment, &encode(&self.manifest), state, record_bytes)?);
+            Some(self.blocks.start_segment(segment, &self.manifest.to_bytes(), state, record_bytes)?);
         Ok(())
     }
 
@@ -99,7 +97,7 @@ impl Appender {
         Ok(self.active.as_mut().expect("switch_segment sets the active segment"))
     }
 
-    fn append_body(&mut self, kind: RecordKind, parts: &[&[u8]]) -> Result<Location, StorageError> {
+    pub fn append_body(&mut self, kind: RecordKind, parts: &[&[u8]]) -> Result<Location, StorageError> {
         let size_bytes = parts.iter().map(|part| part.len()).sum();
         if size_bytes > MAX_RECORD_BODY_BYTES {
             let limit_bytes = MAX_RECORD_BODY_BYTES;
@@ -122,7 +120,7 @@ impl Appender {
                 let location = self.append_body(RecordKind::Proposal, &[&encode(&proposal)])?;
                 self.manifest.add_proposal(proposal.header.height, location);
             }
-            LogRecord::Final(block) => self.append_final_block(block, false)?,
+            LogRecord::Final(block) => self.append_final_block(block)?,
             LogRecord::Checkpoint(checkpoint) => {
                 let Checkpoint { height, replay_from_height, ref state } = *checkpoint;
                 let prefix =
@@ -136,11 +134,36 @@ impl Appender {
 
     /// Leaves the block at `height` of an imported log damaged. The manifest of the next segment records that.
     pub fn skip_block(&mut self, height: u64) -> Result<(), StorageError> {
+        self.finish_imported_range()?;
+        self.manifest.stored_height = height;
+        self.blocks.findings.set_damaged(height, true);
+        Ok(())
+    }
+
+    /// Continues an imported log at `start`, after a gap.
+    pub fn skip_heights_below(&mut self, start: RangeStart) -> Result<(), StorageError> {
+        self.finish_imported_range()?;
+        self.manifest.skip_heights_below(start);
+        self.publish_gaps();
+        Ok(())
+    }
+
+    fn finish_imported_range(&mut self) -> Result<(), StorageError> {
         self.sync_records(None)?;
         self.recovered_state = self.get_signing_state().cloned();
-        (self.active, self.manifest.stored_height) = (None, height);
+        self.active = None;
         self.manifest.batches.clear();
         Ok(())
+    }
+
+    /// Returns the heights that neither log holds. Every appended block must be published.
+    pub fn compute_gaps(&self) -> Arc<Gaps> {
+        Arc::new(self.manifest.tail.gaps.compute_intersection(&self.earlier_log.gaps))
+    }
+
+    pub fn publish_gaps(&self) {
+        let (gaps, proofs) = (self.compute_gaps(), self.manifest.tail.proofs.clone());
+        self.blocks.update_extent(|extent| (extent.gaps, extent.proofs) = (gaps, proofs));
     }
 
     fn append_batch(&mut self, batch: &Batch) -> Result<(), StorageError> {
@@ -149,96 +172,65 @@ impl Appender {
         Ok(())
     }
 
-    fn append_final_block(&mut self, block: Arc<FinalBlock>, is_repair: bool) -> Result<(), StorageError> {
+    /// A log must not mix two histories, since its checkpoints and derived files would then belong to either.
+    pub fn check_same_block(&self, stored: &FinalBlock, block: &FinalBlock) -> Result<(), StorageError> {
+        if stored.summary.block == block.summary.block {
+            return Ok(());
+        }
+        let directory = self.blocks.disk.directory.clone();
+        Err(StorageError::ConflictingBlock { directory, height: block.header.height })
+    }
+
+    fn append_final_block(&mut self, block: Arc<FinalBlock>) -> Result<(), StorageError> {
         let (height, stored_height) = (block.header.height, self.manifest.stored_height);
         if height > stored_height + 1 {
             return Err(StorageError::HeightGap { height, stored_height });
         }
-        let earlier_copy = (height <= stored_height).then(|| self.blocks.read_block(height).ok()).flatten();
-        // A log must not mix two histories, since its checkpoints and derived files would then belong to either.
-        if earlier_copy.as_ref().is_some_and(|stored| stored.block.summary.block != block.summary.block) {
-            let directory = self.blocks.disk.directory.clone();
-            return Err(StorageError::ConflictingBlock { directory, height });
+        let mut stored = StoredBlock::without_batches(block);
+        // After a start that damage has set back, the height can have a record in either log.
+        if height <= stored_height {
+            if let Some(pending) = self.pending_blocks.remove(&height) {
+                self.write_block(pending)?;
+            }
+            self.publish_height(height)?;
+            if let Ok(local) = self.blocks.read_block(height) {
+                self.check_same_block(&local.block, &stored.block)?;
+                stored = local.with_record(merge_records(&local.block, &stored.block));
+            }
         }
-        // Damage has set a pruned log back to height 0.
-        if !is_repair && height == 1 && self.manifest.first_height > 1 {
-            (self.manifest.first_height, self.manifest.first_index) = (1, 0);
-            self.switch_segment(0)?;
+        for (location, tip) in stored.batch_locations.iter_mut().zip(&stored.block.batches) {
+            *location = self.manifest.batches.get(&get_batch_key(tip)).copied().unwrap_or(*location);
         }
-        let locate_batch = |(batch_index, tip)| {
-            let earlier_location = || earlier_copy.as_ref()?.batch_locations.get(batch_index);
-            self.manifest
-                .batches
-                .get(&get_batch_key(tip))
-                .or_else(earlier_location)
-                .copied()
-                .unwrap_or_default()
-        };
-        let batch_locations = block.batches.iter().enumerate().map(locate_batch).collect();
+        let is_complete = stored.has_all_locations();
+        self.append_stored_block(stored, is_complete, true)
+    }
+
+    /// See [`UnpublishedBlock`] for the flags.
+    pub fn append_stored_block(
+        &mut self,
+        stored: StoredBlock,
+        is_complete: bool,
+        is_appended: bool,
+    ) -> Result<(), StorageError> {
         // A start cannot do without an epoch proof, so it gets a second copy until the next manifest has it.
         // The padding keeps the two copies in different pages.
-        if let Some(proof) = block.next_epoch.as_ref().and_then(|_| block.to_epoch_proof()) {
+        if let Some(proof) = stored.block.next_epoch.as_ref().and_then(|_| stored.block.to_epoch_proof()) {
             self.append_body(RecordKind::EpochProof, &[&encode(&proof)])?;
             self.reserve_room(PAGE_BYTES + SECTOR_BYTES)?.append_padding(PAGE_BYTES);
         }
-        let stored = StoredBlock { block, batch_locations };
         let location = self.append_body(RecordKind::Final, &[&encode(&stored)])?;
+        if let Some(segment) = self.blocks.segments.get_newest_segment()
+            && stored.block.header.height <= segment.previous_height
+        {
+            self.blocks.segments.rewrites.lock().add_record(segment.base, stored.block.header.height);
+        }
         self.manifest.add_final_block(&stored.block);
-        self.unpublished_blocks.push(UnpublishedBlock { stored, location, is_repair });
+        self.unpublished_blocks.push(UnpublishedBlock { stored, location, is_complete, is_appended });
         Ok(())
     }
 
-    /// Appends a new copy of a stored block and of its batches. Any other height is ignored.
-    pub fn repair_block(
-        &mut self,
-        block: Arc<FinalBlock>,
-        batches: &[Arc<Batch>],
-    ) -> Result<(), StorageError> {
-        if !(self.blocks.get_extent().first_height..=self.manifest.stored_height)
-            .contains(&block.header.height)
-        {
-            return Ok(());
-        }
-        if block.is_unconfirmed() {
-            self.publish_blocks()?;
-        }
-        // An intact confirmed record is kept, and proves the batches of a single holder.
-        if block.is_unconfirmed()
-            && let Ok(stored) = self.blocks.read_block(block.header.height)
-            && !stored.block.is_unconfirmed()
-        {
-            let has_all_batches = stored.block.batches == block.batches;
-            return if has_all_batches { self.replace_block(stored.block.clone(), batches) } else { Ok(()) };
-        }
-        // The prefix of unconfirmed records has no gap.
-        let is_unconfirmed = block.header.height <= self.blocks.get_extent().unconfirmed_height;
-        self.replace_block(if is_unconfirmed { Arc::new(block.to_unconfirmed()) } else { block }, batches)
-    }
-
-    /// See [`crate::Writer::prepend_block`].
-    pub fn prepend_block(
-        &mut self,
-        block: Arc<FinalBlock>,
-        batches: &[Arc<Batch>],
-    ) -> Result<(), StorageError> {
-        if !block.is_unconfirmed() && self.earlier_log.has_unpublished_unconfirmed_block() {
-            self.earlier_log.publish_blocks()?;
-        }
-        let (extent, height) = (self.blocks.get_extent(), block.header.height);
-        if block.is_unconfirmed() || !(extent.first_height..=extent.unconfirmed_height).contains(&height) {
-            return self.earlier_log.prepend_block(block, batches);
-        }
-        let has_batches =
-            self.blocks.read_block(height).is_ok_and(|stored| stored.block.batches == block.batches);
-        self.replace_block(block, if has_batches { &[] } else { batches })
-    }
-
-    fn replace_block(&mut self, block: Arc<FinalBlock>, batches: &[Arc<Batch>]) -> Result<(), StorageError> {
-        let expected_batches: BTreeSet<_> = block.batches.iter().collect();
-        for batch in batches.iter().filter(|batch| expected_batches.contains(&batch.to_tip())) {
-            self.append_batch(batch)?;
-        }
-        self.append_final_block(block, true)
+    pub fn has_unpublished_block(&self, height: u64) -> bool {
+        self.unpublished_blocks.iter().any(|block| block.stored.block.header.height == height)
     }
 
     /// Makes the appended final blocks readable. It syncs only if one of them replaces a stored copy.
@@ -253,30 +245,7 @@ impl Appender {
             active.sync_records(None)?;
         }
         self.blocks.segments.set_end_position(active.get_written_position());
-        for UnpublishedBlock { stored, location, is_repair } in self.unpublished_blocks.drain(..) {
-            let (block, height) = (&stored.block, stored.block.header.height);
-            self.blocks.heights.write_entry(height, HeightEntry::new(block, location))?;
-            self.blocks.summaries.write_summary(&block.summary);
-            self.blocks.clear_damage(height);
-            self.blocks.update_extent(|extent| {
-                if !is_repair || !block.is_unconfirmed() || height == extent.first_height {
-                    extent.record_block(block);
-                }
-                if !is_repair {
-                    extent.final_height = extent.final_height.max(height);
-                    extent.stored_height = extent.stored_height.max(height);
-                    extent.message_count = extent.message_count.max(block.summary.get_end_index());
-                }
-                if block.certificate.is_some() && height <= extent.final_height {
-                    extent.certified_height = extent.certified_height.max(height);
-                }
-            });
-            self.blocks.update_unconfirmed_repairs(block);
-            if stored.batch_locations.contains(&Location::default()) {
-                self.blocks.report_damage(height);
-            }
-        }
-        Ok(())
+        self.unpublished_blocks.drain(..).try_for_each(|block| self.blocks.publish_block(&block))
     }
 
     pub fn sync_records(&mut self, signing_state: Option<SigningState>) -> Result<(), StorageError> {
@@ -303,128 +272,5 @@ impl Appender {
 
     pub fn zero_fill_ahead(&mut self) -> Result<(), StorageError> {
         self.active.as_mut().map_or(Ok(()), ActiveSegment::zero_fill_ahead)
-    }
-
-    /// See [`crate::Writer::prune_below`].
-    pub fn prune_below(&mut self, height: u64, is_space_low: bool) -> Result<(), StorageError> {
-        self.sync_records(None)?;
-        let final_height = self.blocks.get_extent().final_height;
-        let newest_checkpoint =
-            self.manifest.checkpoints.iter().rfind(|stored| stored.height <= final_height);
-        let first_height =
-            height.min(final_height).min(newest_checkpoint.map_or(1, |stored| stored.replay_from_height));
-        self.earlier_log.prune_below(first_height)?;
-        let (Ok(first_entry), Some(first_segment)) =
-            (self.blocks.read_entry(first_height), self.blocks.segments.find_segment(first_height))
-        else {
-            return Ok(());
-        };
-        // Only a finished segment can be deleted, and the last one might not fill up before space is exhausted.
-        if is_space_low
-            && first_height > first_segment.previous_height + 1
-            && self.blocks.segments.list_segments().last() == Some(&first_segment)
-        {
-            self.switch_segment(0)?;
-        }
-        // Retained blocks refer to an earlier segment only for batches that were pending at `first_segment`.
-        let earlier_manifest = (self.blocks.segments.read_manifest(first_segment)).inspect_err(
-            |error| tracing::warn!(%error, first_height, "cannot read a manifest, so pruning waits"),
-        );
-        let Ok(Some(earlier_manifest)) = earlier_manifest else { return Ok(()) };
-        let ordered_batches =
-            earlier_manifest.batches.iter().filter(|(key, _)| !self.manifest.batches.contains_key(key));
-        let mut checkpoints = self.manifest.checkpoints.clone();
-        checkpoints.retain(|stored| stored.replay_from_height >= first_height);
-        let first_position = (ordered_batches.map(|(_, location)| location))
-            .chain(checkpoints.iter().map(|stored| &stored.location))
-            .chain(self.manifest.proposals.iter().map(|(_, location)| location))
-            .fold(first_segment.base, |position, location| position.min(location.position));
-        let segment_count = self.blocks.segments.count_segments_below(first_position);
-        if segment_count == 0 || first_height <= self.manifest.first_height {
-            return Ok(());
-        }
-        if self.copy_pending_batches(first_position)? < first_position {
-            return Ok(());
-        }
-        self.manifest.checkpoints = checkpoints;
-        self.manifest.first_height = first_height;
-        self.manifest.first_index = first_entry.first_index;
-        self.switch_segment(0)?;
-        self.blocks.update_extent(|extent| {
-            (extent.first_height, extent.first_index) = (first_height, first_entry.first_index);
-        });
-        self.delete_pruned_data(segment_count)
-    }
-
-    /// Frees everything below the first height, including the `segment_count` oldest segments.
-    fn delete_pruned_data(&mut self, segment_count: usize) -> Result<(), StorageError> {
-        self.earlier_log.delete_all_segments()?;
-        self.blocks.discard_entries_below(self.manifest.first_height);
-        self.blocks.segments.delete_oldest_segments(segment_count)
-    }
-
-    /// Appends a new copy of each pending batch below `position`, so that no such batch pins an old segment.
-    /// Returns `position`, or the lower position of a batch whose read failed, and whose segment must be kept.
-    fn copy_pending_batches(&mut self, position: u64) -> Result<u64, StorageError> {
-        let mut old_batches: Vec<_> = (self.manifest.batches.iter())
-            .filter(|(_, location)| location.position < position)
-            .map(|(&key, &location)| (location, key))
-            .collect();
-        old_batches.sort_unstable();
-        for (location, key) in old_batches {
-            match self.blocks.segments.try_read_record(location, RecordKind::Batch) {
-                Ok(Some(body)) => {
-                    let new_location = self.append_body(RecordKind::Batch, &[&body])?;
-                    self.manifest.batches.insert(key, new_location)
-                }
-                Ok(None) => self.manifest.batches.remove(&key),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot copy an unordered batch, so its segment is not deleted yet");
-                    return Ok(location.position);
-                }
-            };
-        }
-        Ok(position)
-    }
-
-    /// See [`crate::Writer::install_checkpoint`].
-    pub fn install_checkpoint(
-        &mut self,
-        checkpoint: Arc<Checkpoint>,
-        epoch_proofs: Vec<Arc<EpochProof>>,
-        first_index: u64,
-    ) -> Result<(), StorageError> {
-        let first_height = checkpoint.replay_from_height.max(1);
-        epoch_proofs.into_iter().for_each(|proof| self.manifest.add_epoch_proof(proof));
-        self.append_record(LogRecord::Checkpoint(checkpoint))?;
-        self.sync_records(None)?;
-        if first_height <= self.blocks.get_extent().final_height + 1 {
-            return self.switch_segment(0);
-        }
-        // The checkpoint is in the newest segment; everything older is replaced.
-        let segments = self.blocks.segments.list_segments();
-        self.manifest.checkpoints.retain(|stored| stored.replay_from_height >= first_height);
-        let locations = self.manifest.checkpoints.iter().map(|stored| stored.location);
-        let first_position = (locations.chain(self.manifest.proposals.iter().map(|&(_, location)| location)))
-            .fold(segments.last().map_or(0, |last| last.base), |lowest, location| {
-                lowest.min(location.position)
-            });
-        let first_position = self.copy_pending_batches(first_position)?;
-        let final_height = first_height - 1;
-        (self.manifest.first_height, self.manifest.first_index) = (first_height, first_index);
-        self.manifest.stored_height = final_height;
-        self.switch_segment(0)?;
-        self.blocks.update_extent(|extent| {
-            *extent = Extent {
-                first_height,
-                first_index,
-                final_height,
-                message_count: first_index,
-                certified_height: 0,
-                stored_height: final_height,
-                ..Extent::default()
-            };
-        });
-        self.delete_pruned_data(self.blocks.segments.count_segments_below(first_position))
     }
 }

@@ -1,99 +1,82 @@
-//! Reads of final blocks and their batches, and the record of which heights are readable or damaged.
+//! Reads of final blocks and their batches.
 //!
-//! Invariant: every result comes from a record whose checksum was verified; a failed read of a final, unpruned
-//! height puts that height on the damage list.
-//! Memory: [`CACHE_BYTES`] of decoded blocks and twice [`MAX_DAMAGED_HEIGHTS`] heights.
+//! Invariant: every result comes from a record whose checksum was verified; a failed read of a final, held height
+//! lists that height as damaged.
+//! Memory: [`CACHE_BYTES`] of decoded blocks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::{ControlFlow, Range},
-    sync::{Arc, atomic::AtomicBool},
+    collections::{BTreeMap, VecDeque},
+    ops::{Range, RangeInclusive},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use stockade_types::{DeliverySummary, Digest, FinalBlock, SigningState};
+use stockade_types::{DeliverySummary, FinalBlock, HeightRanges, SigningState};
 
 use crate::{
     ReadError, StorageError,
     active_segment::ActiveSegment,
     disk::{Disk, LOG_DIRECTORY},
     earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
+    extent::{Extent, Head},
+    findings::Findings,
+    gaps::RangeStart,
     height_index::{self, HeightEntry, HeightIndex},
-    record::{Location, RecordKind},
+    record::{LOCATION_BYTES, Location, RecordKind},
     segments::{Segment, Segments},
     summary_copies::{self, SummaryCopies},
 };
 
 const CACHE_BYTES: usize = 2 << 20;
 const MAX_CACHED_BLOCKS: usize = 128;
-/// Further damage is listed when a later read or scrub finds it again.
-pub const MAX_DAMAGED_HEIGHTS: usize = 1024;
-/// Minimum time between two scans of one segment to rebuild index entries.
-const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
 /// A batch record's body starts with the batch's digest.
 const BATCH_DIGEST_BYTES: usize = 32;
 
 /// The body of a final record.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct StoredBlock {
     pub block: Arc<FinalBlock>,
     /// Parallel to `block.batches`.
     pub batch_locations: Vec<Location>,
 }
 
-/// The readable part of the log.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Extent {
-    pub first_height: u64,
-    pub first_index: u64,
-    /// The height that the replica has replayed or appended.
-    pub final_height: u64,
-    pub message_count: u64,
-    pub certified_height: u64,
-    /// Exceeds `final_height` while the replica catches up after a start that damage has set back.
-    pub stored_height: u64,
-    /// The greatest height of the log's prefix of unconfirmed records, or a height below `first_height`.
-    pub unconfirmed_height: u64,
-    /// A height that is or was the first one, and `summary.previous` of its block.
-    pub first_parent: Option<(u64, Digest)>,
+impl StoredBlock {
+    pub fn without_batches(block: Arc<FinalBlock>) -> Self {
+        Self { batch_locations: vec![Location::default(); block.batches.len()], block }
+    }
+
+    /// Returns `block` with the locations of the batches that it shares with this record.
+    pub fn with_record(&self, block: Arc<FinalBlock>) -> Self {
+        let digests = self.block.batches.iter().map(|tip| tip.digest);
+        let locations: BTreeMap<_, _> = digests.zip(self.batch_locations.iter().copied()).collect();
+        let batch_locations =
+            block.batches.iter().map(|tip| locations.get(&tip.digest).copied().unwrap_or_default()).collect();
+        Self { block, batch_locations }
+    }
+
+    pub fn has_all_locations(&self) -> bool {
+        !self.batch_locations.contains(&Location::default())
+    }
+
+    pub fn get_start(&self) -> RangeStart {
+        RangeStart { height: self.block.header.height, index: self.block.summary.first_index }
+    }
 }
 
-impl Extent {
-    /// Starts the range at `height`, whose first message has `first_index`, unless it already starts lower.
-    pub fn lower_start(&mut self, height: u64, first_index: u64) {
-        (self.first_height, self.first_index) =
-            (height, first_index).min((self.first_height, self.first_index));
-    }
-
-    /// Call it for each block that becomes readable.
-    pub fn record_block(&mut self, block: &FinalBlock) {
-        let height = block.header.height;
-        if height == self.first_height {
-            self.first_parent = Some((height, block.summary.previous));
-        }
-        if block.is_unconfirmed() {
-            self.unconfirmed_height = self.unconfirmed_height.max(height);
-        } else if height == self.unconfirmed_height {
-            self.unconfirmed_height = height.saturating_sub(1);
-        }
-    }
-
-    fn to_pruned_error(self) -> ReadError {
-        ReadError::Pruned { first_height: self.first_height, first_index: self.first_index }
-    }
-
-    fn check_height(self, height: u64) -> Result<(), ReadError> {
-        if height == 0 || height > self.stored_height {
-            Err(ReadError::NotFinal { final_height: self.final_height })
-        } else if height < self.first_height {
-            Err(self.to_pruned_error())
-        } else {
-            Ok(())
-        }
-    }
+/// A final record that is written but not yet visible to readers.
+pub struct UnpublishedBlock {
+    pub stored: StoredBlock,
+    pub location: Location,
+    /// Whether every batch has an intact copy.
+    pub is_complete: bool,
+    /// Whether the replica has appended the block, which makes its height final.
+    pub is_appended: bool,
 }
 
 pub struct BlockStore {
@@ -102,43 +85,43 @@ pub struct BlockStore {
     pub earlier_segments: Segments,
     pub heights: HeightIndex,
     pub summaries: SummaryCopies,
+    pub findings: Findings,
     /// See [`crate::Reader::has_finished_first_scrub`].
     pub has_finished_first_scrub: AtomicBool,
     /// See [`crate::Reader::set_scrub_awaited`].
     pub is_scrub_awaited: AtomicBool,
     extent: Mutex<Extent>,
     extent_changed: Condvar,
-    damaged_heights: Mutex<BTreeSet<u64>>,
-    /// The unconfirmed records above [`Extent::unconfirmed_height`], which are repairs from a single holder.
-    unconfirmed_repairs: Mutex<BTreeSet<u64>>,
+    appended_block_count: AtomicU64,
     /// Keyed by location, so that a repair needs no invalidation. In the order of insertion.
     cache: Mutex<VecDeque<(Location, Arc<StoredBlock>)>>,
     /// When each recently rebuilt segment was scanned, by base position. Held during a rebuild.
-    rebuild_times: Mutex<BTreeMap<u64, Instant>>,
+    pub rebuild_times: Mutex<BTreeMap<u64, Instant>>,
 }
 
 impl BlockStore {
     pub fn open(disk: Disk) -> Result<Self, StorageError> {
+        let head = if disk.is_read_only { Head::Stored } else { Head::Final };
         let disk = Arc::new(disk);
         Ok(Self {
             segments: Segments::open(disk.clone(), LOG_DIRECTORY)?,
             earlier_segments: Segments::open(disk.clone(), EARLIER_LOG_DIRECTORY)?,
             heights: HeightIndex::open(disk.clone())?,
             summaries: SummaryCopies::open(&disk),
+            findings: Findings::open(disk.clone()),
             disk,
             has_finished_first_scrub: AtomicBool::new(false),
             is_scrub_awaited: AtomicBool::new(false),
-            extent: Mutex::default(),
+            extent: Mutex::new(Extent { head, ..Extent::default() }),
             extent_changed: Condvar::new(),
-            damaged_heights: Mutex::default(),
-            unconfirmed_repairs: Mutex::default(),
+            appended_block_count: AtomicU64::new(0),
             cache: Mutex::default(),
             rebuild_times: Mutex::default(),
         })
     }
 
     /// Returns the log to which `position` belongs.
-    fn select_segments(&self, position: u64) -> &Segments {
+    pub fn select_segments(&self, position: u64) -> &Segments {
         if position < FIRST_EARLIER_POSITION { &self.segments } else { &self.earlier_segments }
     }
 
@@ -156,6 +139,7 @@ impl BlockStore {
         record_bytes: u64,
     ) -> Result<ActiveSegment, StorageError> {
         self.heights.sync_entries()?;
+        self.findings.save_changes();
         let segments = self.select_segments(segment.base);
         let (disk, path) = (self.disk.clone(), segments.get_path(segment));
         let active = ActiveSegment::create(disk, path, segment.base, manifest, signing_state, record_bytes)?;
@@ -165,7 +149,7 @@ impl BlockStore {
     }
 
     pub fn get_extent(&self) -> Extent {
-        *self.extent.lock()
+        self.extent.lock().clone()
     }
 
     pub fn update_extent(&self, update: impl FnOnce(&mut Extent)) {
@@ -180,8 +164,7 @@ impl BlockStore {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        let Extent { first_height, stored_height, .. } = self.get_extent();
-        let entry_count = (stored_height + 1).saturating_sub(first_height);
+        let entry_count = self.get_extent().get_held_ranges().count_heights();
         self.segments.get_used_bytes()
             + self.earlier_segments.get_used_bytes()
             + entry_count * (height_index::ENTRY_BYTES + summary_copies::ENTRY_BYTES)
@@ -193,47 +176,59 @@ impl BlockStore {
         self.summaries.discard_summaries_below(height);
     }
 
-    pub fn get_damaged_heights(&self) -> Vec<u64> {
-        let first_height = self.get_extent().first_height;
-        let mut damaged_heights = self.damaged_heights.lock();
-        damaged_heights.retain(|&height| height >= first_height);
-        damaged_heights.iter().copied().collect()
+    /// Returns the number of blocks that this process has appended.
+    pub fn count_appended_blocks(&self) -> u64 {
+        self.appended_block_count.load(Ordering::Relaxed)
     }
 
-    pub fn get_unconfirmed_repairs(&self) -> Vec<u64> {
-        let first_height = self.get_extent().first_height;
-        let mut heights = self.unconfirmed_repairs.lock();
-        heights.retain(|&height| height >= first_height);
-        heights.iter().copied().collect()
+    /// Makes a written record the one that readers get.
+    pub fn publish_block(&self, unpublished: &UnpublishedBlock) -> Result<(), StorageError> {
+        let &UnpublishedBlock { ref stored, location, is_complete, is_appended } = unpublished;
+        let (block, height) = (&stored.block, stored.block.header.height);
+        self.heights.write_entry(height, HeightEntry::new(block, location))?;
+        self.summaries.write_summary(&block.summary);
+        // The findings come first, so that no reader takes a new incomplete block for an intact one.
+        self.update_findings(block, is_complete);
+        self.appended_block_count.fetch_add(u64::from(is_appended), Ordering::Relaxed);
+        self.update_extent(|extent| {
+            if is_appended {
+                extent.final_height = extent.final_height.max(height);
+                extent.stored_height = extent.stored_height.max(height);
+                extent.message_count = extent.message_count.max(block.summary.get_end_index());
+            }
+            extent.proofs.remove_obsolete_proofs(block);
+            extent.record_block(block);
+        });
+        Ok(())
     }
 
-    /// Lists the height of `block` if it is an unconfirmed repair, and otherwise removes it from that list.
-    pub fn update_unconfirmed_repairs(&self, block: &FinalBlock) {
+    /// `block` is the readable record of its height.
+    pub fn update_findings(&self, block: &FinalBlock, is_complete: bool) {
         let height = block.header.height;
-        let is_listed = block.is_unconfirmed() && height > self.get_extent().unconfirmed_height;
-        let mut heights = self.unconfirmed_repairs.lock();
-        if !is_listed {
-            heights.remove(&height);
-        } else if heights.len() < MAX_DAMAGED_HEIGHTS {
-            heights.insert(height);
+        self.findings.set_damaged(height, !is_complete);
+        self.findings.set_unconfirmed(height..=height, block.is_unconfirmed());
+    }
+
+    /// Returns the height of a scanned record if the findings can be wrong about it.
+    pub fn select_suspect(&self, stored: &StoredBlock) -> Option<RangeInclusive<u64>> {
+        let height = stored.block.header.height;
+        (stored.block.is_unconfirmed() || !stored.has_all_locations() || self.findings.is_unconfirmed(height))
+            .then_some(height..=height)
+    }
+
+    /// Updates the findings of the held `suspects` from their records, without reading a batch.
+    pub fn restore_findings(&self, suspects: &HeightRanges) {
+        let held_ranges = self.get_extent().get_held_ranges();
+        self.findings.retain_heights(&held_ranges);
+        for height in suspects.compute_intersection(&held_ranges).iter_ranges().flatten() {
+            match self.read_uncached_block(height) {
+                Ok(stored) => {
+                    let is_complete = stored.has_all_locations() && !self.findings.is_damaged(height);
+                    self.update_findings(&stored.block, is_complete);
+                }
+                Err(_) => self.findings.set_damaged(height, true),
+            }
         }
-    }
-
-    /// Returns whether [`Self::report_damage`] would list another height.
-    pub fn can_list_damage(&self) -> bool {
-        self.damaged_heights.lock().len() < MAX_DAMAGED_HEIGHTS
-    }
-
-    /// Adds `height` to a full list, and removes the lowest height.
-    pub fn replace_lowest_damage(&self, height: u64) {
-        let mut damaged_heights = self.damaged_heights.lock();
-        if damaged_heights.len() >= MAX_DAMAGED_HEIGHTS && damaged_heights.insert(height) {
-            damaged_heights.pop_first();
-        }
-    }
-
-    pub fn clear_damage(&self, height: u64) {
-        self.damaged_heights.lock().remove(&height);
     }
 
     /// Returns the error for a failed read of `height`, and lists the height unless it was pruned meanwhile.
@@ -245,87 +240,17 @@ impl BlockStore {
         if height > extent.final_height {
             return ReadError::NotFinal { final_height: extent.final_height };
         }
-        self.list_damage(height);
+        self.findings.set_damaged(height, true);
         ReadError::Damaged { height }
     }
 
-    pub fn list_damage(&self, height: u64) {
-        let mut damaged_heights = self.damaged_heights.lock();
-        if damaged_heights.len() < MAX_DAMAGED_HEIGHTS && damaged_heights.insert(height) {
-            tracing::warn!(height, "stored block is damaged");
-        }
-    }
-
     pub fn read_entry(&self, height: u64) -> Result<HeightEntry, ReadError> {
-        self.get_extent().check_height(height)?;
+        self.extent.lock().check_height(height)?;
         let entry = self.heights.read_entry(height).or_else(|| {
             self.rebuild_entries(height);
             self.heights.read_entry(height)
         });
         entry.ok_or_else(|| self.report_damage(height))
-    }
-
-    /// Rewrites the invalid index entries of the segment that holds `height`.
-    fn rebuild_entries(&self, height: u64) {
-        let mut rebuild_times = self.rebuild_times.lock();
-        rebuild_times.retain(|_, time| time.elapsed() < REBUILD_INTERVAL);
-        let earlier_segment = self
-            .earlier_segments
-            .list_segments()
-            .into_iter()
-            .rfind(|segment| segment.previous_height > height);
-        let segment = earlier_segment.or_else(|| self.segments.find_segment(height));
-        let Some(segment) = segment.filter(|segment| !rebuild_times.contains_key(&segment.base)) else {
-            return;
-        };
-        rebuild_times.insert(segment.base, Instant::now());
-        // A later copy of a block is a repair of the earlier one, and every repair is in the main log.
-        let get_age = |entry: HeightEntry| (entry.location.position < FIRST_EARLIER_POSITION, entry.location);
-        if let Err(error) = self.index_segment(segment, |stored, entry| get_age(stored) < get_age(entry)) {
-            tracing::warn!(%error, height, "cannot rebuild the height index");
-        }
-    }
-
-    /// Returns the main log's first height, and the position at which it was pruned to that height. A record below both is
-    /// older than the earlier log, and its batches may be deleted. Without an earlier log, both are 0.
-    pub fn find_pruning_boundary(&self) -> (u64, u64) {
-        if self.earlier_segments.list_segments().is_empty() {
-            return (0, 0);
-        }
-        let segments = self.segments.list_segments();
-        let read_first_height =
-            |segment: &Segment| Some(self.segments.read_manifest(*segment).ok()??.first_height);
-        let first_height = segments.iter().rev().find_map(read_first_height).unwrap_or(0);
-        // Pruning starts a new segment, whose manifest has the new first height.
-        let index = segments.partition_point(|segment| {
-            read_first_height(segment).unwrap_or(segment.previous_height.saturating_add(1)) < first_height
-        });
-        (first_height, segments.get(index).map_or(0, |segment| segment.base))
-    }
-
-    /// Writes the index entry of each unpruned block in `segment`, unless `should_replace`, given the stored entry and the
-    /// new one, keeps a valid stored entry. Returns the height and the entry of the last block.
-    pub fn index_segment(
-        &self,
-        segment: Segment,
-        should_replace: impl Fn(HeightEntry, HeightEntry) -> bool,
-    ) -> Result<Option<(u64, HeightEntry)>, StorageError> {
-        let mut result = Ok(None);
-        let (first_height, pruning_position) = self.find_pruning_boundary();
-        self.select_segments(segment.base).scan_segment(segment, |location, kind, body| {
-            if kind == RecordKind::Final
-                && let Ok(StoredBlock { block, .. }) = borsh::from_slice(body)
-                && (block.header.height >= first_height || location.position >= pruning_position)
-            {
-                self.summaries.restore_summary(&block.summary);
-                let (height, entry) = (block.header.height, HeightEntry::new(&block, location));
-                let write_result =
-                    self.heights.restore_entry(height, entry, |stored| should_replace(stored, entry));
-                result = write_result.map(|()| Some((height, entry)));
-            }
-            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        result
     }
 
     fn read_block_at(&self, height: u64, location: Location) -> Result<StoredBlock, ReadError> {
@@ -356,22 +281,23 @@ impl BlockStore {
         self.read_block_at(height, self.read_entry(height)?.location)
     }
 
-    /// Reads the first block, and finds the end of the unconfirmed records, which are a prefix of the log.
-    pub fn recover_unconfirmed_height(&self) {
-        let Extent { first_height, final_height, .. } = self.get_extent();
-        let (mut candidates, mut middle) = (first_height..final_height + 1, first_height);
+    /// Lists the unconfirmed records at the start of the head's range. In format version 2 they are a prefix of the log.
+    pub fn find_unconfirmed_prefix(&self) {
+        let extent = self.get_extent();
+        let first_height = extent.get_head_start().height;
+        let (mut candidates, mut middle) = (first_height..extent.final_height + 1, first_height);
         while !candidates.is_empty() {
             // Doubling steps pass a damaged range with few reads.
             let probes = (0..u32::BITS).map(|exponent| middle + (1 << exponent) - 1);
             let stored = (probes.take_while(|height| candidates.contains(height)))
-                .find_map(|height| self.read_uncached_block(height).ok())
-                .inspect(|stored| self.update_extent(|extent| extent.record_block(&stored.block)));
+                .find_map(|height| self.read_uncached_block(height).ok());
             match stored.filter(|stored| stored.block.is_unconfirmed()) {
                 Some(stored) => candidates.start = stored.block.header.height + 1,
                 None => candidates.end = middle,
             }
             middle = candidates.start.midpoint(candidates.end);
         }
+        self.findings.set_unconfirmed(first_height..=candidates.start - 1, true);
     }
 
     pub fn read_block(&self, height: u64) -> Result<Arc<StoredBlock>, ReadError> {
@@ -401,33 +327,69 @@ impl BlockStore {
         Some((encoding.split_to(BATCH_DIGEST_BYTES), encoding))
     }
 
+    fn try_read_batch(&self, stored: &StoredBlock, batch_index: usize) -> Option<Bytes> {
+        let (digest, encoding) = self.read_batch_at(*stored.batch_locations.get(batch_index)?)?;
+        (digest[..] == stored.block.batches.get(batch_index)?.digest.0).then_some(encoding)
+    }
+
     /// Returns the encoding of `stored.block.batches[batch_index]`.
     pub fn read_batch(&self, stored: &StoredBlock, batch_index: usize) -> Result<Bytes, ReadError> {
-        let batch =
-            stored.batch_locations.get(batch_index).and_then(|&location| self.read_batch_at(location));
-        let expected_digest = stored.block.batches.get(batch_index).map(|tip| &tip.digest.0[..]);
-        (batch.filter(|(digest, _)| Some(&digest[..]) == expected_digest).map(|(_, encoding)| encoding))
-            .ok_or_else(|| self.report_damage(stored.block.header.height))
+        self.try_read_batch(stored, batch_index).ok_or_else(|| self.report_damage(stored.block.header.height))
+    }
+
+    /// Returns the indexes of the batches of `stored` that cannot be read.
+    pub fn find_missing_batches(&self, stored: &StoredBlock) -> Vec<usize> {
+        (0..stored.block.batches.len())
+            .filter(|&index| self.try_read_batch(stored, index).is_none())
+            .collect()
+    }
+
+    /// Like [`Self::find_missing_batches`] for the readable record of a height, and updates its findings.
+    pub fn verify_batches(&self, stored: &StoredBlock) -> Vec<usize> {
+        let missing_indexes = self.find_missing_batches(stored);
+        // A repair or pruning may have overtaken the reads.
+        let has_findings = !missing_indexes.is_empty() || stored.block.is_unconfirmed();
+        if !has_findings
+            || self.read_uncached_block(stored.block.header.height).is_ok_and(|current| {
+                current.batch_locations == stored.batch_locations && current.block == stored.block
+            })
+        {
+            self.update_findings(&stored.block, missing_indexes.is_empty());
+        }
+        missing_indexes
+    }
+
+    /// Returns `block` with the batch locations that end the damaged record of its height. They are unverified, so a
+    /// wrong one reads as a missing batch.
+    pub fn salvage_batches(&self, block: Arc<FinalBlock>) -> StoredBlock {
+        let read_locations = || {
+            let location = self.read_entry(block.header.height).ok()?.location;
+            let record = self.select_segments(location.position).read_unverified_record(location).ok()??;
+            let offset = record.len().checked_sub(block.batches.len() * LOCATION_BYTES)?;
+            record[offset..].chunks(LOCATION_BYTES).map(|bytes| borsh::from_slice(bytes).ok()).collect()
+        };
+        match read_locations() {
+            Some(batch_locations) => StoredBlock { block, batch_locations },
+            None => StoredBlock::without_batches(block),
+        }
     }
 
     /// Returns the height of the block that delivers the message at `index`.
     pub fn find_height(&self, index: u64) -> Result<u64, ReadError> {
-        let extent = self.get_extent();
-        if index >= extent.message_count {
-            return Err(ReadError::NotFinal { final_height: extent.final_height });
-        }
-        if index < extent.first_index {
-            return Err(extent.to_pruned_error());
-        }
-        let mut candidates = extent.first_height..extent.final_height + 1;
+        let heights = self.get_extent().find_index_range(index)?;
+        let mut candidates = heights.clone();
         loop {
             let (height, entry) = self.read_entry_near_middle(candidates.clone())?;
             if index < entry.first_index {
                 candidates.end = height;
-            } else if index >= entry.get_end_index() {
+            } else if index < entry.get_end_index() {
+                return Ok(height);
+            } else if height + 1 < heights.end {
                 candidates.start = height + 1;
             } else {
-                return Ok(height);
+                // The message is in the gap after the range, unless that gap was filled meanwhile.
+                self.extent.lock().check_height(heights.end)?;
+                return self.find_height(index);
             }
         }
     }

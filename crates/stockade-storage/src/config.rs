@@ -18,8 +18,9 @@ pub struct StorageConfig {
     /// Size of a log segment: the unit of pruning, and the amount that a start scans. At most an eighth of
     /// `max_disk_bytes` is used. Default: 64 MiB.
     pub segment_bytes: u64,
-    /// Read rate of the background checksum verification; 0 disables it. Default: 4 MiB/s.
-    pub scrub_bytes_per_s: u64,
+    /// Read rate of the background checksum verification; 0 disables it. By default it is 4 MiB/s, plus the rate at which
+    /// the log grows, plus the rate that reads the whole log in a week.
+    pub scrub_bytes_per_s: Option<u64>,
 }
 
 impl StorageConfig {
@@ -32,7 +33,7 @@ impl StorageConfig {
             max_disk_bytes: u64::MAX,
             reserve_bytes: 512 << 20,
             segment_bytes: 64 << 20,
-            scrub_bytes_per_s: 4 << 20,
+            scrub_bytes_per_s: None,
         }
     }
 

@@ -18,11 +18,12 @@ use stockade_types::{Digest, EpochProof, PublicKey, RecoveredState, SigningState
 
 use crate::{
     Reader, Replay, Shared, StorageConfig, StorageError,
-    block_store::BlockStore,
+    block_store::{BlockStore, StoredBlock},
     commit::{self, COMMIT_AREA_BYTES, Commit},
     disk::{self, AttachedFile, Disk, IDENTITY_FILE, LOG_DIRECTORY, PAGE_BYTES, SECTOR_BYTES},
     earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     error::IoContext,
+    height_index::{HeightEntry, HeightIndex},
     id_index::IdIndex,
     recovery::recover_log,
     segments::{Segment, parse_segment_names},
@@ -45,7 +46,7 @@ pub struct LogCopy {
 /// The ends of a log at which its copy may lack records. Unlike a lost block in between, they leave no gap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UnreadEnds {
-    /// The source may have blocks below the copy's first height.
+    /// The source may have fetched blocks that are in a gap of the copy, or below it.
     pub is_start_unread: bool,
     /// The source may have later blocks, unfinalized records or a prepare certificate that the copy lacks.
     pub is_end_unread: bool,
@@ -130,31 +131,55 @@ fn copy_directory(
     for segments in [&blocks.earlier_segments, &blocks.segments] {
         segments.set_end_position(u64::MAX);
         // A later record of a height is a repair.
-        segments
-            .list_segments()
-            .into_iter()
-            .try_for_each(|segment| blocks.index_segment(segment, |_, _| true).map(drop))?;
+        let update_findings =
+            |stored: &StoredBlock| blocks.update_findings(&stored.block, stored.has_all_locations());
+        for segment in segments.list_segments() {
+            blocks.index_segment(segment, |_, _| true, update_findings)?;
+        }
     }
     recover_log(&blocks, target)?;
-    // The earlier log is in descending order. No gap would reveal a lost block after the last one of either log.
+    if copy_entries_of_damaged_records(source_directory, target.group_id, &blocks)? {
+        recover_log(&blocks, target)?;
+    }
+    // Nothing would reveal a lost block after the last record of either log.
     let extent = blocks.get_extent();
+    let held_ranges = extent.get_held_ranges();
     let precedes_block = |end_position: u64, height, max_position| {
         blocks
             .read_entry(height)
             .is_ok_and(|entry| (end_position..max_position).contains(&entry.location.position))
     };
-    let is_start_unread = (earlier_failures.end_position)
-        .is_some_and(|position| !precedes_block(position, extent.first_height, u64::MAX));
+    let is_start_unread = (earlier_failures.end_position).is_some_and(|position| {
+        !precedes_block(position, held_ranges.get_first_height().unwrap_or(0), u64::MAX)
+    });
     let is_end_unread = main_failures.lacks_commit
         || (main_failures.end_position)
             .is_some_and(|position| !precedes_block(position, extent.stored_height, FIRST_EARLIER_POSITION));
-    blocks
-        .summaries
-        .copy_missing_summaries(&SummaryCopies::open(&source), extent.first_height..=extent.stored_height);
+    let source_summaries = SummaryCopies::open(&source);
+    for heights in held_ranges.iter_ranges() {
+        blocks.summaries.copy_missing_summaries(&source_summaries, heights);
+    }
+    blocks.findings.save_changes();
     blocks.heights.sync_entries()?;
     IdIndex::open(blocks.clone())?;
     blocks.disk.write_identity(target)?;
     Ok(CopyReport { signing_state, unread_ends: UnreadEnds { is_start_unread, is_end_unread } })
+}
+
+/// Copies the index entries that name damaged records at the ends of the gaps of `copy`, so that a lost record of the
+/// earlier log is damage, as it is in the source. Returns whether there was one.
+fn copy_entries_of_damaged_records(
+    source_directory: &Path,
+    group_id: Digest,
+    copy: &BlockStore,
+) -> Result<bool, StorageError> {
+    let Ok(source) = HeightIndex::open(Arc::new(Disk::open_read_only(source_directory, group_id)?)) else {
+        return Ok(false);
+    };
+    let is_copied = |entry: &HeightEntry| copy.earlier_segments.contains_position(entry.location.position);
+    let entries = source.read_entries_at_gap_ends(&copy.get_extent().gaps, u64::MAX, is_copied);
+    entries.iter().try_for_each(|&(height, entry)| copy.heights.write_entry(height, entry))?;
+    Ok(!entries.is_empty())
 }
 
 /// Deletes the identity and the log of a directory without blocks.

@@ -301,11 +301,13 @@ impl Disk {
     }
 }
 
-/// Returns whether the directory has an intact identity of format version 1, which [`crate::open`] would convert.
+/// Returns whether the directory has an intact identity of an earlier format version, which [`crate::open`] would convert.
 pub fn needs_conversion(config: &StorageConfig) -> bool {
     let content = read_identity(&config.directory, config.group_id).unwrap_or_default();
     let identity = decode_identity(&content, &config.directory, config.group_id).ok().flatten();
-    identity.is_some_and(|(_, salt)| content == encode_identity(1, config, salt))
+    identity.is_some_and(|(_, salt)| {
+        (1..STORAGE_FORMAT_VERSION).any(|version| content == encode_identity(version, config, salt))
+    })
 }
 
 /// Returns both copies of the identity: checksum, magic, version, group id, public key and salt.

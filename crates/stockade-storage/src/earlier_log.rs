@@ -1,167 +1,273 @@
-//! The earlier log: blocks below the main log's first height, which a replica fetches after restoring a snapshot.
+//! The earlier log: the blocks that a replica fetches for the gaps of the main log, in any order.
 //!
-//! Its segments have the main log's format, and hold batch and final records in descending order of height. A
-//! segment's name holds the lowest height that was stored before it.
-//! Invariant: the earlier log has no gap and ends directly below the main log. A block is synced before it is readable.
+//! Its segments have the main log's format, and hold batch and final records. Each manifest lists the gaps that the
+//! preceding segments leave, so a start scans only the newest segment.
+//! Invariants: every record of a segment belongs to a height below the one in its name. A block is synced before it is
+//! readable, and a segment is deleted only after a durable manifest has dropped all heights below its name's.
 //! Rationale: in separate files, these blocks are pruned without waiting for the newer blocks that were appended
 //! meanwhile, and recovery of the signing state never depends on them.
-//! Memory: one write buffer, and one index entry per queued block.
+//! Memory: one write buffer, the gaps, and the records of one round of the writer.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
-use stockade_types::{Batch, FinalBlock, encode};
+use stockade_types::{HeightRanges, encode};
 
 use crate::{
     StorageError,
     active_segment::ActiveSegment,
-    block_store::{BlockStore, StoredBlock},
+    block_store::{BlockStore, StoredBlock, UnpublishedBlock},
     commit::COMMIT_AREA_BYTES,
+    gaps::{Gaps, RangeStart},
     height_index::HeightEntry,
-    record::{Location, RECORD_HEADER_BYTES, RecordKind},
+    record::{Location, RecordKind},
+    reindex::Rewrites,
     segments::Segment,
 };
 
 pub const EARLIER_LOG_DIRECTORY: &str = "earlier-log";
 /// Positions from this one on belong to the earlier log.
 pub const FIRST_EARLIER_POSITION: u64 = 1 << 63;
+/// Unless blocks arrive in descending order, a new segment also accepts this many heights above its first record's.
+const SLACK_HEIGHTS: u64 = if cfg!(test) { 16 } else { 1024 };
+
+pub enum EarlierManifest {
+    Current {
+        gaps: Gaps,
+        rewrites: Rewrites,
+    },
+    /// Format version 2. The segments then hold one descending run, from below the height in the oldest one's name.
+    Empty,
+    Damaged,
+}
+
+pub fn read_manifest(blocks: &BlockStore, segment: Segment) -> Result<EarlierManifest, StorageError> {
+    let manifest = blocks.earlier_segments.decode_manifest(segment, |body| match body {
+        [] => Some(EarlierManifest::Empty),
+        _ => borsh::from_slice(body).ok().map(|(gaps, rewrites)| EarlierManifest::Current { gaps, rewrites }),
+    })?;
+    Ok(manifest.unwrap_or(EarlierManifest::Damaged))
+}
+
+fn has_final_record(blocks: &BlockStore, segment: Segment) -> Result<bool, StorageError> {
+    let mut has_record = false;
+    blocks.earlier_segments.scan_segment(segment, |_, kind, _| {
+        has_record = kind == RecordKind::Final;
+        if has_record { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    Ok(has_record)
+}
 
 pub struct EarlierLog {
     blocks: Arc<BlockStore>,
     segment_bytes: u64,
-    active: Option<ActiveSegment>,
-    /// Appended but not yet synced, in descending order of height.
-    unpublished_blocks: Vec<(Arc<FinalBlock>, HeightEntry)>,
+    active: Option<(Segment, ActiveSegment)>,
+    /// The heights without a record in this log, including the unpublished records.
+    pub gaps: Gaps,
+    unpublished_blocks: Vec<UnpublishedBlock>,
 }
 
 impl EarlierLog {
-    /// Extends the readable range, which must be that of the main log, by the stored earlier blocks.
-    pub fn recover(blocks: Arc<BlockStore>, segment_bytes: u64) -> Result<Self, StorageError> {
-        let mut log =
-            Self { blocks: blocks.clone(), segment_bytes, active: None, unpublished_blocks: Vec::new() };
-        let (segments, first_height) = (&blocks.earlier_segments, blocks.get_extent().first_height);
-        segments.set_end_position(FIRST_EARLIER_POSITION);
-        // A crash can separate the main log's pruning from the deletion of these segments.
-        if segments.list_segments().first().is_some_and(|first| first.previous_height < first_height) {
-            log.delete_all_segments()?;
-        }
-        while let Some(&newest) = segments.list_segments().last() {
-            let (file_length, commit) = segments.recover_commit(newest)?;
-            let length =
-                commit.map_or(file_length.max(COMMIT_AREA_BYTES as u64), |commit| commit.synced_length);
-            segments.set_end_position(newest.base + length);
-            // An entry that points into the main log belongs to a repair, unless its record precedes the pruning.
-            let (_, pruning_position) = blocks.find_pruning_boundary();
-            let is_outdated = |stored: HeightEntry, entry: HeightEntry| {
-                let position = stored.location.position;
-                stored.location != entry.location
-                    && (position < pruning_position || !blocks.segments.contains_position(position))
+    /// Scans from the newest segment with an intact manifest, and adds to `suspects` the heights for
+    /// [`BlockStore::restore_findings`].
+    pub fn recover(
+        blocks: Arc<BlockStore>,
+        segment_bytes: u64,
+        suspects: &mut HeightRanges,
+    ) -> Result<Self, StorageError> {
+        let gaps = Gaps::from_start(RangeStart::UNBOUNDED);
+        let mut log = Self {
+            blocks: blocks.clone(),
+            segment_bytes,
+            active: None,
+            gaps,
+            unpublished_blocks: Vec::new(),
+        };
+        let segments = blocks.earlier_segments.list_segments();
+        blocks.earlier_segments.set_end_position(FIRST_EARLIER_POSITION);
+        let Some(&newest) = segments.last() else { return Ok(log) };
+        let (file_length, commit) = blocks.earlier_segments.recover_commit(newest)?;
+        let length = commit.map_or(file_length.max(COMMIT_AREA_BYTES as u64), |commit| commit.synced_length);
+        blocks.earlier_segments.set_end_position(newest.base + length);
+        blocks.earlier_segments.measure_deleted_bytes();
+
+        let mut scanned_segments = Vec::new();
+        for &segment in segments.iter().rev() {
+            let manifest = read_manifest(&blocks, segment)?;
+            let is_sufficient = match manifest {
+                EarlierManifest::Current { .. } => true,
+                EarlierManifest::Empty => has_final_record(&blocks, segment)?,
+                EarlierManifest::Damaged => false,
             };
-            let lowest_block = blocks.index_segment(newest, is_outdated)?;
-            blocks.disk.find_bad_sector()?;
-            match lowest_block {
-                Some((height, entry)) => {
-                    blocks.update_extent(|extent| extent.lower_start(height, entry.first_index));
-                    break;
-                }
-                None => {
-                    blocks.disk.check_reads()?;
-                    segments.delete_newest_segment()?;
-                }
+            scanned_segments.push((segment, manifest));
+            if is_sufficient {
+                break;
             }
+            blocks.disk.check_reads()?;
+        }
+        for (segment, manifest) in scanned_segments.into_iter().rev() {
+            log.scan_segment(segment, manifest, segments[0].previous_height, suspects)?;
+            blocks.disk.find_bad_sector()?;
         }
         Ok(log)
     }
 
-    pub fn has_unpublished_unconfirmed_block(&self) -> bool {
-        self.unpublished_blocks.last().is_some_and(|(block, _)| block.is_unconfirmed())
-    }
-
-    /// Stores the block directly below the first height, and ignores any other.
-    pub fn prepend_block(
+    /// `run_end_height` is the height in the oldest segment's name.
+    fn scan_segment(
         &mut self,
-        block: Arc<FinalBlock>,
-        batches: &[Arc<Batch>],
+        segment: Segment,
+        manifest: EarlierManifest,
+        run_end_height: u64,
+        suspects: &mut HeightRanges,
     ) -> Result<(), StorageError> {
-        let lowest_height = (self.unpublished_blocks.last())
-            .map_or(self.blocks.get_extent().first_height, |(lowest, _)| lowest.header.height);
-        if !(lowest_height > 1 && block.header.height == lowest_height - 1) {
-            return Ok(());
+        let (blocks, is_one_run) = (&self.blocks, matches!(manifest, EarlierManifest::Empty));
+        if let EarlierManifest::Current { gaps, rewrites } = manifest {
+            self.gaps = gaps;
+            *blocks.earlier_segments.rewrites.lock() = rewrites;
         }
-        let mut stored =
-            StoredBlock { batch_locations: vec![Location::default(); block.batches.len()], block };
-        // A block and its batches share a segment, so that deleting a segment affects no other block.
-        let batch_bytes = batches.iter().map(|batch| RECORD_HEADER_BYTES + 32 + batch.encoding.len());
-        let size_bytes = ActiveSegment::add_padding_bytes(batch_bytes.sum::<usize>() + encode(&stored).len());
-        let active = match self.active.take() {
-            Some(active) if active.has_room(size_bytes) => self.active.insert(active),
-            full_segment => {
-                self.active = full_segment;
-                self.publish_blocks()?;
-                let segments = &self.blocks.earlier_segments;
-                let segment = Segment { base: segments.get_end_position(), previous_height: lowest_height };
-                let capacity_bytes = self.segment_bytes.max(size_bytes as u64);
-                self.active.insert(self.blocks.start_segment(segment, &[], None, capacity_bytes)?)
-            }
+        // An entry that points into the main log belongs to a newer record, unless that record precedes the pruning.
+        let (_, pruning_position) = blocks.find_pruning_boundary();
+        let is_outdated = |stored: HeightEntry, entry: HeightEntry| {
+            let position = stored.location.position;
+            stored.location != entry.location
+                && (position < pruning_position || !blocks.segments.contains_position(position))
         };
-        // A batch that `batches` lacks keeps the default location, and reads as damaged.
-        let mut batches = batches.iter().peekable();
-        for (location, tip) in stored.batch_locations.iter_mut().zip(&stored.block.batches) {
-            let Some(batch) = batches.next_if(|batch| batch.digest == tip.digest) else { continue };
-            *location = active.append_record(RecordKind::Batch, &[&batch.digest.0, &batch.encoding])?;
-        }
-        let location = active.append_record(RecordKind::Final, &[&encode(&stored)])?;
-        let entry = HeightEntry::new(&stored.block, location);
-        self.unpublished_blocks.push((stored.block, entry));
-        if stored.batch_locations.contains(&Location::default()) {
-            self.publish_blocks()?;
-            self.blocks.list_damage(lowest_height - 1);
+        blocks.index_segment(segment, is_outdated, |stored| {
+            suspects.extend(blocks.select_suspect(stored));
+            if is_one_run {
+                self.gaps = Gaps::from_start(stored.get_start());
+                self.gaps.insert_gap(run_end_height, RangeStart::UNBOUNDED);
+            } else {
+                add_record(blocks, &mut self.gaps, segment, stored.get_start());
+            }
+        })?;
+        // The scan skips a damaged record. Its index entry shows that the height is held.
+        let is_in_segment = |entry: &HeightEntry| {
+            entry.location.position >= segment.base
+                && blocks.earlier_segments.contains_position(entry.location.position)
+        };
+        if !is_one_run {
+            for (height, entry) in
+                blocks.heights.read_entries_at_gap_ends(&self.gaps, segment.previous_height, is_in_segment)
+            {
+                self.gaps.remove_height(RangeStart { height, index: entry.first_index });
+                suspects.insert_range(height..=height);
+            }
         }
         Ok(())
     }
 
-    /// Syncs the prepended blocks and makes them readable.
+    pub fn has_unpublished_block(&self, height: u64) -> bool {
+        self.unpublished_blocks.iter().any(|block| block.stored.block.header.height == height)
+    }
+
+    /// Starts a segment for heights below `end_height`, with room for `record_bytes`.
+    fn switch_segment(&mut self, end_height: u64, record_bytes: u64) -> Result<(), StorageError> {
+        self.sync_records()?;
+        let segments = &self.blocks.earlier_segments;
+        let segment = Segment { base: segments.get_end_position(), previous_height: end_height };
+        let manifest = encode(&(&self.gaps, &*segments.rewrites.lock()));
+        self.active = Some((segment, self.blocks.start_segment(segment, &manifest, None, record_bytes)?));
+        Ok(())
+    }
+
+    /// Returns the height below which a segment that begins with a record of `height` accepts records.
+    fn choose_end_height(&self, height: u64, main_gaps: &Gaps) -> u64 {
+        let gaps = self.gaps.compute_intersection(main_gaps);
+        let is_descending = gaps.find_gap_end(height).is_some_and(|next| next.height == height + 1)
+            && gaps
+                .find_next_gap(height)
+                .is_none_or(|(first_height, _)| first_height > height + SLACK_HEIGHTS);
+        let slack_heights = if is_descending { 0 } else { SLACK_HEIGHTS };
+        (height + 1 + slack_heights).min(main_gaps.find_gap_end(height).map_or(u64::MAX, |next| next.height))
+    }
+
+    /// Appends a record that belongs to the block at `height`.
+    pub fn append_body(
+        &mut self,
+        height: u64,
+        kind: RecordKind,
+        parts: &[&[u8]],
+        main_gaps: &Gaps,
+    ) -> Result<Location, StorageError> {
+        let size_bytes = parts.iter().map(|part| part.len()).sum();
+        if !(self.active.as_ref())
+            .is_some_and(|(segment, active)| height < segment.previous_height && active.has_room(size_bytes))
+        {
+            let end_height = self.choose_end_height(height, main_gaps);
+            self.switch_segment(end_height, self.segment_bytes.max(size_bytes as u64))?;
+        }
+        self.active.as_mut().expect("switch_segment sets the active segment").1.append_record(kind, parts)
+    }
+
+    pub fn append_block(
+        &mut self,
+        stored: StoredBlock,
+        is_complete: bool,
+        main_gaps: &Gaps,
+    ) -> Result<(), StorageError> {
+        let start = stored.get_start();
+        let location = self.append_body(start.height, RecordKind::Final, &[&encode(&stored)], main_gaps)?;
+        if let Some((segment, _)) = self.active {
+            add_record(&self.blocks, &mut self.gaps, segment, start);
+        }
+        self.unpublished_blocks.push(UnpublishedBlock { stored, location, is_complete, is_appended: false });
+        Ok(())
+    }
+
+    /// Syncs the appended blocks and makes them readable.
     pub fn publish_blocks(&mut self) -> Result<(), StorageError> {
-        let Some(active) = self.active.as_mut().filter(|_| !self.unpublished_blocks.is_empty()) else {
-            return Ok(());
-        };
+        if self.unpublished_blocks.is_empty() { Ok(()) } else { self.sync_records() }
+    }
+
+    fn sync_records(&mut self) -> Result<(), StorageError> {
+        let Some((_, active)) = &mut self.active else { return Ok(()) };
         active.sync_records(None)?;
         self.blocks.earlier_segments.set_end_position(active.get_written_position());
-        for (block, entry) in self.unpublished_blocks.drain(..) {
-            let height = block.header.height;
-            self.blocks.heights.write_entry(height, entry)?;
-            self.blocks.summaries.write_summary(&block.summary);
-            self.blocks.update_extent(|extent| {
-                extent.lower_start(height, entry.first_index);
-                extent.record_block(&block);
-                if block.certificate.is_some() {
-                    extent.certified_height = extent.certified_height.max(height);
-                }
-            });
-        }
-        Ok(())
+        self.unpublished_blocks.drain(..).try_for_each(|block| self.blocks.publish_block(&block))
     }
 
-    /// Deletes the segments whose blocks are all below `height`, which is a readable height.
-    pub fn prune_below(&mut self, height: u64) -> Result<(), StorageError> {
+    /// Returns the greatest height up to `max_height` below which pruning frees whole segments.
+    pub fn find_pruning_height(&self, max_height: u64) -> Option<u64> {
+        if self.gaps.find_gap_end(max_height) == Some(RangeStart::UNBOUNDED) {
+            return Some(max_height);
+        }
+        let segments = self.blocks.earlier_segments.list_segments().into_iter();
+        segments.map(|segment| segment.previous_height).filter(|&height| height <= max_height).max()
+    }
+
+    /// Durably drops the heights below `start`. They stay readable until the caller publishes the gaps.
+    pub fn drop_heights_below(&mut self, start: RangeStart) -> Result<(), StorageError> {
+        if self.gaps.find_range_start(1).height >= start.height {
+            return Ok(());
+        }
         self.publish_blocks()?;
-        while let Some(&newest) = self.blocks.earlier_segments.list_segments().last()
-            && newest.previous_height <= height
-            && let Ok(entry) = self.blocks.read_entry(newest.previous_height)
+        self.gaps.insert_gap(1, start);
+        self.blocks.earlier_segments.rewrites.lock().remove_heights_below(start.height);
+        self.switch_segment(1, 0)
+    }
+
+    /// Deletes the segments that have no held height. The newest one has the manifest, so it is deleted last.
+    pub fn delete_unused_segments(&mut self) -> Result<(), StorageError> {
+        let (segments, lowest) = (&self.blocks.earlier_segments, self.gaps.find_range_start(1));
+        let Some(newest) = segments.get_newest_segment() else { return Ok(()) };
+        if segments
+            .delete_segments(|segment| segment != newest && segment.previous_height <= lowest.height)?
+            > 0
         {
+            segments.measure_deleted_bytes();
+        }
+        if lowest == RangeStart::UNBOUNDED {
             self.active = None;
-            self.blocks.update_extent(|extent| {
-                (extent.first_height, extent.first_index) = (newest.previous_height, entry.first_index);
-            });
-            self.blocks.earlier_segments.delete_newest_segment()?;
-            self.blocks.discard_entries_below(newest.previous_height);
+            segments.delete_last_segment()?;
         }
         Ok(())
     }
+}
 
-    /// Called once the main log starts above every earlier block.
-    pub fn delete_all_segments(&mut self) -> Result<(), StorageError> {
-        (self.active, self.unpublished_blocks) = (None, Vec::new());
-        let segments = &self.blocks.earlier_segments;
-        segments.list_segments().iter().try_for_each(|_| segments.delete_newest_segment())
+fn add_record(blocks: &BlockStore, gaps: &mut Gaps, segment: Segment, block: RangeStart) {
+    if gaps.contains_height(block.height) {
+        gaps.remove_height(block);
+    } else {
+        blocks.earlier_segments.rewrites.lock().add_record(segment.base, block.height);
     }
 }

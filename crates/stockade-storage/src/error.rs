@@ -72,7 +72,10 @@ impl StorageError {
 pub enum ReadError {
     #[error("the requested data is not in the log, which ends at height {final_height}")]
     NotFinal { final_height: u64 },
-    #[error("the requested data is pruned; the log starts at height {first_height} and index {first_index}")]
+    /// The data is in a gap. The fields name the next held block and its first message.
+    #[error(
+        "the requested data is pruned; the log continues at height {first_height} and index {first_index}"
+    )]
     Pruned { first_height: u64, first_index: u64 },
     #[error("the block at height {height} is damaged and awaits repair from a peer")]
     Damaged { height: u64 },

@@ -52,7 +52,7 @@ pub fn is_chain_readable(blocks: &BlockStore, manifest: &Manifest, block: BlockR
     let mut chain = read_chain(blocks, manifest, block);
     chain.retain(|(_, proposal)| proposal.header.height > manifest.stored_height);
     let find_final_tip = |lane| {
-        let heights = (manifest.first_height..=manifest.stored_height).rev();
+        let heights = (manifest.get_last_range_height()..=manifest.stored_height).rev();
         let mut stored_blocks = heights.filter_map(|height| blocks.read_uncached_block(height).ok());
         stored_blocks
             .find_map(|stored| stored.block.header.cut.iter().find(|tip| tip.lane == lane).map(get_batch_key))

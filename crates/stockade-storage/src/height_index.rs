@@ -14,6 +14,7 @@ use crate::{
     StorageError,
     disk::{self, Disk},
     error::IoContext,
+    gaps::Gaps,
     record::Location,
 };
 
@@ -54,7 +55,9 @@ impl HeightIndex {
         } else {
             disk::open_or_create(&path)?
         };
-        disk::reload_file(&file, &path)?;
+        if !disk.is_read_only {
+            disk::reload_file(&file, &path)?;
+        }
         Ok(Self { file, disk, path, write_lock: Mutex::new(()), rebuilt_entries: Mutex::default() })
     }
 
@@ -63,6 +66,22 @@ impl HeightIndex {
             let _guard = self.write_lock.lock();
             self.read_unlocked(height)
         })
+    }
+
+    /// Returns the consecutive entries at both ends of each gap for which `is_selected` holds, below `end_height`.
+    pub fn read_entries_at_gap_ends(
+        &self,
+        gaps: &Gaps,
+        end_height: u64,
+        is_selected: impl Fn(&HeightEntry) -> bool,
+    ) -> Vec<(u64, HeightEntry)> {
+        let read_entry = |height| Some((height, self.read_entry(height).filter(&is_selected)?));
+        let ranges = gaps.iter_gaps().map(|(first_height, next)| first_height..next.height.min(end_height));
+        ranges
+            .flat_map(|heights| {
+                heights.clone().map_while(&read_entry).chain(heights.rev().map_while(&read_entry))
+            })
+            .collect()
     }
 
     fn read_unlocked(&self, height: u64) -> Option<HeightEntry> {

@@ -2,7 +2,7 @@
 //!
 //! Each run, and the in-memory table of the newest blocks, covers a range of heights completely. A damaged run is
 //! deleted, and any uncovered range is indexed again from the log.
-//! Invariant: a lookup answers [`IdLookup::Absent`] only if intact runs and the table cover every retained height
+//! Invariant: a lookup answers [`IdLookup::Absent`] only if intact runs and the table cover every held height
 //! that can deliver the message, and [`IdLookup::Found`] only after comparing the whole id with the block's.
 //! Memory: two tables of [`TABLE_ENTRIES`] entries plus one block, and O(log messages) open runs.
 
@@ -14,11 +14,11 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use stockade_types::Digest;
+use stockade_types::{Digest, HeightRanges};
 
 use crate::{
     ReadError, StorageError,
-    block_store::{BlockStore, Extent},
+    block_store::BlockStore,
     disk,
     id_run::{IdEntry, Run, RunBuilder, RunCursor, RunShape},
 };
@@ -38,7 +38,7 @@ pub enum IdLookup {
         height: u64,
         index: u64,
     },
-    /// No block in `first_height..=final_height` delivers the message.
+    /// No held block delivers the message. The log has no gap in `first_height..=final_height`, and may have one below.
     Absent {
         first_height: u64,
         final_height: u64,
@@ -181,8 +181,8 @@ impl IdIndex {
         is_later: &dyn Fn(u64) -> bool,
         is_expired: &dyn Fn(u64) -> bool,
     ) -> IdLookup {
-        let (key, Extent { first_height, final_height, .. }) =
-            (self.compute_key(message_id), self.blocks.get_extent());
+        let (key, extent) = (self.compute_key(message_id), self.blocks.get_extent());
+        let final_height = extent.final_height;
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         let table = self.advance_table(final_height, &|| Instant::now() > deadline);
         let matches = table.buckets[get_bucket_index(key)].iter().filter(|entry| entry.0 == key);
@@ -207,10 +207,12 @@ impl IdIndex {
                 is_complete = false;
             }
         }
-        // Blocks that were pruned or prepended during the search were not searched.
-        let first_height = first_height.max(self.blocks.get_extent().first_height);
-        let older_heights = first_height..table_heights.start.min(final_height + 1);
-        let newest_gap = find_uncovered_ranges(&runs, older_heights)
+        // Blocks that were pruned or stored during the search were not searched.
+        let first_height =
+            extent.get_head_start().height.max(self.blocks.get_extent().get_head_start().height);
+        let held_ranges =
+            extent.get_final_ranges().compute_intersection(&self.blocks.get_extent().get_final_ranges());
+        let newest_gap = find_uncovered_ranges(&runs, held_ranges, table_heights.start.min(final_height + 1))
             .into_iter()
             .rfind(|heights| !is_expired(heights.start.saturating_sub(1)));
         if is_complete && newest_gap.is_none_or(|heights| is_later(heights.end)) {
@@ -228,7 +230,8 @@ impl IdIndex {
     }
 
     pub fn delete_pruned_runs(&self) {
-        let (first_height, runs) = (self.blocks.get_extent().first_height, self.runs.lock().clone());
+        let (first_height, runs) =
+            (self.blocks.get_extent().get_lowest_start().height, self.runs.lock().clone());
         self.replace_runs(&runs[..runs.partition_point(|run| run.shape.heights.end <= first_height)], None);
     }
 
@@ -242,8 +245,7 @@ impl IdIndex {
         let table = self.table.lock();
         let (end_height, runs) = (table.shape.heights.start, self.runs.lock().clone());
         drop(table);
-        let older_heights = extent.first_height..end_height.min(extent.final_height + 1);
-        for heights in find_uncovered_ranges(&runs, older_heights) {
+        for heights in find_uncovered_ranges(&runs, extent.get_final_ranges(), end_height) {
             let mut table = Table::new(heights.start);
             while table.shape.heights.end < heights.end && !should_stop() {
                 self.index_next_block(&mut table)?;
@@ -310,9 +312,15 @@ fn is_mergeable(runs: &[Arc<Run>]) -> bool {
         && sizes.clone().max().is_some_and(|largest| 5 * largest <= sizes.sum())
 }
 
-fn find_uncovered_ranges(runs: &[Arc<Run>], heights: Range<u64>) -> Vec<Range<u64>> {
-    let starts = std::iter::once(0).chain(runs.iter().map(|run| run.shape.heights.end));
-    let ends = runs.iter().map(|run| run.shape.heights.start).chain([u64::MAX]);
-    let gaps = starts.zip(ends).map(|(start, end)| start.max(heights.start)..end.min(heights.end));
-    gaps.filter(|gap| !gap.is_empty()).collect()
+/// Returns the `held_ranges` below `end_height` that no run covers.
+fn find_uncovered_ranges(
+    runs: &[Arc<Run>],
+    mut held_ranges: HeightRanges,
+    end_height: u64,
+) -> Vec<Range<u64>> {
+    held_ranges.remove_range(end_height..=u64::MAX);
+    for Range { start, end } in runs.iter().map(|run| run.shape.heights.clone()) {
+        held_ranges.remove_range(start..=end.saturating_sub(1));
+    }
+    held_ranges.iter_ranges().map(|heights| *heights.start()..heights.end() + 1).collect()
 }

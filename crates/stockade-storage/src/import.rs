@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use stockade_types::{EpochProof, LogRecord};
+use stockade_types::{EpochProof, HeightRanges, LogRecord};
 
 use crate::{
     Reader, StorageConfig, StorageError,
@@ -20,6 +20,7 @@ use crate::{
     disk::{self, AttachedFile, BALLAST_FILE, Disk, LOG_DIRECTORY},
     earlier_log::EarlierLog,
     error::IoContext,
+    gaps::RangeStart,
     id_index::IdIndex,
     manifest::Manifest,
     recovery::recover_log_with_snapshots,
@@ -45,6 +46,13 @@ fn delete_path(path: &Path) -> Result<(), StorageError> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.add_context("delete", path),
+    }
+}
+
+fn get_first_index(record: &LogRecord) -> Option<u64> {
+    match record {
+        LogRecord::Final(block) => Some(block.summary.first_index),
+        _ => None,
     }
 }
 
@@ -101,7 +109,8 @@ impl LogImport {
     }
 
     /// Stages a log that starts at `first_height` and `first_index`. `records_by_height` yields the records in
-    /// ascending order of height, and `None` for a block that stays damaged.
+    /// ascending order of height, and `None` for a block that stays damaged. Skipped heights become a gap, which extends
+    /// to the next final record.
     pub fn write_log(
         &self,
         (first_height, first_index): (u64, u64),
@@ -110,21 +119,28 @@ impl LogImport {
     ) -> Result<(), StorageError> {
         let blocks = Arc::new(BlockStore::open(Disk::open(&self.staging)?)?);
         let segment_bytes = self.staging.get_segment_bytes();
-        let stored_height = first_height - 1;
-        let mut manifest = Manifest { first_height, first_index, stored_height, ..Manifest::default() };
+        let mut manifest = Manifest { first_height, first_index, ..Manifest::default() };
+        manifest.skip_heights_below(RangeStart { height: first_height, index: first_index });
         epoch_proofs.iter().for_each(|proof| manifest.add_epoch_proof(proof.clone()));
         blocks.segments.set_end_position(0);
-        let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes)?;
+        let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes, &mut HeightRanges::default())?;
         let mut appender = Appender::new(blocks.clone(), segment_bytes, manifest, None, earlier_log)?;
         for (height, records) in records_by_height {
+            let follows_gap = height > appender.manifest.stored_height + 1;
             let Some(records) = records else {
-                appender.skip_block(height)?;
+                if !follows_gap {
+                    appender.skip_block(height)?;
+                }
                 continue;
             };
+            if let Some(index) = records.iter().find_map(get_first_index).filter(|_| follows_gap) {
+                appender.skip_heights_below(RangeStart { height, index })?;
+            }
             records.into_iter().try_for_each(|record| appender.append_record(record))?;
             appender.publish_blocks()?;
         }
         appender.sync_records(None)?;
+        blocks.findings.save_changes();
         blocks.heights.sync_entries()?;
         IdIndex::open(blocks.clone()).map(drop)
     }
@@ -132,7 +148,7 @@ impl LogImport {
     /// Takes from `source` the summary copies of the damaged blocks among `heights`, after [`Self::write_log`].
     pub fn copy_summaries(&self, source: &Reader, heights: RangeInclusive<u64>) -> Result<(), StorageError> {
         SummaryCopies::open(&Disk::open(&self.staging)?)
-            .copy_missing_summaries(source.get_summary_copies(), heights);
+            .copy_missing_summaries(&source.get_blocks().summaries, heights);
         Ok(())
     }
 

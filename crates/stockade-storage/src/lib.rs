@@ -4,7 +4,7 @@
 //! thread, and a [`Reader`], which any thread may use. The crate's `README.md` specifies the formats and recovery rules.
 //!
 //! Invariants: a read returns what was appended or an error, whatever is damaged; recovery never returns a signing
-//! state older than the last synced one.
+//! state older than the last synced one; only pruning deletes a block, so the held heights can have gaps.
 //! Memory: the write queue, the locations of unordered batches and a few MiB of caches. Nothing is memory-mapped.
 //!
 //! ```
@@ -28,20 +28,30 @@ mod block_store;
 mod commit;
 mod config;
 mod copy;
+mod detached_proofs;
 mod disk;
 mod earlier_log;
 mod error;
 mod eviction;
+mod extent;
+mod findings;
+mod gaps;
 mod height_index;
 mod id_index;
 mod id_run;
 mod import;
+mod item_merge;
 mod maintenance;
 mod manifest;
 mod page_cache;
+mod proof_reader;
+mod pruning;
 mod reader;
 mod record;
 mod recovery;
+mod reindex;
+mod replay_start;
+mod scrub;
 mod segments;
 mod space;
 mod stored_epochs;
@@ -53,7 +63,10 @@ mod writer;
 use std::{
     io,
     ops::RangeInclusive,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 pub use config::StorageConfig;
@@ -65,7 +78,7 @@ pub use import::{LogImport, delete_id_runs_above, finish_import, list_replaced_l
 pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;
-use stockade_types::{Checkpoint, PublicKey, RecoveredState, SigningState};
+use stockade_types::{Checkpoint, HeightRanges, PublicKey, RecoveredState, SigningState};
 pub use stored_epochs::read_epoch_proofs;
 pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
 
@@ -79,7 +92,7 @@ pub const EMBEDDED_SERVICE_FILE: &str = "embedded-service";
 
 /// Version of the layout of a data directory. [`open`] raises an earlier version, so that the releases that would
 /// misread the new records refuse the directory.
-pub const STORAGE_FORMAT_VERSION: u16 = 2;
+pub const STORAGE_FORMAT_VERSION: u16 = 3;
 /// File descriptors to reserve for an open directory: the segments of two logs, 48 runs of the id index, and 16 other
 /// files. An operation that gets no descriptor waits for one.
 pub const MAX_OPEN_FILES: usize = 2 * segments::MAX_OPEN_SEGMENTS + 48 + 16;
@@ -111,6 +124,8 @@ struct Shared {
     blocks: Arc<BlockStore>,
     ids: IdIndex,
     space: SpaceMonitor,
+    /// See [`Reader::set_result_bytes`].
+    result_bytes: AtomicU64,
     on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
 }
 
@@ -121,11 +136,11 @@ impl Shared {
         on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
     ) -> Result<Self, StorageError> {
         let (ids, space) = (IdIndex::open(blocks.clone())?, SpaceMonitor::new(&config));
-        Ok(Self { config, blocks, ids, space, on_event })
+        Ok(Self { config, blocks, ids, space, result_bytes: AtomicU64::new(0), on_event })
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.blocks.get_used_bytes() + self.ids.get_used_bytes()
+        self.blocks.get_used_bytes() + self.ids.get_used_bytes() + self.result_bytes.load(Ordering::Relaxed)
     }
 
     fn update_space(&self) {
@@ -143,7 +158,7 @@ pub fn initialize(config: &StorageConfig) -> Result<(), StorageError> {
     }
     let signing_state = Some(SigningState::default());
     let segment_bytes = config.get_segment_bytes();
-    let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes)?;
+    let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes, &mut HeightRanges::default())?;
     Appender::new(blocks, segment_bytes, Manifest::default(), signing_state, earlier_log).map(drop)
 }
 
@@ -171,7 +186,7 @@ pub fn open(
     open_with_snapshots(config, |_| Ok(None), on_event)
 }
 
-/// Like [`open`]. If damage leaves a pruned log without a usable checkpoint, the replay starts from the result of
+/// Like [`open`]. If no checkpoint leads to the end of the log, the replay starts from the result of
 /// `read_snapshot`: the replica's state in its newest intact snapshot whose height is in the given range.
 pub fn open_with_snapshots(
     config: &StorageConfig,
@@ -182,8 +197,19 @@ pub fn open_with_snapshots(
     SpaceMonitor::new(config).prepare_ballast();
     let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
     let (recovered, replay, appender) = recovery::recover_log_with_snapshots(&blocks, config, read_snapshot)?;
-    blocks.recover_unconfirmed_height();
+    if !blocks.findings.has_file() {
+        blocks.find_unconfirmed_prefix();
+    }
+    if let Ok(stored) = blocks.read_uncached_block(blocks.get_extent().get_head_start().height) {
+        blocks.update_extent(|extent| extent.record_block(&stored.block));
+    }
     blocks.disk.find_bad_sector()?;
+    scrub::verify_listed_blocks(
+        &blocks,
+        &mut blocks.findings.get_damaged_ranges(),
+        scrub::START_BUDGET_BYTES,
+        &|| false,
+    );
     let shared = Arc::new(Shared::new(config.clone(), blocks, Box::new(on_event))?);
     shared.update_space();
     let writer = Writer::start(shared.clone(), appender, lock)?;

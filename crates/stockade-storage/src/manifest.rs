@@ -2,16 +2,19 @@
 //!
 //! Invariant: each segment starts with the manifest of all earlier segments, and the writer and recovery advance it
 //! with the same methods, so a start scans only the newest segment.
-//! Memory: the locations that [`crate::eviction`] keeps, [`MAX_CHECKPOINTS`] and one proof per epoch.
+//! Memory: the locations that [`crate::eviction`] keeps, [`MAX_CHECKPOINTS`], one proof per epoch, and the tail.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, EpochProof, FinalBlock, LaneId, LaneTip, Proposal};
+use stockade_types::{Batch, Digest, EpochProof, FinalBlock, LaneId, LaneTip, Proposal, encode};
 
 use crate::{
     block_store::StoredBlock,
+    detached_proofs::DetachedProofs,
+    gaps::{Gaps, RangeStart},
     record::{Location, RecordKind},
+    reindex::Rewrites,
 };
 
 /// Beyond it, every second checkpoint of the older half is forgotten.
@@ -47,12 +50,21 @@ impl CheckpointPrefix {
     }
 }
 
+/// The fields that format version 3 appends to the encoding of a manifest.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ManifestTail {
+    /// The heights up to `stored_height` without a record in the main log.
+    pub gaps: Gaps,
+    pub proofs: Arc<DetachedProofs>,
+    pub rewrites: Rewrites,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
-    /// The lowest height that is not pruned, and the index of its first message.
+    /// The height below which the log was last pruned, and the index of its first message.
     pub first_height: u64,
     pub first_index: u64,
-    /// The greatest height that was appended.
+    /// The greatest height that was appended or restored.
     pub stored_height: u64,
     /// The batches above their lane's final tip.
     pub batches: BTreeMap<BatchKey, Location>,
@@ -62,6 +74,11 @@ pub struct Manifest {
     pub checkpoints: Vec<CheckpointLocation>,
     /// By epoch number.
     pub epoch_proofs: BTreeMap<u64, Arc<EpochProof>>,
+    #[borsh(skip)]
+    pub tail: ManifestTail,
+    /// Whether the manifest was read in format version 1 or 2.
+    #[borsh(skip)]
+    pub lacks_tail: bool,
 }
 
 impl Default for Manifest {
@@ -74,11 +91,39 @@ impl Default for Manifest {
             proposals: Vec::new(),
             checkpoints: Vec::new(),
             epoch_proofs: BTreeMap::new(),
+            tail: ManifestTail::default(),
+            lacks_tail: false,
         }
     }
 }
 
 impl Manifest {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(self, &self.tail))
+    }
+
+    pub fn from_bytes(mut body: &[u8]) -> Option<Self> {
+        let manifest = Self::deserialize(&mut body).ok()?;
+        let tail = if body.is_empty() {
+            let start = RangeStart { height: manifest.first_height, index: manifest.first_index };
+            ManifestTail { gaps: Gaps::from_start(start), ..ManifestTail::default() }
+        } else {
+            borsh::from_slice(body).ok()?
+        };
+        Some(Self { tail, lacks_tail: body.is_empty(), ..manifest })
+    }
+
+    /// Returns the first height of the main log's last range.
+    pub fn get_last_range_height(&self) -> u64 {
+        self.tail.gaps.find_range_start(self.stored_height).height
+    }
+
+    /// Continues the log at `start`. The heights between the stored ones and `start` become a gap.
+    pub fn skip_heights_below(&mut self, start: RangeStart) {
+        self.tail.gaps.insert_gap(self.stored_height + 1, start);
+        self.stored_height = self.stored_height.max(start.height - 1);
+    }
+
     pub fn add_batch(&mut self, key: BatchKey, location: Location) {
         self.batches.insert(key, location);
     }
@@ -95,6 +140,10 @@ impl Manifest {
             });
         }
         self.stored_height = self.stored_height.max(block.header.height);
+        self.tail
+            .gaps
+            .remove_height(RangeStart { height: block.header.height, index: block.summary.first_index });
+        self.tail.proofs.remove_obsolete_proofs(block);
         self.proposals.retain(|&(height, _)| height > block.header.height);
         for tip in &block.header.cut {
             let final_keys = (tip.lane, 0, Digest::ZERO)..=(tip.lane, tip.sequence, Digest([0xFF; 32]));
@@ -130,7 +179,7 @@ impl Manifest {
         max_height: u64,
     ) -> Option<StoredBlock> {
         match kind {
-            RecordKind::Manifest => *self = borsh::from_slice(body).ok()?,
+            RecordKind::Manifest => *self = Self::from_bytes(body)?,
             RecordKind::Batch => {
                 let (digest, encoding) = body.split_first_chunk()?;
                 let header = Batch::decode_header(encoding).ok()?;
@@ -145,6 +194,9 @@ impl Manifest {
                 self.add_checkpoint(CheckpointLocation { height, replay_from_height, location });
             }
             RecordKind::EpochProof => self.add_epoch_proof(borsh::from_slice(body).ok()?),
+            RecordKind::Proof => {
+                Arc::make_mut(&mut self.tail.proofs).insert_proof(borsh::from_slice(body).ok()?)
+            }
             RecordKind::Final => {
                 let stored = borsh::from_slice::<StoredBlock>(body).ok()?;
                 let stored = Some(stored).filter(|stored| stored.block.header.height <= max_height)?;

@@ -4,22 +4,23 @@
 //! Memory: a call holds its result and one batch.
 
 use std::{
-    ops::{Range, RangeInclusive},
+    ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use bytes::{Buf, Bytes};
 use stockade_types::{
-    BATCH_PREFIX_BYTES, BlockProof, DeliverySummary, Digest, FinalBlock, HistoryReader, Message,
-    read_message_prefix,
+    BATCH_PREFIX_BYTES, Digest, FinalBlock, HeightRanges, HistoryReader, Message, read_message_prefix,
 };
 
 use crate::{
     DiskUsage, IdLookup, ReadError, Shared, StorageError,
-    block_store::{MAX_DAMAGED_HEIGHTS, StoredBlock},
-    summary_copies::SummaryCopies,
+    block_store::{BlockStore, StoredBlock},
 };
+
+/// The length of the lists of single heights.
+pub const MAX_LISTED_HEIGHTS: usize = 1024;
 
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
 #[derive(Clone)]
@@ -39,8 +40,8 @@ impl Reader {
         Self { shared }
     }
 
-    pub(crate) fn get_summary_copies(&self) -> &SummaryCopies {
-        &self.shared.blocks.summaries
+    pub(crate) fn get_blocks(&self) -> &BlockStore {
+        &self.shared.blocks
     }
 
     /// Returns the height of the newest readable block that the replica has replayed or appended; 0 if none.
@@ -54,7 +55,8 @@ impl Reader {
         self.shared.blocks.get_extent().stored_height
     }
 
-    /// Returns the height of the newest final block that has a certificate; 0 if none. Blocks up to it have a proof.
+    /// Returns the height of the newest final block that has a certificate or a detached proof; 0 if none. The blocks of
+    /// its range up to it have a proof.
     pub fn get_certified_height(&self) -> u64 {
         self.shared.blocks.get_extent().certified_height
     }
@@ -64,23 +66,57 @@ impl Reader {
         self.shared.blocks.get_extent().message_count
     }
 
-    /// Returns the lowest height that is not pruned.
+    /// Returns the start of the range that contains the head. No gap lies between it and the final height, so an answer
+    /// that depends on the absence of a message may use these heights only. It is the final height plus 1 after a restore.
     pub fn get_first_height(&self) -> u64 {
-        self.shared.blocks.get_extent().first_height
+        self.shared.blocks.get_extent().get_head_start().height
+    }
+
+    /// Returns the index of the first message from the first height on.
+    pub fn get_first_index(&self) -> u64 {
+        self.shared.blocks.get_extent().get_head_start().index
+    }
+
+    /// Returns the lowest held height, or the first height if that is lower.
+    pub fn get_lowest_height(&self) -> u64 {
+        self.shared.blocks.get_extent().get_lowest_start().height
+    }
+
+    /// Returns the index of the first message from the lowest height on.
+    pub fn get_lowest_index(&self) -> u64 {
+        self.shared.blocks.get_extent().get_lowest_start().index
+    }
+
+    /// Returns the index of the first message of the held range that contains `height`, or that follows its gap.
+    pub fn get_range_first_index(&self, height: u64) -> u64 {
+        self.shared.blocks.get_extent().gaps.find_range_start(height).index
+    }
+
+    /// Returns the heights up to the stored one that are in no gap. They include the damaged heights.
+    pub fn get_held_ranges(&self) -> HeightRanges {
+        self.shared.blocks.get_extent().get_held_ranges()
+    }
+
+    /// Returns the held heights whose record or one of whose batches is known to be unreadable.
+    pub fn get_damaged_ranges(&self) -> HeightRanges {
+        self.get_held_ranges().compute_intersection(&self.shared.blocks.findings.get_damaged_ranges())
+    }
+
+    /// Returns a superset of the held heights whose record [`FinalBlock::is_unconfirmed`]. If the file `findings` was
+    /// lost, it is complete only after a pass of the scrub.
+    pub fn get_unconfirmed_ranges(&self) -> HeightRanges {
+        self.get_held_ranges().compute_intersection(&self.shared.blocks.findings.get_unconfirmed_ranges())
     }
 
     /// Returns the first height, the number of blocks from it on that are [`FinalBlock::is_unconfirmed`], and
     /// `summary.previous` of the first block. That is `None` after pruning, and while the block is damaged.
     pub fn get_log_start(&self) -> (u64, u64, Option<Digest>) {
         let extent = self.shared.blocks.get_extent();
-        let parent = extent.first_parent.filter(|&(height, _)| height == extent.first_height);
-        let unconfirmed_count = (extent.unconfirmed_height + 1).saturating_sub(extent.first_height);
-        (extent.first_height, unconfirmed_count, parent.map(|(_, digest)| digest))
-    }
-
-    /// Returns the lowest message index that is not pruned.
-    pub fn get_first_index(&self) -> u64 {
-        self.shared.blocks.get_extent().first_index
+        let first_height = extent.get_head_start().height;
+        let parent = extent.first_parent.filter(|&(height, _)| height == first_height);
+        let unconfirmed_heights = self.get_unconfirmed_ranges().find_range(first_height);
+        let unconfirmed_count = unconfirmed_heights.map_or(0, |heights| heights.end() + 1 - first_height);
+        (first_height, unconfirmed_count, parent.map(|(_, digest)| digest))
     }
 
     /// Returns whether the scrub has read every block that was stored at the start, and has listed their damage.
@@ -93,14 +129,23 @@ impl Reader {
         self.shared.blocks.is_scrub_awaited.store(is_awaited, Ordering::Relaxed);
     }
 
-    /// Returns the heights that await [`crate::Writer::repair_block`], in ascending order; at most 1,024.
+    /// Returns the highest 1,024 heights of [`Self::get_damaged_ranges`], in ascending order.
     pub fn get_damaged_heights(&self) -> Vec<u64> {
-        self.shared.blocks.get_damaged_heights()
+        list_highest_heights(&self.get_damaged_ranges())
     }
 
-    /// Returns the heights that were repaired with a record that [`FinalBlock::is_unconfirmed`]; at most 1,024.
+    /// Returns the highest 1,024 unconfirmed heights that [`Self::get_log_start`] does not count.
     pub fn get_unconfirmed_repairs(&self) -> Vec<u64> {
-        self.shared.blocks.get_unconfirmed_repairs()
+        let (mut ranges, (first_height, unconfirmed_count, _)) =
+            (self.get_unconfirmed_ranges(), self.get_log_start());
+        ranges.remove_range(first_height..=first_height + unconfirmed_count - 1);
+        list_highest_heights(&ranges)
+    }
+
+    /// Reads the batches of the block at `height`, and returns the indexes in [`FinalBlock::batches`] of those that fail.
+    /// It updates the damaged ranges.
+    pub fn find_missing_batches(&self, height: u64) -> Result<Vec<usize>, ReadError> {
+        Ok(self.shared.blocks.verify_batches(&self.shared.blocks.read_uncached_block(height)?))
     }
 
     /// Fails if a read has failed since the last call, in which case a block that seemed damaged may be intact.
@@ -111,6 +156,11 @@ impl Reader {
     /// Returns the size of the log and its indexes. Unlike [`Self::get_disk_usage`], it also works for a read-only copy.
     pub fn get_used_bytes(&self) -> u64 {
         self.shared.get_used_bytes()
+    }
+
+    /// Sets the size of the service's results in the data directory, which counts toward `max_disk_bytes`.
+    pub fn set_result_bytes(&self, size_bytes: u64) {
+        self.shared.result_bytes.store(size_bytes, Ordering::Relaxed);
     }
 
     /// Returns the usage as of the last measurement, which is repeated four times per second.
@@ -199,63 +249,12 @@ impl Reader {
         Message::split_from(self.shared.config.group_id, &mut cursor.unread_body).ok()
     }
 
-    /// Returns the summaries from `height` to the next certified block, with that block's certificate.
-    /// [`ReadError::NotFinal`] if no such block is stored yet.
-    pub fn read_block_proof(&self, height: u64) -> Result<BlockProof, ReadError> {
-        self.read_block(height)?;
-        self.read_range_proof(height..=height)
-    }
-
-    /// Returns the summaries of `heights` and those up to the next intact certified block, with its certificate.
-    /// The other blocks may be damaged, if [`Self::read_parent_summary`] finds their summaries.
-    pub fn read_range_proof(&self, heights: RangeInclusive<u64>) -> Result<BlockProof, ReadError> {
-        let (certified_height, mut proof) = self.read_next_certificate(*heights.end())?;
-        let mut child = proof.summaries[0];
-        // The number of steps is fixed, because the summaries of an edited backup can state any height.
-        for _ in *heights.start()..certified_height {
-            child = self.read_parent_summary(&child)?;
-            proof.summaries.push(child);
-        }
-        proof.summaries.reverse();
-        Ok(proof)
-    }
-
-    /// Returns the height and the proof of the first intact certified block from `height` on.
-    fn read_next_certificate(&self, mut height: u64) -> Result<(u64, BlockProof), ReadError> {
-        let (mut first_error, mut damaged_count) = (None, 0);
-        loop {
-            match self.read_block(height) {
-                Ok(block) => {
-                    if let Some(certificate) = block.certificate.as_deref().cloned() {
-                        return Ok((height, BlockProof { summaries: vec![block.summary], certificate }));
-                    }
-                }
-                Err(error @ ReadError::Damaged { .. }) if damaged_count < MAX_DAMAGED_HEIGHTS => {
-                    first_error.get_or_insert(error);
-                    damaged_count += 1;
-                }
-                Err(error) => return Err(first_error.unwrap_or(error)),
-            }
-            height += 1;
-        }
-    }
-
-    /// Returns the summary that precedes `child`, also that of a damaged block if one of its two copies is intact.
-    pub fn read_parent_summary(&self, child: &DeliverySummary) -> Result<DeliverySummary, ReadError> {
-        match self.read_block(child.height.saturating_sub(1)) {
-            Err(error @ ReadError::Damaged { .. }) => {
-                self.shared.blocks.find_parent_summary(child).ok_or(error)
-            }
-            result => result.map(|block| block.summary),
-        }
-    }
-
     /// Returns the height of the block that delivers the message at `index`.
     pub fn find_height(&self, index: u64) -> Result<u64, ReadError> {
         self.shared.blocks.find_height(index)
     }
 
-    /// Searches the retained history, up to at least the final height at the time of the call.
+    /// Searches every held range, up to at least the final height at the time of the call.
     pub fn find_message(&self, message_id: Digest) -> IdLookup {
         self.find_recent_message(message_id, &|_| false, &|_| false)
     }
@@ -270,6 +269,12 @@ impl Reader {
     ) -> IdLookup {
         self.shared.ids.find_message(message_id, is_later, is_expired)
     }
+}
+
+fn list_highest_heights(ranges: &HeightRanges) -> Vec<u64> {
+    let mut heights: Vec<_> = ranges.iter_ranges().flatten().rev().take(MAX_LISTED_HEIGHTS).collect();
+    heights.reverse();
+    heights
 }
 
 impl HistoryReader for Reader {

@@ -14,6 +14,8 @@ use bytes::Bytes;
 use crate::disk::{AttachedFile, Disk, SECTOR_BYTES};
 
 pub const RECORD_HEADER_BYTES: usize = 16;
+/// The size of an encoded [`Location`].
+pub const LOCATION_BYTES: usize = 12;
 pub const MAX_RECORD_BODY_BYTES: usize = 1 << 30;
 const SCAN_BUFFER_BYTES: usize = 1 << 20;
 
@@ -25,6 +27,7 @@ pub enum RecordKind {
     Final,
     Checkpoint,
     EpochProof,
+    Proof,
 }
 
 /// Where a record is. Positions count bytes across all segments and are never reused once synced.
@@ -64,7 +67,7 @@ fn verify_header(disk: &Disk, position: u64, bytes: &[u8]) -> Option<(RecordKind
     use RecordKind::*;
     let prefix: &[u8; 8] = bytes.first_chunk()?;
     let kind_index = usize::from(prefix[0]).checked_sub(1)?;
-    let kind = *[Manifest, Batch, Proposal, Final, Checkpoint, EpochProof].get(kind_index)?;
+    let kind = *[Manifest, Batch, Proposal, Final, Checkpoint, EpochProof, Proof].get(kind_index)?;
     let body_length = (u64::from_le_bytes(*prefix) >> 32) as u32;
     (*prefix == encode_prefix(disk, position, kind, body_length))
         .then_some((kind, RECORD_HEADER_BYTES + body_length as usize))

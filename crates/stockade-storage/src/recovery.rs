@@ -12,19 +12,22 @@ use std::{
     sync::Arc,
 };
 
-use stockade_types::{Batch, BlockHeader, Checkpoint, FinalBlock, RecoveredState, SigningState};
+use stockade_types::{
+    Batch, BlockHeader, Checkpoint, FinalBlock, HeightRanges, RecoveredState, SigningState,
+};
 
 use crate::{
     ReadError, StorageConfig, StorageError,
     appender::Appender,
-    block_store::{BlockStore, Extent, MAX_DAMAGED_HEIGHTS},
+    block_store::BlockStore,
     commit::COMMIT_AREA_BYTES,
     earlier_log::EarlierLog,
-    error::IoContext,
     eviction,
+    gaps::RangeStart,
     height_index::HeightEntry,
-    manifest::{CheckpointLocation, CheckpointPrefix, Manifest},
+    manifest::Manifest,
     record::RecordKind,
+    replay_start::{choose_replay_start, has_epoch_proofs, is_certified, read_checkpoint},
     segments::Segment,
 };
 
@@ -79,62 +82,39 @@ pub fn recover_log_with_snapshots(
         None => (0, None),
     };
     blocks.segments.set_end_position(end_position);
-    let mut manifest = scan_newest_segments(blocks, &segments)?;
-    let Manifest { first_height, first_index, stored_height, .. } = manifest;
+    let mut suspects = HeightRanges::default();
+    let mut manifest = scan_newest_segments(blocks, &segments, &mut suspects)?;
+    if manifest.lacks_tail {
+        convert_partial_replay(blocks, &segments, &mut manifest)?;
+    }
+    let earlier_log = EarlierLog::recover(blocks.clone(), config.get_segment_bytes(), &mut suspects)?;
+    let stored_height = manifest.stored_height;
     blocks.update_extent(|extent| {
-        *extent = Extent { first_height, first_index, stored_height, ..Extent::default() };
+        extent.gaps = Arc::new(manifest.tail.gaps.compute_intersection(&earlier_log.gaps));
+        (extent.stored_height, extent.proofs) = (stored_height, manifest.tail.proofs.clone());
     });
 
-    let (mut checkpoint, mut final_height) = choose_replay_range(blocks, &manifest);
-    if let Some(checkpoint) = &checkpoint
-        && let Some(former) = find_manifest_before_partial_replay(blocks, &segments, &manifest)?
-        && checkpoint.replay_from_height >= former.first_height
-    {
-        let start = (former.first_height, former.first_index);
-        (manifest.first_height, manifest.first_index) = start;
-        manifest.checkpoints.retain(|stored| stored.replay_from_height >= former.first_height);
-        blocks.update_extent(|extent| (extent.first_height, extent.first_index) = start);
-    }
-    if checkpoint.is_none()
-        && (first_height > 1 || is_unconfirmed(blocks, final_height + 1))
-        && let Some(snapshot) = read_snapshot(first_height - 1..=stored_height)
-            .add_context("read the snapshots in", &config.directory)?
-        && !lacks_epoch_proof(blocks, &manifest, snapshot.height)
-    {
-        tracing::warn!(
-            height = snapshot.height,
-            "no checkpoint is usable, so the replay starts from a snapshot"
-        );
-        let mut heights = snapshot.height + 1..=stored_height;
-        let unusable_height = heights.find(|&height| !is_replayable(blocks, &manifest, height));
-        final_height = unusable_height.map_or(stored_height, |height| height - 1);
-        checkpoint = Some(Arc::new(snapshot));
-    }
+    let (checkpoint, final_height) = choose_replay_start(blocks, &manifest, read_snapshot)?;
     blocks.disk.find_bad_sector()?;
     if final_height < stored_height {
         tracing::warn!(final_height, stored_height, "damage in the log sets the start back to final_height");
         restore_reverted_records(blocks, &segments, final_height, &mut manifest)?;
     }
+    let last_range_height = manifest.get_last_range_height();
     // The reader of a copy can still continue from a snapshot.
-    if final_height + 1 < first_height && !blocks.disk.is_read_only {
+    if final_height + 1 < last_range_height && !blocks.disk.is_read_only {
         blocks.disk.check_reads()?;
-        let replay_height =
-            manifest.checkpoints.last().map_or(first_height, |stored| stored.replay_from_height);
-        (replay_height.max(first_height)..=stored_height)
-            .filter(|&height| blocks.read_uncached_block(height).is_err() || is_unconfirmed(blocks, height))
-            .take(MAX_DAMAGED_HEIGHTS)
-            .for_each(|height| blocks.list_damage(height));
-        blocks.disk.find_bad_sector()?;
+        let replay_height = manifest.checkpoints.last().map_or(0, |stored| stored.replay_from_height);
+        suspects.insert_range(replay_height.max(last_range_height)..=stored_height);
         tracing::warn!(
-            first_height,
-            "the pruned log has no usable checkpoint or snapshot; unless peers supply a snapshot, restart the replica \
-             once damaged_block_count is 0"
+            first_height = last_range_height,
+            "the blocks from first_height on have no usable checkpoint or snapshot; the replica restores a peer's \
+             snapshot, or continues them once they are repaired"
         );
-        // The manifest keeps its first height until block 1 is appended, so that a later start can continue the log.
-        blocks.update_extent(|extent| (extent.first_height, extent.first_index) = (1, 0));
     }
-    let earlier_log = EarlierLog::recover(blocks.clone(), config.get_segment_bytes())?;
-    publish_extent(blocks, final_height);
+    blocks.restore_findings(&suspects);
+    blocks.disk.find_bad_sector()?;
+    publish_final_height(blocks, final_height);
 
     let replay_from_height = checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height.max(1));
     let epoch_proofs = (manifest.epoch_proofs.values().zip(1..))
@@ -180,13 +160,13 @@ pub fn recover_log_with_snapshots(
     Ok((recovered, replay, appender))
 }
 
-/// Returns the last manifest from before a pruned log was replayed from height 0, unless that replay has appended every
-/// pruned block. Such a replay does not raise `stored_height`, which bounds the search.
-fn find_manifest_before_partial_replay(
+/// In format version 2, a pruned log that is replayed from height 0 has a manifest that begins at height 1. Adds the gap
+/// that such a replay has not yet closed. The replay does not raise `stored_height`, which bounds the search.
+fn convert_partial_replay(
     blocks: &BlockStore,
     segments: &[Segment],
-    manifest: &Manifest,
-) -> Result<Option<Manifest>, StorageError> {
+    manifest: &mut Manifest,
+) -> Result<(), StorageError> {
     let pairs = segments.array_windows().rev();
     for &[segment, successor] in
         pairs.take_while(|[_, successor]| successor.previous_height == manifest.stored_height)
@@ -195,12 +175,17 @@ fn find_manifest_before_partial_replay(
             && former.first_height > manifest.first_height
         {
             let replayed_positions = successor.base..blocks.segments.get_end_position();
-            let is_complete = (blocks.heights.read_entry(former.first_height - 1))
-                .is_some_and(|entry| replayed_positions.contains(&entry.location.position));
-            return Ok((!is_complete).then_some(former));
+            let is_replayed = |&height: &u64| {
+                (blocks.heights.read_entry(height))
+                    .is_some_and(|entry| replayed_positions.contains(&entry.location.position))
+            };
+            let gap_height = (1..former.first_height).rfind(is_replayed).map_or(1, |height| height + 1);
+            let next = RangeStart { height: former.first_height, index: former.first_index };
+            manifest.tail.gaps.insert_gap(gap_height, next);
+            break;
         }
     }
-    Ok(None)
+    Ok(())
 }
 
 /// Returns whether the log reaches the epoch of `state`, and has every block for which `state` covers a commit vote.
@@ -215,8 +200,9 @@ fn has_promised_records(blocks: &BlockStore, manifest: &Manifest, state: &Signin
 
 /// See [`RecoveredState::unreplayed_headers`].
 fn read_unreplayed_headers(blocks: &BlockStore, manifest: &Manifest, final_height: u64) -> Vec<BlockHeader> {
-    let heights = (final_height + 1).max(manifest.first_height)..=manifest.stored_height;
-    let newest = heights.rev().find_map(|height| blocks.read_uncached_block(height).ok());
+    let held_ranges = blocks.get_extent().get_held_ranges();
+    let heights = held_ranges.iter_ranges().flatten().rev().take_while(|&height| height > final_height);
+    let newest = heights.filter_map(|height| blocks.read_uncached_block(height).ok()).next();
     (manifest.epoch_proofs.values().map(|proof| &proof.closing_header))
         .filter(|header| header.height > final_height)
         .chain(newest.as_ref().map(|stored| &stored.block.header))
@@ -243,7 +229,12 @@ fn recover_synced_state(
 }
 
 /// Scans from the newest segment that has an intact manifest, and rewrites the index entries of the scanned blocks.
-fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Manifest, StorageError> {
+/// Adds to `suspects` the heights for [`BlockStore::restore_findings`].
+fn scan_newest_segments(
+    blocks: &BlockStore,
+    segments: &[Segment],
+    suspects: &mut HeightRanges,
+) -> Result<Manifest, StorageError> {
     let mut first_index = segments.len().saturating_sub(1);
     while first_index > 0 && blocks.segments.read_manifest(segments[first_index])?.is_none() {
         blocks.disk.check_reads()?;
@@ -255,6 +246,10 @@ fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Man
         blocks.segments.scan_segment(segment, |location, kind, body| {
             if let Some(stored) = manifest.apply_record(location, kind, body, u64::MAX) {
                 blocks.summaries.restore_summary(&stored.block.summary);
+                suspects.extend(blocks.select_suspect(&stored));
+                if stored.block.header.height <= segment.previous_height {
+                    manifest.tail.rewrites.add_record(segment.base, stored.block.header.height);
+                }
                 let entry = HeightEntry::new(&stored.block, location);
                 let is_different = |stored: HeightEntry| stored.location != location;
                 write_result = blocks.heights.restore_entry(stored.block.header.height, entry, is_different);
@@ -264,76 +259,8 @@ fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Man
         write_result?;
         blocks.disk.find_bad_sector()?;
     }
+    *blocks.segments.rewrites.lock() = manifest.tail.rewrites.clone();
     Ok(manifest)
-}
-
-fn has_epoch_proofs(manifest: &Manifest, epoch: u64) -> bool {
-    manifest.epoch_proofs.range(..=epoch).count() as u64 == epoch
-}
-
-fn is_certified(blocks: &BlockStore, height: u64) -> bool {
-    blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.certificate.is_some())
-}
-
-fn is_unconfirmed(blocks: &BlockStore, height: u64) -> bool {
-    blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.is_unconfirmed())
-}
-
-/// Returns whether the block at `height` is intact and confirmed, and the proofs up to its epoch are stored.
-fn is_replayable(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
-    blocks.read_uncached_block(height).is_ok_and(|stored| {
-        !stored.block.is_unconfirmed() && has_epoch_proofs(manifest, stored.block.header.epoch)
-    })
-}
-
-/// Returns whether a start from the state at `height` would be in an epoch whose proof is lost.
-fn lacks_epoch_proof(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
-    let mut adjacent_blocks =
-        (height..=height + 1).filter_map(|height| blocks.read_uncached_block(height).ok());
-    adjacent_blocks.any(|stored| !has_epoch_proofs(manifest, stored.block.header.epoch))
-}
-
-fn read_checkpoint(blocks: &BlockStore, stored: &CheckpointLocation) -> Option<Checkpoint> {
-    let body = blocks.segments.read_record(stored.location, RecordKind::Checkpoint)?;
-    let (CheckpointPrefix { height, replay_from_height, .. }, state) = CheckpointPrefix::split_body(&body)?;
-    Some(Checkpoint { height, replay_from_height, state: body.slice_ref(state) })
-}
-
-/// Returns the newest checkpoint whose replay range is intact, and the height up to which its successors are.
-fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<Checkpoint>>, u64) {
-    let mut final_height = manifest.stored_height;
-    // The blocks from this height up to `final_height` are intact.
-    let mut verified_height = final_height + 1;
-    let mut verify_from = |height: u64, final_height: &mut u64| {
-        let mut unverified_heights = height.max(1)..verified_height.min(*final_height + 1);
-        if let Some(damaged) = unverified_heights.find(|&height| !is_replayable(blocks, manifest, height)) {
-            *final_height = damaged - 1;
-        }
-        verified_height = verified_height.min(height);
-    };
-    for (index, stored) in manifest.checkpoints.iter().enumerate().rev() {
-        // The usable log of a copy ends at a certified block, so its replay must not start above that block.
-        let is_proven = |final_height: u64| {
-            !blocks.disk.is_read_only
-                || (index == 0 && manifest.first_height > 1)
-                || (stored.height..=final_height).any(|height| is_certified(blocks, height))
-        };
-        if stored.height <= final_height
-            && is_proven(final_height)
-            && let Some(checkpoint) = read_checkpoint(blocks, stored).map(Arc::new)
-        {
-            verify_from(stored.replay_from_height, &mut final_height);
-            // Damage may have lowered `final_height` below the certificate.
-            if stored.height <= final_height
-                && is_proven(final_height)
-                && !lacks_epoch_proof(blocks, manifest, stored.height)
-            {
-                return (Some(checkpoint), final_height);
-            }
-        }
-    }
-    verify_from(1, &mut final_height);
-    (None, final_height)
 }
 
 /// Adds to `manifest` the batches and proposals that blocks above `final_height` had made obsolete.
@@ -373,21 +300,18 @@ fn restore_reverted_records(
     Ok(())
 }
 
-fn publish_extent(blocks: &BlockStore, final_height: u64) {
-    let Extent { first_height, first_index, stored_height, .. } = blocks.get_extent();
-    let message_count = blocks.read_entry(final_height).map_or(first_index, |entry| entry.get_end_index());
+fn publish_final_height(blocks: &BlockStore, final_height: u64) {
+    let gaps = blocks.get_extent().gaps;
+    let message_count = (blocks.read_entry(final_height).map(|entry| entry.get_end_index()).ok())
+        .or_else(|| gaps.find_gap_end(final_height).map(|next| next.index))
+        .or_else(|| blocks.read_entry(final_height + 1).map(|entry| entry.first_index).ok())
+        .unwrap_or_else(|| gaps.find_range_start(final_height).index);
+    let held_ranges = gaps.to_held_ranges(final_height);
     let certified_height =
-        (first_height..=final_height).rfind(|&height| is_certified(blocks, height)).unwrap_or(0);
+        held_ranges.iter_ranges().flatten().rfind(|&height| is_certified(blocks, height)).unwrap_or(0);
     blocks.update_extent(|extent| {
-        *extent = Extent {
-            first_height,
-            first_index,
-            final_height,
-            message_count,
-            certified_height,
-            stored_height,
-            ..Extent::default()
-        };
+        (extent.final_height, extent.message_count) = (final_height, message_count);
+        extent.certified_height = certified_height;
     });
 }
 

@@ -24,6 +24,7 @@ use crate::{
     error::IoContext,
     manifest::Manifest,
     record::{self, Location, RecordKind},
+    reindex::Rewrites,
 };
 
 pub const MAX_OPEN_SEGMENTS: usize = 16;
@@ -35,7 +36,7 @@ const EXTENSION: &str = ".segment";
 pub struct Segment {
     /// Position of the first byte.
     pub base: u64,
-    /// The greatest height in the preceding segments. In the earlier log, the lowest height that was stored before.
+    /// The greatest height in the preceding segments. In the earlier log, a height above those of its records.
     pub previous_height: u64,
 }
 
@@ -60,6 +61,8 @@ struct Table {
     segments: Vec<Segment>,
     /// Position after the last written record.
     end_position: u64,
+    /// The positions between the first and the last segment whose files are deleted.
+    deleted_bytes: u64,
     /// In the order of opening.
     open_files: VecDeque<(Segment, Arc<AttachedFile>)>,
 }
@@ -68,13 +71,19 @@ pub struct Segments {
     disk: Arc<Disk>,
     directory: PathBuf,
     table: Mutex<Table>,
+    pub rewrites: Mutex<Rewrites>,
 }
 
 impl Segments {
     pub fn open(disk: Arc<Disk>, directory_name: &str) -> Result<Self, StorageError> {
         let directory = disk.directory.join(directory_name);
         let segments = parse_segment_names(disk::list_files(&directory)?);
-        Ok(Self { disk, directory, table: Mutex::new(Table { segments, ..Table::default() }) })
+        Ok(Self {
+            disk,
+            directory,
+            table: Mutex::new(Table { segments, ..Table::default() }),
+            rewrites: Mutex::default(),
+        })
     }
 
     pub fn get_path(&self, segment: Segment) -> PathBuf {
@@ -83,6 +92,10 @@ impl Segments {
 
     pub fn list_segments(&self) -> Vec<Segment> {
         self.table.lock().segments.clone()
+    }
+
+    pub fn get_newest_segment(&self) -> Option<Segment> {
+        self.table.lock().segments.last().copied()
     }
 
     /// Returns the segment to which the final block at `height` was first appended.
@@ -122,7 +135,20 @@ impl Segments {
 
     pub fn get_used_bytes(&self) -> u64 {
         let table = self.table.lock();
-        table.segments.first().map_or(0, |first| table.end_position.saturating_sub(first.base))
+        table
+            .segments
+            .first()
+            .map_or(0, |first| table.end_position.saturating_sub(first.base + table.deleted_bytes))
+    }
+
+    /// Updates the used bytes of a log whose segments are deleted in any order.
+    pub fn measure_deleted_bytes(&self) {
+        let measure_bytes = |&[segment, next]: &[Segment; 2]| {
+            let file_length = fs::metadata(self.get_path(segment)).map_or(0, |metadata| metadata.len());
+            (next.base - segment.base).saturating_sub(file_length)
+        };
+        let deleted_bytes = self.list_segments().array_windows().map(measure_bytes).sum();
+        self.table.lock().deleted_bytes = deleted_bytes;
     }
 
     /// Returns the number of segments that end at or before `position`.
@@ -131,27 +157,33 @@ impl Segments {
     }
 
     pub fn delete_oldest_segments(&self, segment_count: usize) -> Result<(), StorageError> {
-        let mut table = self.table.lock();
-        table.open_files.clear();
-        let deleted_segments: Vec<_> = table.segments.drain(..segment_count).collect();
-        drop(table);
-        let mut paths = deleted_segments.into_iter().map(|segment| self.get_path(segment));
-        paths.try_for_each(|path| match fs::remove_file(&path).add_context("delete", &path) {
-            Err(error) if error.is_not_found() => Ok(()),
-            result => result,
-        })
+        let first_kept = self.table.lock().segments.get(segment_count).copied();
+        self.delete_segments(|segment| first_kept.is_none_or(|first_kept| segment < first_kept)).map(drop)
     }
 
-    /// Deletes the last segment durably, so that a crash cannot leave a gap.
-    pub fn delete_newest_segment(&self) -> Result<(), StorageError> {
+    /// Deletes the segments for which `is_unused` holds, and returns their number.
+    pub fn delete_segments(&self, is_unused: impl Fn(Segment) -> bool) -> Result<usize, StorageError> {
         let mut table = self.table.lock();
-        let Some(segment) = table.segments.pop() else { return Ok(()) };
-        table.open_files.clear();
-        table.end_position = segment.base;
+        table.open_files.retain(|&(segment, _)| !is_unused(segment));
+        let deleted_segments: Vec<_> = table.segments.extract_if(.., |segment| is_unused(*segment)).collect();
         drop(table);
-        let path = self.get_path(segment);
-        fs::remove_file(&path).add_context("delete", &path)?;
-        self.disk.retry_while_exhausted(|| disk::sync_parent_directory(&path))
+        for path in deleted_segments.iter().map(|&segment| self.get_path(segment)) {
+            match fs::remove_file(&path).add_context("delete", &path) {
+                Err(error) if error.is_not_found() => {}
+                result => result?,
+            }
+        }
+        Ok(deleted_segments.len())
+    }
+
+    /// Deletes the only segment durably, and after the earlier deletions, so that no crash restores an older manifest.
+    pub fn delete_last_segment(&self) -> Result<(), StorageError> {
+        let Some(segment) = self.get_newest_segment() else { return Ok(()) };
+        let sync_directory =
+            || self.disk.retry_while_exhausted(|| disk::sync_parent_directory(&self.get_path(segment)));
+        sync_directory()?;
+        self.delete_segments(|other| other == segment)?;
+        sync_directory()
     }
 
     pub fn open_segment(&self, segment: Segment) -> Result<Arc<AttachedFile>, StorageError> {
@@ -229,7 +261,12 @@ impl Segments {
     /// Returns the bytes at `location`, or `None` if they are deleted.
     pub fn read_unverified_record(&self, location: Location) -> Result<Option<Bytes>, StorageError> {
         let Some((segment, _)) = (self.locate_position(location.position))
-            .filter(|&(_, end_position)| location.position + u64::from(location.length) <= end_position)
+            .filter(|_| {
+                location.length as usize <= record::RECORD_HEADER_BYTES + record::MAX_RECORD_BODY_BYTES
+            })
+            .filter(|&(_, end_position)| {
+                location.position.saturating_add(u64::from(location.length)) <= end_position
+            })
         else {
             return Ok(None);
         };
@@ -246,9 +283,18 @@ impl Segments {
 
     /// Returns the manifest at the start of `segment`, or `None` if both of its copies are damaged.
     pub fn read_manifest(&self, segment: Segment) -> Result<Option<Manifest>, StorageError> {
+        self.decode_manifest(segment, Manifest::from_bytes)
+    }
+
+    /// Like [`Self::read_manifest`], for a manifest that `decode` reads.
+    pub fn decode_manifest<T>(
+        &self,
+        segment: Segment,
+        decode: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Option<T>, StorageError> {
         let mut manifest = None;
         self.scan_segment(segment, |_, kind, body| {
-            manifest = (kind == RecordKind::Manifest).then(|| borsh::from_slice(body).ok()).flatten();
+            manifest = (kind == RecordKind::Manifest).then(|| decode(body)).flatten();
             ControlFlow::Break(())
         })?;
         Ok(manifest)

@@ -23,6 +23,8 @@ pub struct DiskUsage {
     pub free_bytes: u64,
     /// What can still be written before space is low.
     pub headroom_bytes: u64,
+    /// Each limit leaves at least twice its reserve.
+    pub has_spare_space: bool,
     pub is_space_low: bool,
     /// Less than an eighth of the reserve is left.
     pub is_space_exhausted: bool,
@@ -105,7 +107,16 @@ impl SpaceMonitor {
             lowest.min(available_bytes.saturating_sub(reserve_bytes))
         });
         let (is_space_low, is_space_exhausted) = (is_below(1, was_low), is_below(8, was_exhausted));
-        *usage = DiskUsage { used_bytes, free_bytes, headroom_bytes, is_space_low, is_space_exhausted };
+        let has_spare_space =
+            limits.into_iter().all(|(available_bytes, reserve_bytes)| available_bytes / 2 >= reserve_bytes);
+        *usage = DiskUsage {
+            used_bytes,
+            free_bytes,
+            headroom_bytes,
+            has_spare_space,
+            is_space_low,
+            is_space_exhausted,
+        };
         if is_space_low != was_low {
             tracing::warn!(is_space_low, used_bytes, max_disk_bytes, free_bytes, "low-space signal changed");
             // Called under the lock, so that changes are reported in order.

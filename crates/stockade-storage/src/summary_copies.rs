@@ -3,20 +3,31 @@
 //! Rationale: the proof of a block can need every later summary of its epoch, and no peer can repair a block that only
 //! an archive still has. One damaged record must not make the earlier blocks unprovable.
 //! Invariant: a copy is used only if it has the digest that the next summary states. The file therefore needs no
-//! checksum and no sync, and a failed read or write only loses a copy, which the scrub writes again.
+//! checksum and no sync, and a failed read or write only loses a copy, which the scrub writes again. Only the
+//! summaries of missing and damaged records are synced.
 //! Memory: none.
 
-use std::{fs::File, ops::RangeInclusive, os::unix::fs::FileExt};
+use std::{
+    fs::File,
+    ops::RangeInclusive,
+    os::unix::fs::FileExt,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use stockade_types::{DeliverySummary, encode};
 
-use crate::disk::{self, Disk};
+use crate::{
+    disk::{self, Disk},
+    proof_reader::MAX_UNREADABLE_PROOF_BLOCKS,
+};
 
 pub const ENTRY_BYTES: u64 = 124;
 
 pub struct SummaryCopies {
     /// `None` if the file cannot be opened.
     file: Option<File>,
+    /// Whether a summary without an intact record is not yet synced.
+    needs_sync: AtomicBool,
 }
 
 impl SummaryCopies {
@@ -28,7 +39,7 @@ impl SummaryCopies {
             let result = disk::open_or_create(&path);
             result.inspect_err(|error| tracing::warn!(%error, "block summaries get no second copy")).ok()
         };
-        Self { file }
+        Self { file, needs_sync: AtomicBool::new(false) }
     }
 
     pub fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
@@ -46,6 +57,20 @@ impl SummaryCopies {
         }
     }
 
+    /// Writes a summary that no scrub could write again, because its record is missing or damaged.
+    pub fn write_sole_summary(&self, summary: &DeliverySummary) {
+        self.write_summary(summary);
+        self.needs_sync.store(true, Ordering::Relaxed);
+    }
+
+    pub fn sync_sole_summaries(&self) {
+        if self.needs_sync.swap(false, Ordering::Relaxed)
+            && let Some(Err(error)) = self.file.as_ref().map(File::sync_data)
+        {
+            tracing::warn!(%error, "cannot sync the copies of the block summaries");
+        }
+    }
+
     /// Writes `summary` unless its copy is intact.
     pub fn restore_summary(&self, summary: &DeliverySummary) {
         if self.read_unverified_summary(summary.height).as_ref() != Some(summary) {
@@ -54,7 +79,7 @@ impl SummaryCopies {
     }
 
     /// Takes from `source` the summaries of `heights` that this file lacks, or of which only `source` has the one that the
-    /// next summary states.
+    /// next summary states. It also takes the run of summaries directly below `heights`, which can cross a gap.
     pub fn copy_missing_summaries(&self, source: &Self, heights: RangeInclusive<u64>) {
         let is_better = |summary: &DeliverySummary| {
             self.read_unverified_summary(summary.height).is_none_or(|stored| {
@@ -63,13 +88,13 @@ impl SummaryCopies {
                         .is_some_and(|child| child.previous == summary.compute_digest())
             })
         };
-        (heights.rev().filter_map(|height| source.read_unverified_summary(height)))
+        let read_summary = |height| source.read_unverified_summary(height);
+        let lower_summaries =
+            (1..*heights.start()).rev().take(MAX_UNREADABLE_PROOF_BLOCKS).map_while(read_summary);
+        (heights.rev().filter_map(read_summary).chain(lower_summaries))
             .filter(is_better)
-            .for_each(|summary| self.write_summary(&summary));
-        // No scrub could write these copies again, because their records are damaged.
-        if let Some(Err(error)) = self.file.as_ref().map(File::sync_data) {
-            tracing::warn!(%error, "cannot sync the copies of the block summaries");
-        }
+            .for_each(|summary| self.write_sole_summary(&summary));
+        self.sync_sole_summaries();
     }
 
     pub fn discard_summaries_below(&self, height: u64) {

@@ -6,18 +6,19 @@
 //! Memory: [`MAX_QUEUED_BYTES`].
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, atomic::Ordering, mpsc},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
-use stockade_types::{Batch, Checkpoint, EpochProof, FinalBlock, LogRecord, SigningState};
+use stockade_types::{Batch, Checkpoint, EpochProof, FinalBlock, HistoryItem, LogRecord, SigningState};
 
 use crate::{
     Shared, StorageError, StorageEvent,
     active_segment::WRITE_BUFFER_BYTES,
     appender::Appender,
+    detached_proofs::estimate_proof_bytes,
     disk::AttachedFile,
     maintenance::{Maintenance, spawn_thread},
     page_cache::CacheWindow,
@@ -37,32 +38,42 @@ const COMMAND_BYTES: usize = 256;
 enum Command {
     Append(LogRecord),
     Sync { token: u64, signing_state: Option<SigningState> },
-    Repair { block: Arc<FinalBlock>, batches: Vec<Arc<Batch>> },
-    Prepend { block: Arc<FinalBlock>, batches: Vec<Arc<Batch>> },
+    Store(Vec<HistoryItem>),
+    Flush(Box<dyn FnOnce() + Send>),
     Prune { height: u64 },
     Install { checkpoint: Arc<Checkpoint>, epoch_proofs: Vec<Arc<EpochProof>>, first_index: u64 },
     Fail(StorageError),
 }
 
+pub(crate) fn estimate_block_bytes(block: &FinalBlock) -> usize {
+    let signatures =
+        block.certificate.as_ref().map_or(0, |certificate| size_of_val(&*certificate.signatures));
+    size_of_val(&*block.messages) + 2 * size_of_val(&*block.batches) + signatures
+}
+
+fn estimate_item_bytes(item: &HistoryItem) -> usize {
+    size_of_val(item)
+        + match item {
+            HistoryItem::Summary(_) => 0,
+            HistoryItem::Record(block) => estimate_block_bytes(block),
+            HistoryItem::Certificate(certificate) => size_of_val(&*certificate.signatures),
+            HistoryItem::Batch { batch, .. } => batch.encoding.len(),
+            HistoryItem::Proof(proof) => estimate_proof_bytes(proof),
+        }
+}
+
 impl Command {
     fn estimate_bytes(&self) -> usize {
-        let estimate_block = |block: &FinalBlock| {
-            let signatures =
-                block.certificate.as_ref().map_or(0, |certificate| size_of_val(&*certificate.signatures));
-            size_of_val(&*block.messages) + 2 * size_of_val(&*block.batches) + signatures
-        };
         COMMAND_BYTES
             + match self {
                 Self::Append(LogRecord::Batch(batch)) => batch.encoding.len(),
                 Self::Append(LogRecord::Proposal(proposal)) => size_of_val(&*proposal.header.cut),
-                Self::Append(LogRecord::Final(block)) => estimate_block(block),
+                Self::Append(LogRecord::Final(block)) => estimate_block_bytes(block),
                 Self::Append(LogRecord::Checkpoint(checkpoint)) | Self::Install { checkpoint, .. } => {
                     checkpoint.state.len()
                 }
-                Self::Repair { block, batches } | Self::Prepend { block, batches } => {
-                    estimate_block(block) + batches.iter().map(|batch| batch.encoding.len()).sum::<usize>()
-                }
-                Self::Sync { .. } | Self::Prune { .. } | Self::Fail(_) => 0,
+                Self::Store(items) => items.iter().map(estimate_item_bytes).sum(),
+                Self::Sync { .. } | Self::Flush(_) | Self::Prune { .. } | Self::Fail(_) => 0,
             }
     }
 }
@@ -165,27 +176,52 @@ impl Writer {
         self.queue.state.lock().queued_bytes
     }
 
-    /// Replaces a damaged block with a copy that the caller has verified. `batches` holds all of its batches.
-    /// The height then leaves [`crate::Reader::get_damaged_heights`].
-    pub fn repair_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
-        self.queue.push_command(Command::Repair { block, batches });
+    /// Merges verified `items` with the intact local items. They may belong to any heights up to the stored one, whether
+    /// missing, damaged or intact, and may arrive in any order in which a record precedes its batches and its certificate.
+    ///
+    /// A complete block becomes readable without delay. One that lacks a batch becomes readable within a second, and is
+    /// listed as damaged. At 1,024 gaps, a record is ignored unless it extends a held range.
+    pub fn store_items(&self, items: Vec<HistoryItem>) {
+        self.queue.push_command(Command::Store(items));
     }
 
-    /// Stores the verified block directly below the first height, or a confirmed block in place of the newest
-    /// unconfirmed one, and ignores any other. `batches` is parallel to `block.batches`.
-    /// [`crate::Reader::get_first_height`] decreases once the block is durable.
+    /// Calls `on_stored` on the writer's thread once all earlier commands are durable and readable. It must not block, and
+    /// is dropped without a call after a failure.
+    pub fn notify_when_stored(&self, on_stored: impl FnOnce() + Send + 'static) {
+        self.queue.push_command(Command::Flush(Box::new(on_stored)));
+    }
+
+    /// Blocks until all earlier commands are durable and readable. Returns `false` after [`StorageEvent::Failed`].
+    pub fn flush_items(&self) -> bool {
+        let (sender, receiver) = mpsc::channel();
+        self.notify_when_stored(move || _ = sender.send(()));
+        receiver.recv().is_ok()
+    }
+
+    /// Stores `block` and `batches` with [`Self::store_items`], without waiting for further batches.
+    pub fn repair_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
+        let is_complete = batches.len() == block.batches.len();
+        self.store_items(HistoryItem::list_block_items(block, batches));
+        if !is_complete {
+            self.notify_when_stored(|| {});
+        }
+    }
+
+    /// Equals [`Self::repair_block`].
     pub fn prepend_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
-        self.queue.push_command(Command::Prepend { block, batches });
+        self.repair_block(block, batches);
     }
 
     /// Deletes the segments that only blocks below `height` need. The newest block, the newest checkpoint's replay
-    /// range, unordered batches and the epoch proofs are kept. Nothing changes unless a whole segment is freed.
+    /// range, unordered batches and the epoch proofs are kept. Nothing changes unless a whole segment is freed. After a
+    /// restore, the blocks below its gap can be pruned at once.
     pub fn prune_below(&self, height: u64) {
         self.queue.push_command(Command::Prune { height });
     }
 
     /// Continues the log from a verified snapshot. If `checkpoint.replay_from_height` is beyond the next height,
-    /// the stored blocks are deleted and the log restarts at that height, whose first message has `first_index`.
+    /// the log continues at that height, whose first message has `first_index`. The skipped heights become a gap, and the
+    /// stored blocks stay readable.
     /// The caller then appends the blocks from that height on; a start uses the checkpoint once they reach it.
     pub fn install_checkpoint(
         &self,
@@ -210,11 +246,11 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
     let mut commands = Vec::new();
     let mut space_check_position = appender.get_written_position() + SPACE_CHECK_BYTES;
     let mut cache_window = CacheWindow::new(appender.get_written_position());
-    let mut sync_deadline = None;
+    let (mut sync_deadline, mut flush_deadline): (Option<Instant>, _) = (None, None);
     loop {
         let mut state = queue.state.lock();
         let is_idle = |state: &mut QueueState| !state.is_due && !state.is_closed;
-        match sync_deadline {
+        match sync_deadline.into_iter().chain(flush_deadline).min() {
             Some(deadline) => _ = queue.commands_due.wait_while_until(&mut state, is_idle, deadline),
             None => queue.commands_due.wait_while(&mut state, is_idle),
         }
@@ -237,8 +273,14 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
                     (shared.on_event)(StorageEvent::Synced { token });
                     appender.zero_fill_ahead()?;
                 }
-                Command::Repair { block, batches } => appender.repair_block(block, &batches)?,
-                Command::Prepend { block, batches } => appender.prepend_block(block, &batches)?,
+                Command::Store(items) => {
+                    flush_deadline.get_or_insert_with(|| Instant::now() + MAX_UNSYNCED_DURATION);
+                    items.into_iter().try_for_each(|item| appender.store_item(item))?
+                }
+                Command::Flush(on_stored) => {
+                    appender.flush_items()?;
+                    on_stored();
+                }
                 Command::Prune { height } => {
                     appender.prune_below(height, shared.space.get_usage().is_space_low)?
                 }
@@ -251,7 +293,12 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
         appender.publish_blocks()?;
         appender.earlier_log.publish_blocks()?;
         if is_closed {
-            return appender.sync_records(None);
+            appender.flush_items()?;
+            shared.blocks.findings.save_changes();
+            return Ok(());
+        }
+        if flush_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
+            appender.flush_items()?;
         }
         if sync_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
             appender.sync_records(None)?;

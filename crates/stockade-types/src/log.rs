@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Batch, BatchKind, BlockHeader, BlockRef, Certificate, DeliverySummary, Digest, Epoch, EpochProof, LaneId,
-    LaneTip, MerkleTree, PrepareCertificate, Proposal, Record, ReplicaId,
+    Batch, BatchKind, BlockHeader, BlockProof, BlockRef, Certificate, DeliverySummary, Digest, Epoch,
+    EpochProof, LaneId, LaneTip, MerkleTree, PrepareCertificate, Proposal, Record, ReplicaId,
 };
 
 /// Covers every statement that the replica has signed. It is synced before the statement is sent.
@@ -154,6 +154,33 @@ pub enum LogRecord {
     Final(Arc<FinalBlock>),
     /// Appended directly after the final block of its height.
     Checkpoint(Arc<Checkpoint>),
+}
+
+/// A verified part of the history, which storage merges with the intact parts that it has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HistoryItem {
+    /// Makes the blocks below it provable while its own record is missing or damaged.
+    Summary(DeliverySummary),
+    /// A confirmed record replaces an unconfirmed one, and never the reverse.
+    Record(Arc<FinalBlock>),
+    /// Ignored unless the record of its block is stored.
+    Certificate(Arc<Certificate>),
+    /// Ignored unless the stored record at `height` lists the batch.
+    Batch { height: u64, batch: Arc<Batch> },
+    /// Proves stored blocks by a certified block that need not be stored, and may be above the head.
+    Proof(Arc<BlockProof>),
+}
+
+impl HistoryItem {
+    /// Returns the record of `block`, followed by `batches`.
+    pub fn list_block_items(
+        block: Arc<FinalBlock>,
+        batches: impl IntoIterator<Item = Arc<Batch>>,
+    ) -> Vec<Self> {
+        let height = block.header.height;
+        let batches = batches.into_iter().map(|batch| Self::Batch { height, batch });
+        std::iter::once(Self::Record(block)).chain(batches).collect()
+    }
 }
 
 /// What storage hands to a starting replica, besides the final blocks to replay.

@@ -10,11 +10,11 @@ use stockade_types::{
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
     IdLookup, ReadError, StorageConfig,
-    block_store::{BlockStore, MAX_DAMAGED_HEIGHTS},
+    block_store::BlockStore,
     commit::{COMMIT_AREA_BYTES, COMPLETION_MARKER},
     disk::{Disk, PAGE_BYTES, SECTOR_BYTES},
-    maintenance::{SCRUB_PAUSE, Scrub},
     recovery::recover_log,
+    scrub::Scrub,
 };
 
 #[test]
@@ -242,7 +242,8 @@ fn keeps_the_intact_later_blocks_if_it_is_killed_while_it_catches_up() {
 #[test]
 fn lists_damage_in_old_history_by_scrubbing_and_never_reports_its_messages_absent() {
     let (history, directory) = (History::generate(2, 43), create_directory());
-    let config = StorageConfig { scrub_bytes_per_s: 8 << 20, ..create_config(directory.path(), &history) };
+    let config =
+        StorageConfig { scrub_bytes_per_s: Some(8 << 20), ..create_config(directory.path(), &history) };
     drop(Fixture::create_filled(&config, &history));
     let mut heights = (5..).filter(|&height| !history.get_block(height).messages.is_empty());
     let (block_height, batch_height) = (heights.next().unwrap(), heights.nth(3).unwrap());
@@ -266,43 +267,6 @@ fn lists_damage_in_old_history_by_scrubbing_and_never_reports_its_messages_absen
 }
 
 #[test]
-fn scrub_lists_the_damage_beyond_a_full_list_once_that_is_repaired() {
-    let (listed_heights, damaged_height) = (1..=MAX_DAMAGED_HEIGHTS as u64, MAX_DAMAGED_HEIGHTS as u64 + 1);
-    let (history, directory) = (History::generate(2, damaged_height + 30), create_directory());
-    let config = create_config(directory.path(), &history);
-    drop(Fixture::create_filled(&config, &history));
-    damage_pattern(directory.path(), &encode(&history.get_block(damaged_height).block.summary));
-    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
-    recover_log(&blocks, &config).unwrap();
-    let mut scrub = Scrub::new(&blocks);
-    listed_heights.clone().for_each(|height| _ = blocks.report_damage(height));
-    scrub.verify_next_blocks(&blocks, 1 << 30, &|| false);
-    listed_heights.for_each(|height| blocks.clear_damage(height));
-    scrub.verify_next_blocks(&blocks, 1 << 30, &|| false);
-    assert_eq!(blocks.get_damaged_heights(), [damaged_height]);
-}
-
-#[test]
-fn scrub_lists_recent_damage_although_a_full_list_is_never_repaired() {
-    let history = History::generate(2, MAX_DAMAGED_HEIGHTS as u64 + 60);
-    let directory = create_directory();
-    let config = create_config(directory.path(), &history);
-    drop(Fixture::create_filled(&config, &history));
-    let record_height = MAX_DAMAGED_HEIGHTS as u64 + 1;
-    let batch_height =
-        (record_height + 1..).find(|&height| !history.get_block(height).batches.is_empty()).unwrap();
-    damage_pattern(directory.path(), &encode(&history.get_block(record_height).block.summary));
-    damage_pattern(directory.path(), &history.get_block(batch_height).batches[0].encoding);
-    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
-    recover_log(&blocks, &config).unwrap();
-    let mut scrub = Scrub::new(&blocks);
-    (1..record_height).for_each(|height| _ = blocks.report_damage(height));
-    scrub.last_read_time -= 2 * SCRUB_PAUSE;
-    scrub.verify_next_blocks(&blocks, 1 << 30, &|| false);
-    assert_eq!(blocks.get_damaged_heights(), (3..=record_height).chain([batch_height]).collect::<Vec<_>>());
-}
-
-#[test]
 fn keeps_running_if_the_segment_of_the_first_retained_block_is_deleted() {
     let (history, directory) = (History::generate(1, 120), create_directory());
     let config = create_config(directory.path(), &history);
@@ -312,7 +276,7 @@ fn keeps_running_if_the_segment_of_the_first_retained_block_is_deleted() {
     fs::remove_file(blocks.segments.get_path(blocks.segments.find_segment(50).unwrap())).unwrap();
     appender.prune_below(50, false).unwrap();
     appender.prune_below(110, false).unwrap();
-    assert_eq!(blocks.get_extent().first_height, 110);
+    assert_eq!(blocks.get_extent().get_head_start().height, 110);
 }
 
 #[test]

@@ -95,7 +95,13 @@ fn prunes_prepended_blocks_without_the_main_log() {
     drop(fixture);
 
     let fixture = restore_snapshot(&config, &history, 100);
-    assert_eq!((fixture.reader.get_first_height(), count_segments()), (101, 0));
+    assert_eq!(
+        (fixture.reader.get_first_height(), fixture.reader.get_held_ranges()),
+        (101, (20..=80).into())
+    );
+    fixture.writer.prune_below(101);
+    fixture.sync_state(None).unwrap();
+    assert_eq!((fixture.reader.get_lowest_height(), count_segments()), (101, 0));
     prepend_blocks(&fixture, &history, 90).unwrap();
     fixture.catch_up(&history);
     fixture.writer.prune_below(180);
@@ -168,7 +174,7 @@ fn keeps_records_unconfirmed_across_restarts_and_repairs_until_they_are_replaced
         let first = history.get_block(first_height);
         let expected = (first_height, unconfirmed_count, Some(first.block.summary.previous));
         wait_until("the blocks are stored", || fixture.reader.get_log_start() == expected);
-        fixture.writer.repair_block(first.block.clone(), first.batches.clone());
+        fixture.writer.repair_block(first.block.to_unconfirmed().into(), first.batches.clone());
         drop(fixture);
         fixture = Fixture::open(&config).unwrap();
         assert_eq!(fixture.reader.get_log_start(), expected);
@@ -218,7 +224,8 @@ fn calls_a_recent_message_absent_although_an_earlier_block_is_not_indexed() {
 #[test]
 fn unconfirmed_repair_replaces_only_a_damaged_record_and_stays_listed_until_it_is_confirmed() {
     let (history, directory) = (History::generate(3, 120), create_directory());
-    let config = StorageConfig { scrub_bytes_per_s: 64 << 20, ..create_config(directory.path(), &history) };
+    let config =
+        StorageConfig { scrub_bytes_per_s: Some(64 << 20), ..create_config(directory.path(), &history) };
     prepend_blocks(&restore_snapshot(&config, &history, SNAPSHOT_HEIGHT), &history, 1).unwrap();
     let (intact, damaged) = (history.get_block(50), history.get_block(60));
     damage_pattern(directory.path(), &stockade_types::encode(&damaged.block.summary));

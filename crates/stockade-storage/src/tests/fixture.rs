@@ -23,7 +23,7 @@ pub fn create_directory() -> TempDir {
 pub fn create_config(directory: &Path, history: &History) -> StorageConfig {
     let (group_id, public_key) = (history.group.membership.group_id, history.group.keys[0].get_public_key());
     let defaults = StorageConfig::new(directory, group_id, public_key);
-    StorageConfig { segment_bytes: 96 << 10, reserve_bytes: 0, scrub_bytes_per_s: 0, ..defaults }
+    StorageConfig { segment_bytes: 96 << 10, reserve_bytes: 0, scrub_bytes_per_s: Some(0), ..defaults }
 }
 
 /// Returns a state that identifies `record_count`. One in four is as large as that of 128 members.

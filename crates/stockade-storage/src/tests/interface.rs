@@ -44,8 +44,8 @@ fn refuses_a_locked_foreign_or_newer_directory() {
 
     let identity_path = directory.path().join("identity");
     let identity = fs::read(&identity_path).unwrap();
-    fs::write(&identity_path, encode_identity(3, &config, 0)).unwrap();
-    assert!(get_open_error(&config).contains("has format version 3"));
+    fs::write(&identity_path, encode_identity(4, &config, 0)).unwrap();
+    assert!(get_open_error(&config).contains("has format version 4"));
     fs::remove_file(&identity_path).unwrap();
     assert!(initialize(&config).unwrap_err().to_string().contains("identity is missing"));
     assert_eq!(Fixture::open(&config).unwrap().recovered.signing_state, None);
@@ -156,6 +156,6 @@ fn opens_a_directory_of_version_1_and_raises_its_version() {
     fs::write(&identity_path, encode_identity(1, &config, 7)).unwrap();
     assert!(needs_conversion(&config));
     Fixture::open(&config).unwrap().check_all_reads(&history);
-    assert!(fs::read(&identity_path).unwrap() == encode_identity(2, &config, 7));
+    assert!(fs::read(&identity_path).unwrap() == encode_identity(3, &config, 7));
     assert!(!needs_conversion(&config));
 }

@@ -11,6 +11,7 @@ mod history;
 mod interface;
 mod read_errors;
 mod retention;
+mod scrub;
 
 use std::{
     io,

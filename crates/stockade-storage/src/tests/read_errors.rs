@@ -121,7 +121,7 @@ fn postpones_pruning_while_the_read_of_an_unordered_batch_fails() {
     let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
     let (_, _, mut appender) = recover_log(&blocks, &config).unwrap();
     run_with_failing_reads(move |path, _| path == segment_path, || appender.prune_below(110, false)).unwrap();
-    assert_eq!(blocks.get_extent().first_height, 1);
+    assert_eq!(blocks.get_extent().get_head_start().height, 1);
     appender.prune_below(110, false).unwrap();
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!(fixture.reader.get_first_height(), 110);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stockade_types::{Checkpoint, LogRecord};
+use stockade_types::{Checkpoint, HeightRanges, LogRecord};
 
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
@@ -129,12 +129,13 @@ fn starts_from_an_installed_checkpoint_without_earlier_blocks() {
 }
 
 #[test]
-fn starts_from_height_zero_if_the_replay_range_of_an_installed_checkpoint_is_incomplete() {
+fn starts_below_the_gap_if_the_replay_range_of_an_installed_checkpoint_is_incomplete() {
     let (history, directory) = (History::generate(1, 60), create_directory());
     let config = create_config(directory.path(), &history);
     install_checkpoint(&config, &history, 36, 38);
     let fixture = Fixture::open(&config).unwrap();
-    assert_eq!((fixture.reader.get_final_height(), fixture.reader.get_first_height()), (0, 1));
+    assert_eq!((fixture.reader.get_final_height(), fixture.reader.get_first_height()), (5, 1));
+    assert_eq!(fixture.reader.get_held_ranges(), HeightRanges::from_iter([1..=5, 36..=38]));
     assert_eq!(fixture.recovered.signing_state, Some(create_state(2)));
     fixture.check_replay(&history);
     fixture.catch_up(&history);
@@ -204,7 +205,7 @@ fn start_without_a_checkpoint(config: &StorageConfig, history: &History) -> Fixt
 
 #[test]
 fn restores_the_first_height_unless_a_replay_from_height_zero_has_reached_it() {
-    for (replayed_height, expected_first_height) in [(1, 112), (110, 112), (111, 1)] {
+    for (replayed_height, first_heights) in [(1, [112, 62, 12]), (110, [112, 1, 1]), (111, [1, 1, 1])] {
         let (history, directory) = (History::generate(2, 123), create_directory());
         let config = create_config(directory.path(), &history);
         let (fixture, repaired) = (start_without_a_checkpoint(&config, &history), history.get_block(118));
@@ -215,8 +216,7 @@ fn restores_the_first_height_unless_a_replay_from_height_zero_has_reached_it() {
         }
         drop(fixture);
         // Each start prepends 50 blocks.
-        for first_height in [0, 50, 100].map(|count| u64::saturating_sub(expected_first_height, count).max(1))
-        {
+        for first_height in first_heights {
             let fixture = Fixture::open(&config).unwrap();
             assert_eq!(
                 (fixture.reader.get_first_height(), fixture.reader.get_final_height()),

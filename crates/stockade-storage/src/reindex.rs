@@ -1,0 +1,149 @@
+//! Rebuilds entries of the height index from the segments.
+//!
+//! Invariant: the newest intact record of a height wins. A height's first record is in the segment that the names and
+//! manifests select, and any later one is in a segment that [`Rewrites`] lists. No record in the earlier log is newer than
+//! an unpruned record of the same height in the main log.
+//! Memory: twice [`MAX_REWRITE_SEGMENTS`] entries.
+
+use std::{
+    collections::BTreeMap,
+    ops::{ControlFlow, RangeInclusive},
+    time::{Duration, Instant},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    StorageError,
+    block_store::{BlockStore, StoredBlock},
+    earlier_log::{self, EarlierManifest, FIRST_EARLIER_POSITION},
+    height_index::HeightEntry,
+    record::RecordKind,
+    segments::Segment,
+};
+
+/// Minimum time between two scans of one segment to rebuild index entries.
+const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
+/// Per log. Beyond it the oldest segment is forgotten, and a lost index entry then reverts its block to the first record.
+const MAX_REWRITE_SEGMENTS: usize = 1024;
+
+/// The lowest and the highest height of the records that are out of sequence, by the base position of their segment.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Rewrites(BTreeMap<u64, (u64, u64)>);
+
+impl Rewrites {
+    pub fn add_record(&mut self, segment_base: u64, height: u64) {
+        let (lowest, highest) = self.0.entry(segment_base).or_insert((height, height));
+        (*lowest, *highest) = (height.min(*lowest), height.max(*highest));
+        if self.0.len() > MAX_REWRITE_SEGMENTS {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn remove_heights_below(&mut self, height: u64) {
+        self.0.retain(|_, (_, highest)| *highest >= height);
+    }
+
+    pub fn overlaps_heights(&self, segment: Segment, heights: &RangeInclusive<u64>) -> bool {
+        (self.0.get(&segment.base))
+            .is_some_and(|(lowest, highest)| lowest <= heights.end() && highest >= heights.start())
+    }
+}
+
+impl BlockStore {
+    /// Rewrites the invalid index entries of the segments that can hold `height`.
+    pub fn rebuild_entries(&self, height: u64) {
+        let mut rebuild_times = self.rebuild_times.lock();
+        rebuild_times.retain(|_, time| time.elapsed() < REBUILD_INTERVAL);
+        let get_age = |entry: HeightEntry| (entry.location.position < FIRST_EARLIER_POSITION, entry.location);
+        let mut heights = height..=height;
+        let mut index_once = |segment: Segment, heights: &mut RangeInclusive<u64>| {
+            if rebuild_times.contains_key(&segment.base) {
+                return;
+            }
+            rebuild_times.insert(segment.base, Instant::now());
+            let add_height = |stored: &StoredBlock| {
+                let height = stored.block.header.height;
+                *heights = height.min(*heights.start())..=height.max(*heights.end());
+            };
+            let is_older = |stored, entry| get_age(stored) < get_age(entry);
+            if let Err(error) = self.index_segment(segment, is_older, add_height) {
+                tracing::warn!(%error, height, "cannot rebuild the height index");
+            }
+        };
+        for segment in
+            self.find_earlier_segments(height).into_iter().chain(self.segments.find_segment(height))
+        {
+            index_once(segment, &mut heights);
+        }
+        // Every entry that was just restored can name a superseded record.
+        for segments in [&self.earlier_segments, &self.segments] {
+            let rewrites = segments.rewrites.lock().clone();
+            for segment in segments.list_segments() {
+                if rewrites.overlaps_heights(segment, &heights) {
+                    index_once(segment, &mut heights);
+                }
+            }
+        }
+    }
+
+    /// Returns the segments of the earlier log that can have the first record of `height`.
+    fn find_earlier_segments(&self, height: u64) -> Vec<Segment> {
+        let mut candidates = Vec::new();
+        let segments = self.earlier_segments.list_segments().into_iter().rev();
+        for segment in segments.filter(|segment| segment.previous_height > height) {
+            match earlier_log::read_manifest(self, segment) {
+                Ok(EarlierManifest::Current { gaps, .. }) if !gaps.contains_height(height) => {}
+                Ok(EarlierManifest::Damaged) | Err(_) => candidates.push(segment),
+                Ok(_) => {
+                    candidates.push(segment);
+                    break;
+                }
+            }
+        }
+        candidates
+    }
+
+    /// Returns the height below which the main log was last pruned, and the position at which that happened. A record
+    /// below both is older than the earlier log, and its batches may be deleted. Without an earlier log, both are 0.
+    pub fn find_pruning_boundary(&self) -> (u64, u64) {
+        if self.earlier_segments.list_segments().is_empty() {
+            return (0, 0);
+        }
+        let segments = self.segments.list_segments();
+        let read_first_height =
+            |segment: &Segment| Some(self.segments.read_manifest(*segment).ok()??.first_height);
+        let first_height = segments.iter().rev().find_map(read_first_height).unwrap_or(0);
+        // Pruning starts a new segment, whose manifest has the new first height.
+        let index = segments.partition_point(|segment| {
+            read_first_height(segment).unwrap_or(segment.previous_height.saturating_add(1)) < first_height
+        });
+        (first_height, segments.get(index).map_or(0, |segment| segment.base))
+    }
+
+    /// Visits each unpruned block in `segment` and writes its index entry, unless `should_replace`, given the stored
+    /// entry and the new one, keeps a valid stored entry.
+    pub fn index_segment(
+        &self,
+        segment: Segment,
+        should_replace: impl Fn(HeightEntry, HeightEntry) -> bool,
+        mut visit: impl FnMut(&StoredBlock),
+    ) -> Result<(), StorageError> {
+        let mut result = Ok(());
+        let (first_height, pruning_position) = self.find_pruning_boundary();
+        self.select_segments(segment.base).scan_segment(segment, |location, kind, body| {
+            if kind == RecordKind::Final
+                && let Ok(stored) = borsh::from_slice::<StoredBlock>(body)
+                && (stored.block.header.height >= first_height || location.position >= pruning_position)
+            {
+                self.summaries.restore_summary(&stored.block.summary);
+                let (height, entry) = (stored.block.header.height, HeightEntry::new(&stored.block, location));
+                result =
+                    self.heights.restore_entry(height, entry, |old_entry| should_replace(old_entry, entry));
+                visit(&stored);
+            }
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result
+    }
+}
