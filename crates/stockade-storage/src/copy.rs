@@ -23,6 +23,7 @@ use crate::{
     disk::{self, AttachedFile, Disk, IDENTITY_FILE, LOG_DIRECTORY, PAGE_BYTES, SECTOR_BYTES},
     earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     error::IoContext,
+    findings::Findings,
     height_index::{HeightEntry, HeightIndex},
     id_index::IdIndex,
     recovery::recover_log,
@@ -114,7 +115,7 @@ fn copy_directory(
     target: &StorageConfig,
     allows_bad_sectors: bool,
 ) -> Result<CopyReport, StorageError> {
-    let source = Disk::open_read_only(source_directory, target.group_id)?;
+    let source = Arc::new(Disk::open_read_only(source_directory, target.group_id)?);
     let _lock = disk::lock_directory(&target.directory)?;
     clear_empty_log(target)?;
     let (mut earlier_failures, mut main_failures) = (ReadFailures::default(), ReadFailures::default());
@@ -137,8 +138,11 @@ fn copy_directory(
             blocks.index_segment(segment, |_, _| true, update_findings)?;
         }
     }
+    for height in Findings::open(source.clone()).get_damaged_ranges().iter_ranges().flatten() {
+        blocks.findings.set_damaged(height, true);
+    }
     recover_log(&blocks, target)?;
-    if copy_entries_of_damaged_records(source_directory, target.group_id, &blocks)? {
+    if copy_entries_of_damaged_records(&source, &blocks)? {
         recover_log(&blocks, target)?;
     }
     // Nothing would reveal a lost block after the last record of either log.
@@ -168,14 +172,8 @@ fn copy_directory(
 
 /// Copies the index entries that name damaged records at the ends of the gaps of `copy`, so that a lost record of the
 /// earlier log is damage, as it is in the source. Returns whether there was one.
-fn copy_entries_of_damaged_records(
-    source_directory: &Path,
-    group_id: Digest,
-    copy: &BlockStore,
-) -> Result<bool, StorageError> {
-    let Ok(source) = HeightIndex::open(Arc::new(Disk::open_read_only(source_directory, group_id)?)) else {
-        return Ok(false);
-    };
+fn copy_entries_of_damaged_records(source: &Arc<Disk>, copy: &BlockStore) -> Result<bool, StorageError> {
+    let Ok(source) = HeightIndex::open(source.clone()) else { return Ok(false) };
     let is_copied = |entry: &HeightEntry| copy.earlier_segments.contains_position(entry.location.position);
     let entries = source.read_entries_at_gap_ends(&copy.get_extent().gaps, u64::MAX, is_copied);
     entries.iter().try_for_each(|&(height, entry)| copy.heights.write_entry(height, entry))?;

@@ -65,7 +65,9 @@ impl Appender {
         self.write_pending_blocks()?;
         self.blocks.summaries.sync_sole_summaries();
         self.earlier_log.publish_blocks()?;
-        self.sync_records(None)
+        self.sync_records(None)?;
+        self.blocks.findings.save_changes();
+        Ok(())
     }
 
     fn write_pending_blocks(&mut self) -> Result<(), StorageError> {

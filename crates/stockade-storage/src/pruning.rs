@@ -40,11 +40,15 @@ impl Appender {
         self.blocks.segments.delete_oldest_segments(segment_count)
     }
 
-    /// Returns the first held block from `height` on, unless its index entry is lost.
+    /// Returns the lowest start of a block from `height` on, up to the head's range, unless its index entry is lost.
     fn find_pruning_start(&self, height: u64) -> Option<RangeStart> {
-        let gap_end = self.blocks.get_extent().gaps.find_gap_end(height);
-        gap_end
-            .or_else(|| Some(RangeStart { height, index: self.blocks.read_entry(height).ok()?.first_index }))
+        let extent = self.blocks.get_extent();
+        let range_start = extent.gaps.find_range_start(height).min(extent.get_head_start());
+        if range_start.height >= height {
+            return Some(range_start);
+        }
+        (self.blocks.read_entry(height).ok().map(|entry| RangeStart { height, index: entry.first_index }))
+            .or(Some(extent.get_head_start()).filter(|start| start.height == height))
     }
 
     /// If that frees a segment of the main log, durably drops the heights below `start` from both logs. Returns the

@@ -293,9 +293,7 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
         appender.publish_blocks()?;
         appender.earlier_log.publish_blocks()?;
         if is_closed {
-            appender.flush_items()?;
-            shared.blocks.findings.save_changes();
-            return Ok(());
+            return appender.flush_items();
         }
         if flush_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
             appender.flush_items()?;

@@ -22,6 +22,10 @@ use crate::{
     initialize,
 };
 
+fn is_findings_file(path: &Path) -> bool {
+    path.with_extension("").ends_with("findings")
+}
+
 /// Tracks the synced content of a directory, and copies what a power loss would leave to `image_directory`.
 pub struct PowerLoss {
     rng: Rng,
@@ -35,18 +39,20 @@ pub struct PowerLoss {
 impl PowerLoss {
     /// Adds a fault hook that cuts the power at a random operation.
     pub fn schedule(directory: &Path, image_directory: &Path, rng: &mut Rng) -> Arc<Mutex<Self>> {
-        let read_content = |path: PathBuf| (path.with_extension(""), fs::read(path).unwrap());
+        let read_content = |path: PathBuf| Some((path.with_extension(""), fs::read(path).ok()?));
         let power_loss = Arc::new(Mutex::new(Self {
             rng: rng.fork(),
             directory: directory.to_owned(),
             image_directory: image_directory.to_owned(),
-            synced_content: list_paths(directory).into_iter().map(read_content).collect(),
+            synced_content: list_paths(directory).into_iter().filter_map(read_content).collect(),
             remaining_operation_count: rng.usize(1..60),
         }));
         let hook_state = power_loss.clone();
         add_fault_hook(directory, move |operation, path| {
             // The id index has its own thread, and its files are never relied on to be durable.
+            // So has the scrub, which replaces the findings atomically.
             let is_tracked = !path.parent().unwrap().ends_with("ids")
+                && !is_findings_file(path)
                 && matches!(operation, Operation::Write | Operation::Sync);
             if is_tracked { hook_state.lock().handle_operation(operation, path) } else { Ok(()) }
         });
@@ -81,7 +87,7 @@ impl PowerLoss {
             }
             synced.resize(content.len(), 0);
             for (sector, synced_sector) in content.chunks_mut(SECTOR_BYTES).zip(synced.chunks(SECTOR_BYTES)) {
-                if self.rng.f64() < loss_probability {
+                if self.rng.f64() < loss_probability && !is_findings_file(&path) {
                     sector.copy_from_slice(synced_sector);
                 }
             }
