@@ -22,10 +22,10 @@ pub(crate) fn list_block_records((block, batches): WholeBlock) -> impl Iterator<
 impl LockedDisk {
     pub fn open(config: &StorageConfig) -> Result<Self, RecoveryError> {
         let (sender, events) = mpsc::channel();
-        let mut needs_snapshot = false;
+        let mut snapshot_height = None;
         // As at the replica's start. A write would otherwise record a damaged, pruned log as starting at height 1.
         let read_snapshot = |heights: RangeInclusive<u64>| {
-            needs_snapshot = true;
+            snapshot_height = Some(*heights.start());
             let snapshots = verify_snapshots(&config.directory).map_err(io::Error::other)?.into_iter().rev();
             let newest =
                 snapshots.filter(|(height, _)| heights.contains(height)).find_map(|(_, snapshot)| snapshot);
@@ -42,6 +42,9 @@ impl LockedDisk {
         })
         .map_err(add_remedy)?;
         storage.writer.disable_retries();
+        // No checkpoint leads to the newest held range.
+        let needs_snapshot =
+            snapshot_height.is_some_and(|height| !storage.reader.get_held_ranges().contains_height(height));
         let has_bad_sector = match storage.reader.check_reads() {
             // An import refuses such a log, so `apply_plan` would fail after the member has signed.
             Err(error) if needs_snapshot || storage.reader.get_stored_height() == 0 => {

@@ -42,8 +42,14 @@ pub fn choose_replay_start(
         }
         result => result.add_context("read the snapshots in", &blocks.disk.directory)?,
     };
-    let Some(snapshot) = snapshot.filter(|snapshot| is_usable_state(blocks, manifest, snapshot.height))
-    else {
+    // Without an adjacent block, the snapshot gains nothing over fetching the lost blocks, and only it knows of them.
+    let has_adjacent_block =
+        |height: u64| (height..=height + 1).any(|height| is_replayable(blocks, manifest, height));
+    let is_usable = |snapshot: &Checkpoint| {
+        is_usable_state(blocks, manifest, snapshot.height)
+            && (needs_snapshot || has_adjacent_block(snapshot.height))
+    };
+    let Some(snapshot) = snapshot.filter(is_usable) else {
         return Ok((checkpoint, final_height));
     };
     let unusable_height =
