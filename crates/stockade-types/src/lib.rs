@@ -55,6 +55,7 @@ mod planted_bugs;
 mod proof;
 mod receipt;
 mod record;
+mod result_chain;
 pub mod testing;
 mod time;
 mod toml_file;
@@ -81,6 +82,9 @@ pub use planted_bugs::is_bug_planted;
 pub use proof::*;
 pub use receipt::*;
 pub use record::*;
+pub use result_chain::{
+    RESULT_WINDOW_BLOCKS, ResultChain, ResultHeads, compute_result_leaf, get_window_start,
+};
 pub use time::*;
 pub use toml_file::*;
 

@@ -1,0 +1,68 @@
+//! What a segment stores about one block: its entry, and the rows that locate and check its results.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{Digest, ResultChain, encode};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const FORMAT_VERSION: u16 = 1;
+/// A sector, so that writing an entry rewrites no other.
+pub const SLOT_BYTES: usize = 512;
+const COPY_BYTES: usize = SLOT_BYTES / 2;
+/// A result's end offset and its checksum.
+pub const ROW_BYTES: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// The state after this block.
+    pub chain: ResultChain,
+    pub epoch: u64,
+    /// Binds the results to one block of one history.
+    pub summary_digest: Digest,
+    pub result_count: u32,
+    pub root: Digest,
+    /// The body is the results, `content_bytes` in all, followed by a row for each.
+    pub body_offset: u64,
+    pub content_bytes: u64,
+    /// How many slots of the segment were durable when this one was written.
+    pub durable_count: u32,
+}
+
+impl Entry {
+    pub fn get_height(&self) -> u64 {
+        self.chain.height
+    }
+
+    pub fn get_first_index(&self) -> u64 {
+        self.chain.end_index.saturating_sub(self.result_count.into())
+    }
+
+    pub fn get_body_bytes(&self) -> u64 {
+        self.content_bytes.saturating_add(u64::from(self.result_count) * ROW_BYTES)
+    }
+
+    pub fn get_body_end(&self) -> u64 {
+        self.body_offset.saturating_add(self.get_body_bytes())
+    }
+
+    /// Returns two copies, each with a checksum that is keyed by the slot's `address`.
+    pub fn encode_slot(&self, address: u64) -> Vec<u8> {
+        let mut content = encode(&(FORMAT_VERSION, self));
+        assert!(content.len() <= COPY_BYTES - 8, "an entry has {} bytes", content.len());
+        content.resize(COPY_BYTES - 8, 0);
+        [&xxh3_64_with_seed(&content, address).to_le_bytes()[..], &content].concat().repeat(2)
+    }
+
+    pub fn decode_slot(slot: &[u8], address: u64) -> Option<Self> {
+        slot.chunks(COPY_BYTES).find_map(|copy| {
+            let (checksum, mut content) = copy.split_first_chunk()?;
+            (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(content, address)).then_some(())?;
+            let (version, entry) = <(u16, Self)>::deserialize(&mut content).ok()?;
+            (version == FORMAT_VERSION).then_some(entry)
+        })
+    }
+}
+
+/// Binds the XXH3 `content_hash` of a result to its block and `position`, so that no other body can supply it.
+pub fn compute_row_checksum(root: Digest, position: u32, content_hash: u64) -> u64 {
+    content_hash ^ xxh3_64_with_seed(&root.0, position.into())
+}

@@ -1,0 +1,27 @@
+//! The results that a service has returned for the blocks of a log.
+//!
+//! A [`ResultRecorder`] stores or compares each applied block's results, and any thread reads them from the
+//! [`ResultStore`]. The crate's `README.md` specifies the format.
+//!
+//! Invariant: a read returns a result only once it is durable, and never returns two results for one message of a log.
+//! Memory: a few words per segment, and the bound of [`ResultBuffer`].
+
+mod buffer;
+mod copy;
+mod entry;
+mod files;
+mod recorder;
+mod segment;
+mod store;
+#[cfg(test)]
+mod tests;
+
+pub use buffer::ResultBuffer;
+pub use copy::{ResultCopyReport, copy_results};
+pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
+pub use store::{ResultLookup, ResultStore};
+
+/// Below the data directory. It exists only if a service has returned results.
+pub const RESULT_DIRECTORY: &str = "results";
+/// A longer result is stored with one byte more, which shows that it exceeded the limit.
+pub const MAX_RESULT_BYTES: usize = 64 << 10;

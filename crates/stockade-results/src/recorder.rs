@@ -1,0 +1,159 @@
+//! Decides what the results of an applied block do to the store.
+//!
+//! Invariant: the results of a block are stored at most once. A later execution of that block is only compared with
+//! them, and rewrites their bytes only if it has the same root and they are damaged.
+
+use std::{io, sync::Arc};
+
+use stockade_types::{DeliverySummary, ResultChain, ResultHeads};
+
+use crate::{ResultBuffer, ResultStore, entry::Entry};
+
+/// A power loss takes only results of this many newest applied blocks.
+pub const MAX_UNSYNCED_BLOCKS: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recording {
+    /// The results are stored, or equal to the stored ones, or belong to a gap or a withdrawn block.
+    Accepted,
+    /// The service gave no results, or not one per message, and none are stored.
+    NoResults,
+    /// The stored results of the block have another root.
+    Mismatch,
+}
+
+pub struct ResultRecorder {
+    store: Arc<ResultStore>,
+    /// After the last block that was recorded.
+    chain: ResultChain,
+    /// Of the oldest entry that was appended since the last sync that the recorder knows of.
+    unsynced_height: Option<u64>,
+}
+
+impl ResultRecorder {
+    pub fn new(store: Arc<ResultStore>) -> Self {
+        Self { store, chain: ResultChain::default(), unsynced_height: None }
+    }
+
+    /// Returns the height of the last recorded block.
+    pub fn get_height(&self) -> u64 {
+        self.chain.height
+    }
+
+    /// Returns the heads after that block.
+    pub fn get_heads(&self) -> ResultHeads {
+        self.chain.heads
+    }
+
+    /// Call it when the service's state no longer follows from the recorded blocks.
+    pub fn reset_chain(&mut self) {
+        self.chain = ResultChain::default();
+    }
+
+    /// Records any block of the log, in any order. `read_summary` returns the log's summary at a height, if it
+    /// is readable. A failed call can be repeated.
+    pub fn record_block(
+        &mut self,
+        (block, epoch): (&DeliverySummary, u64),
+        results: &ResultBuffer,
+        read_summary: impl Fn(u64) -> Option<DeliverySummary>,
+    ) -> io::Result<Recording> {
+        let previous = match self.chain.height + 1 == block.height {
+            true => self.chain,
+            false => self.load_chain(block.height - 1, &read_summary)?,
+        };
+        let (root, summary_digest) = (results.compute_root(), block.compute_digest());
+        let chain = previous.append_block(block, root);
+        let is_withdrawn = self.store.is_withdrawn(block.height);
+        let may_be_stored = block.message_count > 0 && block.height <= self.store.get_last_height();
+        let stored = if may_be_stored { self.store.find_last_entry(block.height)? } else { None };
+        match stored.filter(|(_, entry)| entry.summary_digest == summary_digest && !is_withdrawn) {
+            Some((_, entry)) if root != Some(entry.root) => {
+                self.reset_chain();
+                return Ok(Recording::Mismatch);
+            }
+            Some((segment, entry)) if !segment.has_intact_body(&entry) => {
+                results.write_body(entry.root, &segment.file, entry.body_offset)?;
+                segment.sync_data()?;
+                tracing::info!(height = block.height, "repaired the stored results of a block");
+            }
+            None if root.is_some() => self.delete_abandoned_results(block.height, epoch, read_summary)?,
+            _ => {}
+        }
+        if let Some(root) = root.filter(|_| block.height > self.store.get_last_height() && !is_withdrawn) {
+            let (result_count, content_bytes) = (block.message_count, results.get_content_bytes());
+            let (body_offset, durable_count) = (0, 0);
+            let entry = Entry {
+                chain,
+                epoch,
+                summary_digest,
+                result_count,
+                root,
+                body_offset,
+                content_bytes,
+                durable_count,
+            };
+            self.store.append_entry(entry, |file, offset| results.write_body(root, file, offset))?;
+            self.unsynced_height.get_or_insert(block.height);
+        }
+        self.limit_unsynced_blocks(block.height)?;
+        self.chain = chain;
+        Ok(if root.is_none() && block.message_count > 0 { Recording::NoResults } else { Recording::Accepted })
+    }
+
+    /// Returns the state after the newest stored block up to `height`, or the default if that is not of this log.
+    fn load_chain(
+        &self,
+        height: u64,
+        read_summary: impl Fn(u64) -> Option<DeliverySummary>,
+    ) -> io::Result<ResultChain> {
+        let entry = self.store.find_last_entry(height)?.map(|(_, entry)| entry).filter(|entry| {
+            !self.store.is_withdrawn(entry.get_height())
+                && read_summary(entry.get_height()).map(|block| block.compute_digest())
+                    == Some(entry.summary_digest)
+        });
+        Ok(entry.map(|entry| entry.chain).unwrap_or_default())
+    }
+
+    /// Deletes the newest entries from `height` on while they are certainly of another history, so that they do not
+    /// keep the block at `height`, of `epoch`, from being stored. Abandoned entries below a valid one are harmless.
+    fn delete_abandoned_results(
+        &self,
+        height: u64,
+        epoch: u64,
+        read_summary: impl Fn(u64) -> Option<DeliverySummary>,
+    ) -> io::Result<()> {
+        while self.store.get_last_height() >= height
+            && let Some((_, last)) = self.store.find_last_entry(u64::MAX)?
+        {
+            let is_contradicted = |block: DeliverySummary| block.compute_digest() != last.summary_digest;
+            // A recovery starts an epoch, whose number the abandoned history may have used too.
+            let first_height = if last.epoch < epoch {
+                height
+            } else if read_summary(last.get_height()).is_some_and(is_contradicted) {
+                last.get_height()
+            } else {
+                break;
+            };
+            tracing::warn!(first_height, "deleting the results of blocks that a recovery has abandoned");
+            self.store.truncate_results(first_height)?;
+        }
+        Ok(())
+    }
+
+    /// Syncs if the block after `height` would exceed [`MAX_UNSYNCED_BLOCKS`].
+    fn limit_unsynced_blocks(&mut self, height: u64) -> io::Result<()> {
+        let durable_height = self.store.get_durable_height();
+        self.unsynced_height =
+            (self.unsynced_height.filter(|_| durable_height < self.store.get_last_height()))
+                .map(|unsynced_height| unsynced_height.max(durable_height + 1));
+        if self
+            .unsynced_height
+            .is_some_and(|unsynced_height| height + 1 >= unsynced_height + MAX_UNSYNCED_BLOCKS)
+        {
+            self.store.sync_results()?;
+            self.unsynced_height = None;
+        }
+        Ok(())
+    }
+}

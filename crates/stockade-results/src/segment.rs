@@ -1,0 +1,180 @@
+//! One open segment file: [`SLOT_COUNT`] slots for entries in ascending order of height, followed by their bodies.
+//!
+//! Invariant: damage costs only the entries and results whose bytes it hits.
+//! Memory: the slots while they are counted, and otherwise one block's rows and [`VERIFIED_BYTES_PER_READ`].
+
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::{Advice, fadvise};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    MAX_RESULT_BYTES,
+    entry::{Entry, ROW_BYTES, SLOT_BYTES, compute_row_checksum},
+    files,
+};
+
+pub const SLOT_COUNT: u32 = if cfg!(test) { 16 } else { 8_192 };
+/// The file is sparse below this offset.
+pub const FIRST_BODY_OFFSET: u64 = SLOT_COUNT as u64 * SLOT_BYTES as u64;
+const VERIFIED_BYTES_PER_READ: u64 = 1 << 20;
+
+pub struct Segment {
+    pub first_height: u64,
+    pub file: File,
+    path: PathBuf,
+}
+
+fn get_slot_offset(slot: u32) -> u64 {
+    u64::from(slot) * SLOT_BYTES as u64
+}
+
+fn is_unwritten(slot: &[u8]) -> bool {
+    slot == [0; SLOT_BYTES]
+}
+
+impl Segment {
+    pub fn create(directory: &Path, first_height: u64) -> io::Result<Self> {
+        let path = files::get_segment_path(directory, first_height);
+        Ok(Self { first_height, file: files::create_file(directory, &path)?, path })
+    }
+
+    pub fn open(directory: &Path, first_height: u64, is_writable: bool) -> io::Result<Self> {
+        let path = files::get_segment_path(directory, first_height);
+        Ok(Self { first_height, file: File::options().read(true).write(is_writable).open(&path)?, path })
+    }
+
+    pub fn sync_data(&self) -> io::Result<()> {
+        files::sync_file(&self.file, &self.path)
+    }
+
+    /// A failed sync can leave pages in the cache that never reach the disk.
+    pub fn evict_pages(&self) -> io::Result<()> {
+        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+
+    fn get_address(&self, slot: u32) -> u64 {
+        self.first_height.wrapping_mul(SLOT_COUNT.into()).wrapping_add(slot.into())
+    }
+
+    /// Slots beyond the end of the file are unwritten, and unreadable ones are damaged.
+    fn read_slots(&self, slots: Range<u32>) -> Vec<u8> {
+        let mut content = vec![0; slots.len() * SLOT_BYTES];
+        if self.file.read_exact_at(&mut content, get_slot_offset(slots.start)).is_err() {
+            for (slot, bytes) in slots.zip(content.chunks_mut(SLOT_BYTES)) {
+                if self.file.read_at(bytes, get_slot_offset(slot)).is_err() {
+                    bytes.fill(0xFF);
+                }
+            }
+        }
+        content
+    }
+
+    /// Returns `None` if the slot is unwritten or damaged.
+    pub fn read_entry(&self, slot: u32) -> Option<Entry> {
+        Entry::decode_slot(&self.read_slots(slot..slot + 1), self.get_address(slot))
+    }
+
+    /// Returns the number of slots up to the last written one.
+    pub fn count_written_slots(&self) -> u32 {
+        let content = self.read_slots(0..SLOT_COUNT);
+        content.chunks(SLOT_BYTES).rposition(|slot| !is_unwritten(slot)).map_or(0, |slot| slot as u32 + 1)
+    }
+
+    /// Returns the number of slots before the first one that a power loss left unwritten. An entry's `durable_count`
+    /// tells those from slots that damage has zeroed.
+    pub fn count_complete_slots(&self) -> u32 {
+        let content = self.read_slots(0..SLOT_COUNT);
+        let slots = || (0..SLOT_COUNT).zip(content.chunks(SLOT_BYTES));
+        let entries = (slots().filter(|(_, bytes)| !is_unwritten(bytes)))
+            .filter_map(|(slot, bytes)| Entry::decode_slot(bytes, self.get_address(slot)));
+        let durable_count = entries.map(|entry| entry.durable_count).max().unwrap_or(0);
+        let mut unwritten = slots().filter(|&(slot, bytes)| slot >= durable_count && is_unwritten(bytes));
+        unwritten.next().map_or(SLOT_COUNT, |(slot, _)| slot)
+    }
+
+    pub fn write_entry(&self, slot: u32, entry: &Entry) -> io::Result<()> {
+        self.file.write_all_at(&entry.encode_slot(self.get_address(slot)), get_slot_offset(slot))
+    }
+
+    /// Makes the slots from `first_slot` unwritten, and the file durable.
+    pub fn clear_slots(&self, first_slot: u32) -> io::Result<()> {
+        let zeros = vec![0; self.count_written_slots().saturating_sub(first_slot) as usize * SLOT_BYTES];
+        self.file.write_all_at(&zeros, get_slot_offset(first_slot))?;
+        self.sync_data()
+    }
+
+    /// Returns the first of `slots` that has an intact entry.
+    pub fn find_intact_entry(&self, mut slots: impl Iterator<Item = u32>) -> Option<(u32, Entry)> {
+        slots.find_map(|slot| Some((slot, self.read_entry(slot)?)))
+    }
+
+    /// Returns the slot that follows the last intact entry below `height`, among the first `slot_count`.
+    pub fn find_partition(&self, slot_count: u32, height: u64) -> u32 {
+        let (mut low, mut high) = (0, slot_count);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.find_intact_entry(middle..high) {
+                Some((slot, entry)) if entry.get_height() < height => low = slot + 1,
+                _ => high = middle,
+            }
+        }
+        low
+    }
+
+    /// Returns `None` unless all bytes are readable.
+    fn read_body_range(&self, entry: &Entry, offsets: Range<u64>) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; offsets.end.checked_sub(offsets.start)? as usize];
+        self.file.read_exact_at(&mut bytes, entry.body_offset.checked_add(offsets.start)?).ok()?;
+        Some(bytes)
+    }
+
+    /// Returns the byte range and the checksum of each result at `positions`.
+    fn read_rows(&self, entry: &Entry, positions: Range<u32>) -> Option<Vec<(Range<u64>, u64)>> {
+        let get_offset = |position: u32| entry.content_bytes.checked_add(u64::from(position) * ROW_BYTES);
+        let first_position = positions.start.saturating_sub(1);
+        let bytes = self.read_body_range(entry, get_offset(first_position)?..get_offset(positions.end)?)?;
+        let words: Vec<u64> = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)).collect();
+        let mut start_offset = 0;
+        let rows = words.as_chunks().0.iter().map(|&[end_offset, checksum]| {
+            (std::mem::replace(&mut start_offset, end_offset)..end_offset, checksum)
+        });
+        let rows: Vec<_> = rows.skip((positions.start - first_position) as usize).collect();
+        let is_plausible = |offsets: &Range<u64>| {
+            offsets.end.checked_sub(offsets.start).is_some_and(|size| size <= MAX_RESULT_BYTES as u64 + 1)
+        };
+        rows.iter().all(|(offsets, _)| is_plausible(offsets)).then_some(rows)
+    }
+
+    /// Returns `None` if the result is damaged.
+    pub fn read_result(&self, entry: &Entry, position: u32) -> Option<Vec<u8>> {
+        let (offsets, checksum) = self.read_rows(entry, position..position + 1)?.pop()?;
+        self.read_body_range(entry, offsets)
+            .filter(|result| compute_row_checksum(entry.root, position, xxh3_64(result)) == checksum)
+    }
+
+    pub fn has_intact_body(&self, entry: &Entry) -> bool {
+        let verify_results = || {
+            (entry.get_body_end() <= self.file.metadata().ok()?.len()).then_some(())?;
+            let (mut chunk, mut chunk_offset) = (Vec::new(), 0);
+            for (position, (offsets, checksum)) in (0..).zip(self.read_rows(entry, 0..entry.result_count)?) {
+                if offsets.end > chunk_offset + chunk.len() as u64 {
+                    chunk_offset = offsets.start;
+                    let end_offset = entry.content_bytes.min(chunk_offset + VERIFIED_BYTES_PER_READ);
+                    chunk = self.read_body_range(entry, chunk_offset..end_offset)?;
+                }
+                let result = chunk
+                    .get((offsets.start - chunk_offset) as usize..(offsets.end - chunk_offset) as usize)?;
+                (compute_row_checksum(entry.root, position, xxh3_64(result)) == checksum).then_some(())?;
+            }
+            Some(())
+        };
+        verify_results().is_some()
+    }
+}

@@ -1,0 +1,304 @@
+//! The segments of a results directory.
+//!
+//! Invariants:
+//! - Entries are appended in ascending order of height, and never rewritten. A gap is never filled.
+//! - Only the newest segment has entries that are not durable. After a failed sync nothing more becomes durable.
+//!
+//! Memory: 24 bytes per segment. One file stays open, and each read opens at most one more.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    ops::RangeInclusive,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use stockade_types::{DeliverySummary, HeightRanges};
+
+use crate::{
+    RESULT_DIRECTORY,
+    entry::{Entry, SLOT_BYTES},
+    files,
+    segment::{FIRST_BODY_OFFSET, SLOT_COUNT, Segment},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ResultLookup {
+    Found(Vec<u8>),
+    /// The result is written, and can be read after [`ResultStore::sync_results`].
+    Unsynced,
+    /// The store has no results of this block.
+    Missing,
+    /// See [`ResultStore::withdraw_results`].
+    Withdrawn,
+    Damaged,
+}
+
+#[derive(Clone, Copy)]
+struct SegmentSize {
+    size_bytes: u64,
+    /// `None` until the first read of a segment that was complete at the start.
+    slot_count: Option<u32>,
+}
+
+/// The segment that is appended to.
+#[derive(Clone)]
+struct Tail {
+    segment: Arc<Segment>,
+    slot_count: u32,
+    durable_count: u32,
+    end_offset: u64,
+}
+
+#[derive(Default)]
+struct State {
+    /// By first height.
+    segments: BTreeMap<u64, SegmentSize>,
+    used_bytes: u64,
+    tail: Option<Tail>,
+    /// Of the newest intact entry; 0 without one.
+    last_height: u64,
+    /// The entries up to this height are durable.
+    durable_height: u64,
+    withdrawn: HeightRanges,
+}
+
+/// Any thread may read, sync and prune. One thread appends, through a [`crate::ResultRecorder`].
+pub struct ResultStore {
+    directory: PathBuf,
+    segment_bytes: u64,
+    /// Never held during I/O.
+    state: Mutex<State>,
+    /// Held during a sync and while segments are created or deleted. It has the reason for which nothing more is stored.
+    failure: Mutex<Option<String>>,
+}
+
+impl ResultStore {
+    /// The caller holds the lock of `data_directory`. `segment_bytes` is the unit of pruning.
+    pub fn open(data_directory: &Path, segment_bytes: u64) -> io::Result<Self> {
+        let directory = data_directory.join(RESULT_DIRECTORY);
+        let (first_heights, withdrawn) = files::list_files(&directory)?;
+        let mut state = State { withdrawn, ..State::default() };
+        for first_height in first_heights {
+            let size_bytes = fs::metadata(files::get_segment_path(&directory, first_height))?.blocks() * 512;
+            state.segments.insert(first_height, SegmentSize { size_bytes, slot_count: None });
+            state.used_bytes += size_bytes;
+        }
+        let store = Self { directory, segment_bytes, state: state.into(), failure: Mutex::default() };
+        store.recover_tail(u64::MAX)?;
+        Ok(store)
+    }
+
+    /// Deletes the entries from `height` and those after a torn write, and makes the others durable.
+    fn recover_tail(&self, height: u64) -> io::Result<()> {
+        let (tail, last_height) = loop {
+            let Some(first_height) = self.state.lock().segments.keys().next_back().copied() else {
+                break (None, 0);
+            };
+            let segment = Segment::open(&self.directory, first_height, true)?;
+            segment.sync_data()?;
+            segment.evict_pages()?;
+            let mut slot_count = segment.count_complete_slots();
+            if height != u64::MAX {
+                slot_count = segment.find_partition(slot_count, height);
+            }
+            if slot_count == 0 {
+                self.delete_segment(first_height)?;
+                files::sync_names(&self.directory)?;
+                continue;
+            }
+            segment.clear_slots(slot_count)?;
+            files::sync_names(&self.directory)?;
+            let last_entry = segment.find_intact_entry((0..slot_count).rev()).map(|(_, entry)| entry);
+            let end_offset = (segment.file.metadata()?.len().max(FIRST_BODY_OFFSET))
+                .max(last_entry.map_or(0, |entry| entry.get_body_end()));
+            let tail = Tail { segment: segment.into(), slot_count, durable_count: slot_count, end_offset };
+            break (Some(tail), last_entry.map_or(first_height, |entry| entry.get_height()));
+        };
+        let mut state = self.state.lock();
+        (state.tail, state.last_height, state.durable_height) = (tail, last_height, last_height);
+        Ok(())
+    }
+
+    fn delete_segment(&self, first_height: u64) -> io::Result<()> {
+        match fs::remove_file(files::get_segment_path(&self.directory, first_height)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?,
+        }
+        let mut state = self.state.lock();
+        state.used_bytes -= state.segments.remove(&first_height).map_or(0, |size| size.size_bytes);
+        Ok(())
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.state.lock().used_bytes
+    }
+
+    /// Returns the greatest height that has results; 0 if the store is empty.
+    pub fn get_last_height(&self) -> u64 {
+        self.state.lock().last_height
+    }
+
+    /// Returns the height up to which the stored results are durable.
+    pub fn get_durable_height(&self) -> u64 {
+        self.state.lock().durable_height
+    }
+
+    pub fn is_withdrawn(&self, height: u64) -> bool {
+        self.state.lock().withdrawn.contains_height(height)
+    }
+
+    /// Returns the segment that starts at `first_height`, and the number of its slots.
+    fn open_segment(&self, first_height: u64) -> io::Result<(Arc<Segment>, u32)> {
+        let state = self.state.lock();
+        if let Some(tail) = state.tail.as_ref().filter(|tail| tail.segment.first_height == first_height) {
+            return Ok((tail.segment.clone(), tail.slot_count));
+        }
+        let slot_count = state.segments.get(&first_height).and_then(|size| size.slot_count);
+        drop(state);
+        let segment = Segment::open(&self.directory, first_height, true)?;
+        let slot_count = slot_count.unwrap_or_else(|| segment.count_written_slots());
+        let mut state = self.state.lock();
+        state.segments.entry(first_height).and_modify(|size| size.slot_count = Some(slot_count));
+        Ok((segment.into(), slot_count))
+    }
+
+    /// Returns the newest intact entry at or below `height`, if the segment that covers `height` has one.
+    pub(crate) fn find_last_entry(&self, height: u64) -> io::Result<Option<(Arc<Segment>, Entry)>> {
+        let first_height = self.state.lock().segments.range(..=height).next_back().map(|(first, _)| *first);
+        let Some(first_height) = first_height else { return Ok(None) };
+        let (segment, slot_count) = match self.open_segment(first_height) {
+            // It has just been pruned.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let slot = segment.find_partition(slot_count, height.saturating_add(1)).checked_sub(1);
+        Ok(slot.and_then(|slot| segment.read_entry(slot)).map(|entry| (segment, entry)))
+    }
+
+    /// Returns the result of the message at `index`, which `block` of the caller's log delivers.
+    pub fn read_result(&self, block: &DeliverySummary, index: u64) -> io::Result<ResultLookup> {
+        if self.is_withdrawn(block.height) {
+            return Ok(ResultLookup::Withdrawn);
+        }
+        let found = self.find_last_entry(block.height)?.filter(|(_, entry)| {
+            entry.summary_digest == block.compute_digest()
+                && (entry.get_first_index()..entry.chain.end_index).contains(&index)
+        });
+        let Some((segment, entry)) = found else { return Ok(ResultLookup::Missing) };
+        if block.height > self.get_durable_height() {
+            return Ok(ResultLookup::Unsynced);
+        }
+        let result = segment.read_result(&entry, (index - entry.get_first_index()) as u32);
+        Ok(result.map_or(ResultLookup::Damaged, ResultLookup::Found))
+    }
+
+    /// Appends `entry`, which is above the last height. `write_body` gets the file and the body's offset. A failed call
+    /// can be repeated.
+    pub(crate) fn append_entry(
+        &self,
+        entry: Entry,
+        write_body: impl FnOnce(&File, u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let height = entry.get_height();
+        assert!(height > self.get_last_height(), "height {height} is not above the stored results");
+        let tail = self.state.lock().tail.clone().filter(|tail| {
+            let size_bytes =
+                tail.end_offset - FIRST_BODY_OFFSET + u64::from(tail.slot_count) * SLOT_BYTES as u64;
+            tail.slot_count < SLOT_COUNT && size_bytes < self.segment_bytes
+        });
+        // A segment's name is the height of its first entry.
+        let tail = tail.filter(|tail| tail.slot_count > 0).map_or_else(|| self.start_segment(height), Ok)?;
+        let entry = Entry { body_offset: tail.end_offset, durable_count: tail.durable_count, ..entry };
+        write_body(&tail.segment.file, entry.body_offset)?;
+        tail.segment.write_entry(tail.slot_count, &entry)?;
+
+        let (mut state, size_bytes) = (self.state.lock(), entry.get_body_bytes() + SLOT_BYTES as u64);
+        state.segments.entry(tail.segment.first_height).and_modify(|size| {
+            *size = SegmentSize { size_bytes: size.size_bytes + size_bytes, slot_count: None };
+        });
+        state.tail.iter_mut().for_each(|tail| {
+            (tail.slot_count, tail.end_offset) = (tail.slot_count + 1, entry.get_body_end());
+        });
+        (state.used_bytes, state.last_height) = (state.used_bytes + size_bytes, height);
+        Ok(())
+    }
+
+    fn start_segment(&self, first_height: u64) -> io::Result<Tail> {
+        let mut failure = self.failure.lock();
+        self.sync_tail(&mut failure)?;
+        let empty_tail = self.state.lock().tail.take_if(|tail| tail.slot_count == 0);
+        empty_tail.map_or(Ok(()), |tail| self.delete_segment(tail.segment.first_height))?;
+        let segment = Segment::create(&self.directory, first_height)?.into();
+        let tail = Tail { segment, slot_count: 0, durable_count: 0, end_offset: FIRST_BODY_OFFSET };
+        let mut state = self.state.lock();
+        state.segments.insert(first_height, SegmentSize { size_bytes: 0, slot_count: None });
+        Ok(state.tail.insert(tail).clone())
+    }
+
+    /// Makes every appended result durable. It costs nothing if they all are.
+    pub fn sync_results(&self) -> io::Result<()> {
+        self.sync_tail(&mut self.failure.lock())
+    }
+
+    fn sync_tail(&self, failure: &mut Option<String>) -> io::Result<()> {
+        if let Some(reason) = failure {
+            return Err(io::Error::other(reason.clone()));
+        }
+        let state = self.state.lock();
+        let (tail, last_height) = (state.tail.clone(), state.last_height);
+        drop(state);
+        let Some(tail) = tail.filter(|tail| tail.durable_count < tail.slot_count) else { return Ok(()) };
+        // A later sync can succeed without writing the pages on which this one failed.
+        tail.segment.sync_data().inspect_err(|error| {
+            *failure = Some(format!("a sync in {} has failed: {error}", self.directory.display()));
+        })?;
+        let mut state = self.state.lock();
+        state.tail.iter_mut().for_each(|current| current.durable_count = tail.slot_count);
+        state.durable_height = last_height;
+        Ok(())
+    }
+
+    /// Deletes the results from `height` on, which belong to blocks that a recovery has abandoned.
+    pub(crate) fn truncate_results(&self, height: u64) -> io::Result<()> {
+        let mut failure = self.failure.lock();
+        self.sync_tail(&mut failure)?;
+        self.recover_tail(height).inspect_err(|error| {
+            *failure = Some(format!("a truncation in {} has failed: {error}", self.directory.display()));
+        })
+    }
+
+    /// Stops serving and comparing the stored results from `first_height` on, and returns their heights. No other
+    /// results take their place. Later blocks are stored as usual.
+    pub fn withdraw_results(&self, first_height: u64) -> io::Result<RangeInclusive<u64>> {
+        let heights = first_height..=self.get_last_height();
+        self.withdraw_range(heights.clone()).map(|()| heights)
+    }
+
+    pub(crate) fn withdraw_range(&self, heights: RangeInclusive<u64>) -> io::Result<()> {
+        if !heights.is_empty() {
+            files::create_file(&self.directory, &files::get_withdrawal_path(&self.directory, &heights))?;
+            self.state.lock().withdrawn.insert_range(heights);
+        }
+        Ok(())
+    }
+
+    /// Deletes the segments that have only results below `height`, except the newest one.
+    pub fn prune_below(&self, height: u64) -> io::Result<()> {
+        let _exclusion = self.failure.lock();
+        let state = self.state.lock();
+        let end_height = height.min(state.last_height);
+        let first_heights = Vec::from_iter(state.segments.range(..=end_height).map(|(first, _)| *first));
+        drop(state);
+        first_heights
+            .iter()
+            .rev()
+            .skip(1)
+            .rev()
+            .try_for_each(|&first_height| self.delete_segment(first_height))
+    }
+}
