@@ -31,6 +31,9 @@ pub struct ClientConfig {
     /// Whether a submission waits for capacity until `submit_timeout`, instead of ending as
     /// [`ClientError::Busy`] once no member has room and `f + 1` are busy. Default: `false`.
     pub retries_busy: bool,
+    /// Whether reads accept a replica's own disk, without a read lease and without a quorum for a negative answer. The log
+    /// may then be incomplete, or abandoned by a recovery. Proofs are still verified. Default: `false`.
+    pub allow_stale: bool,
     /// Submissions beyond this many pending bytes end as [`ClientError::Busy`]. Default: 1 GiB.
     pub max_pending_bytes: usize,
     /// `host:port` values that replace the members' `api_address`.
@@ -46,6 +49,7 @@ impl Default for ClientConfig {
             submit_timeout: Duration::from_secs(40),
             request_timeout: Duration::from_secs(5),
             retries_busy: false,
+            allow_stale: false,
             max_pending_bytes: 1 << 30,
             api_addresses: BTreeMap::new(),
             tls: None,
@@ -170,8 +174,8 @@ impl Client {
         replica: ReplicaId,
         from_index: u64,
     ) -> Result<Vec<Digest>, ClientError> {
-        let call =
-            |mut stub: Stub| async move { stub.read_ids(proto::ReadRequest { from_index, limit: 0 }).await };
+        let request = self.group.create_read_request(from_index, 0);
+        let call = |mut stub: Stub| async move { stub.read_ids(request).await };
         Ok(proto::decode_digests(&self.group.call_replica(replica, call).await?.message_ids).collect())
     }
 

@@ -54,7 +54,7 @@ impl Query for SummaryQuery {
         group: &Group,
         replica: ReplicaId,
     ) -> Result<Answer<Option<bool>, Option<bool>>, ReplicaFailure> {
-        let request = proto::BlockRequest { height: self.0.height };
+        let request = proto::BlockRequest { height: self.0.height, allow_stale: group.config.allow_stale };
         let call = |mut stub: Stub| async move { stub.get_block(request).await };
         let response = match group.call_replica(replica, call).await {
             Err(failure) if matches!(failure.get_code(), ErrorCode::NotFound | ErrorCode::Pruned) => {

@@ -255,6 +255,20 @@ async fn run_round<Q: Query>(
     RoundResult::Undecided { claims, failures }
 }
 
+/// Returns the negative answer of the members that made `claims`, unless another one may still give a proof.
+fn evaluate_stale_claims<Q: Query>(
+    claims: &[Q::Claim],
+    failures: &Failures,
+    membership: &Membership,
+) -> Option<Q::Output> {
+    let may_prove =
+        |failure: &ReplicaFailure| Q::is_transient(failure) || failure.get_code() == ErrorCode::Pruned;
+    if !Q::HAS_PROOFS || claims.is_empty() || failures.iter().any(may_prove) {
+        return None;
+    }
+    Q::evaluate_claims(claims, &Thresholds { quorum: claims.len(), ..membership.thresholds })
+}
+
 /// Starts no further round after `timeout`, except in a newly learned epoch.
 pub(crate) async fn run_query<Q: Query>(
     group: &Arc<Group>,
@@ -277,7 +291,14 @@ pub(crate) async fn run_query<Q: Query>(
         };
         let result = match run_round(group, &membership, &query, hedging).await {
             RoundResult::Proven(output) => return Ok(output),
+            RoundResult::Established(output) if group.config.allow_stale => return Ok(output),
             RoundResult::Established(output) => Ok(output),
+            RoundResult::Undecided { claims, failures }
+                if group.config.allow_stale
+                    && let Some(output) = evaluate_stale_claims::<Q>(&claims, &failures, &membership) =>
+            {
+                return Ok(output);
+            }
             RoundResult::Undecided { claims, failures } => {
                 let thresholds = &membership.thresholds;
                 // Without proofs a claim is an answer, and only a refusing quorum excludes `f + 1` equal ones.

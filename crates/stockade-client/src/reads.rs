@@ -3,6 +3,7 @@
 //! Invariant: "not saved so far" needs a quorum, so `f` hostile members and up to `f` correct ones that lag cannot
 //! hide a saved message. It is never believed below a block that this client has verified. "Expired" needs
 //! `f + 1` members, since a correct one says so only from history that covers the message's lifetime.
+//! With `allow_stale`, the members that answer replace the quorum.
 
 use std::sync::Arc;
 
@@ -160,7 +161,11 @@ impl Query for LookupQuery {
         replica: ReplicaId,
     ) -> Result<Answer<Lookup, MessageState>, ReplicaFailure> {
         let Self { message_id, expires_at_ms } = *self;
-        let request = proto::LookupRequest { message_id: message_id.0.to_vec().into(), expires_at_ms };
+        let request = proto::LookupRequest {
+            message_id: message_id.0.to_vec().into(),
+            expires_at_ms,
+            allow_stale: group.config.allow_stale,
+        };
         let response =
             group.call_replica(replica, |mut stub: Stub| async move { stub.lookup(request).await }).await?;
         Ok(match response.state() {
@@ -196,7 +201,8 @@ impl Query for BlockQuery {
         replica: ReplicaId,
     ) -> Result<Answer<Self::Output, ()>, ReplicaFailure> {
         let (height, proven) = (self.height, group.get_newest_summary());
-        let call = |mut stub: Stub| async move { stub.get_block(proto::BlockRequest { height }).await };
+        let request = proto::BlockRequest { height, allow_stale: group.config.allow_stale };
+        let call = |mut stub: Stub| async move { stub.get_block(request).await };
         let response = match group.call_replica(replica, call).await {
             Err(failure) if failure.get_code() == ErrorCode::NotFound => {
                 if proven.is_some_and(|summary| (1..=summary.height).contains(&height)) {
@@ -224,15 +230,16 @@ impl Query for BlockQuery {
 }
 
 impl Group {
+    pub fn create_read_request(&self, from_index: u64, limit: u32) -> proto::ReadRequest {
+        proto::ReadRequest { from_index, limit, allow_stale: self.config.allow_stale }
+    }
+
     /// Verifies the newest block of a quorum, or of as many members as answer. It updates the estimate of the block time.
     pub async fn fetch_newest_block(self: &Arc<Self>) {
         let start_fetch = |replica| {
             let group = self.clone();
             async move {
-                PageQuery(proto::ReadRequest { from_index: MAX_INDEX, limit: 1 })
-                    .ask_replica(&group, replica)
-                    .await
-                    .is_ok()
+                PageQuery(group.create_read_request(MAX_INDEX, 1)).ask_replica(&group, replica).await.is_ok()
             }
         };
         let (membership, mut answer_count) = (self.get_membership(), 0);
@@ -255,7 +262,7 @@ impl Client {
     /// Returns up to `limit` verified consecutive messages from `from_index`; 0 selects the replica's default.
     /// The result is empty only if a quorum of members has no message at `from_index` yet.
     pub async fn read_messages(&self, from_index: u64, limit: u32) -> Result<Vec<LogMessage>, ClientError> {
-        let query = PageQuery(proto::ReadRequest { from_index, limit });
+        let query = PageQuery(self.group.create_read_request(from_index, limit));
         run_query(&self.group, query, self.group.config.request_timeout).await
     }
 

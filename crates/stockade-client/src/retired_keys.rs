@@ -85,7 +85,11 @@ impl Group {
         height: u64,
         last_height: u64,
     ) -> Result<BlockProof, ReplicaFailure> {
-        let request = proto::BlockRangeRequest { height, descendant_count: (last_height - height) as u32 };
+        let request = proto::BlockRangeRequest {
+            height,
+            descendant_count: (last_height - height) as u32,
+            allow_stale: self.config.allow_stale,
+        };
         let call = |mut stub: Stub| async move { stub.get_block_range(request).await };
         let proof =
             borsh::from_slice::<BlockProof>(&self.call_replica(replica, call).await?.block_proof).ok();
@@ -158,8 +162,10 @@ impl Group {
         let mut calls = JoinSet::new();
         for member in membership.members.iter() {
             let Ok(mut stub) = self.get_stub(member) else { continue };
+            let request =
+                proto::BlockRequest { height: summary.height, allow_stale: self.config.allow_stale };
             calls.spawn(async move {
-                let call = stub.get_block(proto::BlockRequest { height: summary.height });
+                let call = stub.get_block(request);
                 let result = tokio::time::timeout(timeout, call).await.ok()?;
                 Some(result.map_err(|status| ReplicaFailure::from_status(member, &status).kind))
             });

@@ -67,8 +67,8 @@ impl Query for ServiceQuery {
     ) -> Result<Answer<QueryResult, ServiceClaim>, ReplicaFailure> {
         let claim = match self.clone() {
             Self::MessageResult { index } => {
-                let call =
-                    |mut stub: Stub| async move { stub.get_result(proto::ResultRequest { index }).await };
+                let request = proto::ResultRequest { index, allow_stale: group.config.allow_stale };
+                let call = |mut stub: Stub| async move { stub.get_result(request).await };
                 let proto::ResultResponse { result, height, newest_epoch, signing_id } =
                     group.call_replica(replica, call).await?;
                 let membership = group.get_membership();
@@ -77,7 +77,11 @@ impl Query for ServiceQuery {
                 ServiceClaim { answer: QueryResult { result, height }, is_epoch_equal }
             }
             Self::State { query, requested_height, .. } => {
-                let request = proto::QueryRequest { query, min_height: requested_height };
+                let request = proto::QueryRequest {
+                    query,
+                    min_height: requested_height,
+                    allow_stale: group.config.allow_stale,
+                };
                 let call = |mut stub: Stub| async move { stub.query(request).await };
                 let proto::QueryResponse { result, height } = group.call_replica(replica, call).await?;
                 if height < requested_height {

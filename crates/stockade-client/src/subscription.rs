@@ -99,7 +99,7 @@ async fn read_pages(
 
 impl Source {
     fn open(group: Arc<Group>, replica: ReplicaId, from_index: u64, limit_index: usize) -> Self {
-        let request = proto::ReadRequest { from_index, limit: PAGE_LIMITS[limit_index] };
+        let request = group.create_read_request(from_index, PAGE_LIMITS[limit_index]);
         let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
         let progress = Arc::<ReaderProgress>::default();
         let reader_progress = progress.clone();

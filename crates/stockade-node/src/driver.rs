@@ -22,7 +22,7 @@ use crate::{
     history_server::{HistoryResponse, HistoryServer},
     latency::{Stage, StageLatencies},
     service::{ServiceHost, ServiceNotification},
-    snapshot::{Timestamp, get_unix_ms},
+    snapshot::{Timestamp, get_boot_time, get_unix_ms},
     status_log::StatusLog,
 };
 
@@ -69,20 +69,25 @@ impl Notifier {
 /// Maps the operating system's clocks to the protocol's.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
-    pub origin: time::Instant,
+    /// A boot time, so that a suspended machine counts as paused and loses its read lease.
+    pub origin: Duration,
 }
 
 impl Clock {
     pub fn get_now(self) -> Now {
-        Now { instant: Instant(0) + self.origin.elapsed(), unix_ms: get_unix_ms() }
+        Now { instant: Instant(0) + get_boot_time().saturating_sub(self.origin), unix_ms: get_unix_ms() }
     }
 
     fn to_timestamp(self, now: Now) -> Timestamp {
-        Timestamp { instant: self.to_system_instant(now.instant), unix_ms: now.unix_ms }
+        Timestamp { boot_time: self.to_boot_time(now.instant), unix_ms: now.unix_ms }
+    }
+
+    fn to_boot_time(self, instant: Instant) -> Duration {
+        self.origin + (instant - Instant(0))
     }
 
     fn to_system_instant(self, instant: Instant) -> time::Instant {
-        self.origin + (instant - Instant(0))
+        time::Instant::now() + self.to_boot_time(instant).saturating_sub(get_boot_time())
     }
 }
 
@@ -394,6 +399,7 @@ impl<P: Protocol> Driver<P> {
             self.state.delivered = (status.height, self.state.progressed_at);
         }
         let mut snapshot = NodeSnapshot {
+            read_lease_expiry: self.clock.to_boot_time(status.read_lease_expiry),
             status,
             delivered_at: self.clock.to_timestamp(self.state.delivered.1),
             epochs: self.epochs.clone(),

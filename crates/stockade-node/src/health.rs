@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stockade_accountability::MemberState;
 use stockade_consensus::MAX_CLOCK_SKEW_MS;
-use stockade_replica::{Admission, Role, UnreadyCause};
+use stockade_replica::{Admission, KeyState, Role, UnreadyCause};
 use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
 use crate::{
@@ -247,13 +247,15 @@ fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cau
     let is_alone = status.peers.iter().filter(|peer| !peer.is_silent()).count() + 1 < quorum;
     match (cause, &snapshot.service.sync_error) {
         (UnreadyCause::Draining, _) => (Cause::Draining, "the replica is draining".into()),
-        _ if status.is_key_removed => (
+        _ if status.key_state == KeyState::Removed => (
             Cause::NotVoter,
             "the replica is not a member: a later epoch lacks its key; run `stockade group update`".into(),
         ),
+        // A new member whose group file lists it is also outside the epoch that its log has reached.
         (_, error)
-            if status.role == Role::Observer
-                && !snapshot.epochs.get_newest().members.contains(status.replica) =>
+            if status.key_state == KeyState::Unlisted
+                || (status.role == Role::Observer
+                    && !snapshot.epochs.get_newest().members.contains(status.replica)) =>
         {
             let progress = match error {
                 _ if status.peers.iter().all(|peer| peer.is_silent()) => {

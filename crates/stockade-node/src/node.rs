@@ -161,7 +161,6 @@ pub fn run_wrapped_service<P: Protocol>(
         })?;
     }
     check_member_key(config, &key, &epochs)?;
-    let learner_key = (!epochs.has_member_key(config.replica, public_key)).then_some(public_key);
     let memory = MemoryBudget::from_parts(config, epochs.get_newest(), has_service);
     memory.check_limit(config.max_memory_bytes)?;
 
@@ -204,7 +203,7 @@ pub fn run_wrapped_service<P: Protocol>(
         seed: generate_seed(),
         is_first_start: crate::setup::record_first_start(&config.data_directory),
     };
-    let clock = Clock { origin: time::Instant::now() };
+    let clock = Clock { origin: crate::snapshot::get_boot_time() };
     let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, &mut replay);
     replay.check_reads()?;
     let protocol = wrap_replica(replica?, &replica_config);
@@ -218,7 +217,7 @@ pub fn run_wrapped_service<P: Protocol>(
     admin_socket.spawn_server(&runtime, node.clone(), notifier.clone())?;
     let server = runtime.spawn(serve_api(
         api_config,
-        ApiResources { listener, tls, node, events, reader, latencies: latencies.clone(), learner_key },
+        ApiResources { listener, tls, node, events, reader, latencies: latencies.clone() },
     ));
     runtime.spawn(async move {
         let result = match server.await {

@@ -6,9 +6,10 @@
 use std::{
     borrow::Cow,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
+use nix::time::ClockId;
 use stockade_accountability::Governance;
 use stockade_replica::ReplicaStatus;
 use stockade_transport::PeerStats;
@@ -24,12 +25,21 @@ const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(1);
 /// An idle group delivers a block every second. Without one, others may hold a certificate that this replica never sees.
 const MAX_DELIVERY_AGE: Duration = Duration::from_millis(2_500);
 
-/// A reading of both clocks. The monotonic one stops while the machine is suspended, and the wall clock can be set
+/// A reading of both clocks. The boot time can stop while a hypervisor pauses the machine, and the wall clock can be set
 /// back, so an age is the larger of their differences.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timestamp {
-    pub instant: Instant,
+    pub boot_time: Duration,
     pub unix_ms: u64,
+}
+
+/// Reads the monotonic clock that also counts while the machine is suspended.
+pub(crate) fn get_boot_time() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = ClockId::CLOCK_BOOTTIME;
+    #[cfg(not(target_os = "linux"))]
+    let clock = ClockId::CLOCK_MONOTONIC;
+    clock.now().expect("the kernel supports the clock").into()
 }
 
 pub(crate) fn get_unix_ms() -> u64 {
@@ -38,11 +48,13 @@ pub(crate) fn get_unix_ms() -> u64 {
 
 impl Timestamp {
     pub fn now() -> Self {
-        Self { instant: Instant::now(), unix_ms: get_unix_ms() }
+        Self { boot_time: get_boot_time(), unix_ms: get_unix_ms() }
     }
 
     fn get_age(self) -> Duration {
-        self.instant.elapsed().max(Duration::from_millis(get_unix_ms().saturating_sub(self.unix_ms)))
+        get_boot_time()
+            .saturating_sub(self.boot_time)
+            .max(Duration::from_millis(get_unix_ms().saturating_sub(self.unix_ms)))
     }
 }
 
@@ -55,6 +67,8 @@ pub(crate) struct NodeSnapshot {
     pub observed_at: Timestamp,
     /// When `status.height` last rose.
     pub delivered_at: Timestamp,
+    /// `status.read_lease_expiry`, as a boot time.
+    pub read_lease_expiry: Duration,
     pub health: Health,
     /// The epochs of the delivered log. Replaced before the delivery of each closing block.
     pub epochs: EpochChain,
@@ -77,6 +91,7 @@ impl NodeSnapshot {
             status,
             observed_at,
             delivered_at: observed_at,
+            read_lease_expiry: Duration::ZERO,
             health: Health::from_problem(problem, Vec::new()),
             epochs,
             governance,

@@ -9,7 +9,7 @@ use stockade_types::{
     EpochChain, Instant, Member, MemberSet, Membership, Now, PublicKey, ReplicaId, SecretKey,
 };
 
-use crate::{Role, space_limit::SpaceLimit};
+use crate::{KeyState, Role, space_limit::SpaceLimit};
 
 pub(crate) struct Group {
     pub id: ReplicaId,
@@ -113,6 +113,15 @@ impl Group {
             .epoch
             .get_member(self.id)
             .filter(|member| member.public_key == self.key.get_public_key())
+    }
+
+    pub fn get_key_state(&self) -> KeyState {
+        let public_key = self.key.get_public_key();
+        match self.known_epochs.get_newest().epoch.get_member(self.id) {
+            Some(member) if member.public_key == public_key => KeyState::Listed,
+            _ if self.known_epochs.has_member_key(self.id, public_key) => KeyState::Removed,
+            _ => KeyState::Unlisted,
+        }
     }
 
     pub fn is_learner(&self, peer: ReplicaId) -> bool {

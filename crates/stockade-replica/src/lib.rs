@@ -59,6 +59,7 @@ mod proposal_latency;
 mod protocol;
 mod queue_delay;
 mod read_barrier;
+mod read_lease;
 mod readiness;
 mod recoding;
 mod replica;

@@ -12,7 +12,7 @@ use stockade_consensus::select_largest;
 use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
 use crate::{
-    Role, UnreadyCause,
+    KeyState, Role, UnreadyCause,
     group::Group,
     lag::{MAX_LIVE_LAG, MAX_READY_LAG, OwnLag, get_max_ready_lag},
     tuning::*,
@@ -113,7 +113,7 @@ impl Readiness {
     /// Returns `None` if the replica is ready at `now`, which may be long after its rules last ran.
     pub fn get_unready_cause(&self, group: &Group, now: Instant) -> Option<UnreadyCause> {
         let causes = [
-            (UnreadyCause::NotVoter, group.role != Role::Voter),
+            (UnreadyCause::NotVoter, group.role != Role::Voter || group.get_key_state() != KeyState::Listed),
             (UnreadyCause::Draining, group.is_draining),
             (UnreadyCause::NoQuorum, now >= self.quorum_until),
             (UnreadyCause::CatchingUp, !self.has_caught_up),

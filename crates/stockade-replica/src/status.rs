@@ -1,7 +1,7 @@
 //! A replica's view of itself and its peers, for the API, metrics and diagnosis.
 
 use serde::{Deserialize, Serialize};
-use stockade_types::{MemberSet, ReplicaId};
+use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use crate::VoteGraph;
 
@@ -13,6 +13,18 @@ pub enum Role {
     /// Following the log without signing: the signing state is lost or stale, or the key is not a member's.
     Observer,
     Voter,
+}
+
+/// Whether the replica's key is a member's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeyState {
+    /// The newest known epoch lists it.
+    #[default]
+    Listed,
+    /// Only an earlier epoch does, or `f + 1` members state that an unknown later one lacks it.
+    Removed,
+    /// No known epoch does, as at a learner.
+    Unlisted,
 }
 
 /// Why a replica neither admits messages nor gives negative answers.
@@ -36,9 +48,12 @@ pub struct ReplicaStatus {
     /// `None` if and only if the replica is ready.
     #[serde(default)]
     pub unready_cause: Option<UnreadyCause>,
-    /// Whether `f + 1` members state that an unknown epoch lacks this replica's key. Only the replica's own API reads it.
+    /// Only the replica's own API reads it, like `read_lease_expiry`.
     #[serde(skip)]
-    pub is_key_removed: bool,
+    pub key_state: KeyState,
+    /// No recovery that abandons a delivered block is complete before this time.
+    #[serde(skip)]
+    pub read_lease_expiry: Instant,
     pub is_draining: bool,
     pub epoch: u64,
     pub view: u64,

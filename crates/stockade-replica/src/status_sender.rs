@@ -33,6 +33,8 @@ struct Link {
 pub(crate) struct StatusContent {
     pub position: Position,
     pub forwarded_count: u16,
+    /// An echo grants a read lease.
+    pub may_echo: bool,
     pub is_leader: bool,
     /// The interval of blocks, if one is not final.
     pub block_interval: Option<Duration>,
@@ -184,7 +186,10 @@ impl StatusSender {
             let status = Status {
                 position,
                 stamp_ms: to_stamp(now),
-                echo_ms: link.received.map(|(_, offset_ms)| to_stamp(now).wrapping_add(offset_ms)),
+                echo_ms: link
+                    .received
+                    .filter(|_| content.may_echo)
+                    .map(|(_, offset_ms)| to_stamp(now).wrapping_add(offset_ms)),
                 forwarded_count: content.forwarded_count,
                 acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),
                 votes: votes().map(|(_, vote)| *vote).collect(),

@@ -123,6 +123,9 @@ pub struct SubscribeArguments {
     /// The replica to read from first; another takes over if it fails [default: random]
     #[arg(long, value_name = "ID", value_parser = parse_replica_id)]
     replica: Option<ReplicaId>,
+    /// Also read from replicas that have no quorum. A recovery from backups may have abandoned their newest messages
+    #[arg(long)]
+    allow_stale: bool,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -130,7 +133,7 @@ pub struct SubscribeArguments {
 }
 
 pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> {
-    let client = arguments.client.create_client(|_| {})?;
+    let client = arguments.client.create_client(|config| config.allow_stale = arguments.allow_stale)?;
     check_member(&client, arguments.replica)?;
     let mut subscription = client.subscribe(arguments.from_index);
     if let Some(replica) = arguments.replica {

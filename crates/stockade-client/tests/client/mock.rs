@@ -527,7 +527,7 @@ impl Stockade for MockReplica {
         request: Request<proto::BlockRangeRequest>,
     ) -> Reply<proto::BlockResponse> {
         self.check_retention()?;
-        let (proto::BlockRangeRequest { height, descendant_count }, mut log) =
+        let (proto::BlockRangeRequest { height, descendant_count, .. }, mut log) =
             (request.into_inner(), self.log.lock().unwrap());
         if log.is_block_pruned(self.index, height) {
             return Err(create_refusal(ErrorCode::Pruned));
@@ -567,7 +567,7 @@ impl Stockade for MockReplica {
     /// Each replica's service is at the height of its index. It echoes a query, or returns its height.
     async fn query(&self, request: Request<proto::QueryRequest>) -> Reply<proto::QueryResponse> {
         self.check_refusal()?;
-        let (proto::QueryRequest { query, min_height }, behavior) =
+        let (proto::QueryRequest { query, min_height, .. }, behavior) =
             (request.into_inner(), self.log.lock().unwrap().behaviors[self.index]);
         let is_above_log = |log: &Log| log.is_query_height_limited && min_height > log.blocks.len() as u64;
         if is_above_log(&self.log.lock().unwrap()) {

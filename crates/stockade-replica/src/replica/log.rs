@@ -82,6 +82,7 @@ impl Replica {
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),
+            read_lease: Default::default(),
             vote_monitor: VoteMonitor::new(),
             missing_voters: MemberSet::EMPTY,
             has_service_outage: false,

@@ -35,6 +35,7 @@ use crate::{
     own_lanes::OwnLanes,
     proposal_latency::ProposalLatencies,
     read_barrier::ReadBarrier,
+    read_lease::{ReadLease, has_signed_pending_recovery},
     readiness::Readiness,
     recoding::{relay_proposal, send_recoded_slices},
     signing_guard::{RoleStep, SigningGuard},
@@ -70,6 +71,7 @@ pub struct Replica {
     join_sender: JoinSender,
     readiness: Readiness,
     read_barrier: ReadBarrier,
+    read_lease: ReadLease,
     vote_monitor: VoteMonitor,
     /// See [`Position::missing_voters`]. Updated at each tick.
     missing_voters: MemberSet,
@@ -597,6 +599,7 @@ impl Replica {
         let content = StatusContent {
             position,
             forwarded_count: self.gossip.get_symbol_count(group.id) as u16,
+            may_echo: !has_signed_pending_recovery(orderer.get_signing_state(), &group.known_epochs),
             is_leader: is_live && self.get_leader() == group.id,
             block_interval: orderer
                 .has_unfinalized_blocks()

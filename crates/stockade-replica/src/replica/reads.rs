@@ -1,12 +1,25 @@
-//! Seals the batches that [`crate::read_barrier`] needs.
+//! Seals the batches that [`crate::read_barrier`] needs, and evaluates the [`crate::read_lease`].
 
 use std::time::Duration;
 
-use stockade_types::LaneId;
+use stockade_types::{Instant, LaneId};
 
 use super::Replica;
+use crate::read_lease::{LeaseHolder, has_signed_pending_recovery};
 
 impl Replica {
+    pub(super) fn compute_lease_expiry(&self) -> Instant {
+        if has_signed_pending_recovery(self.orderer.get_signing_state(), &self.group.known_epochs) {
+            return Instant(0);
+        }
+        self.read_lease.compute_expiry(&LeaseHolder {
+            public_key: self.group.key.get_public_key(),
+            height: self.orderer.get_final_height(),
+            delivered_epochs: &self.group.delivered_epochs,
+            known_epochs: &self.group.known_epochs,
+        })
+    }
+
     /// Returns the sequence that the own main lane must reach now, if the replica is a voter with a quorum.
     pub(super) fn choose_barrier_sequence(&mut self) -> Option<u64> {
         let signed_sequence = self.own_lanes.get_signed_tips().map_or(0, |tips| tips[0].sequence);

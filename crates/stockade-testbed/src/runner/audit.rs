@@ -136,7 +136,7 @@ async fn read_history(group: &Group, id: ReplicaId, deadline: Instant) -> anyhow
     let (group_id, mut history) = (group.client.get_group_id(), Vec::new());
     while (history.len() as u64) < message_count {
         let from_index = history.len() as u64;
-        let request = proto::ReadRequest { from_index, limit: PAGE_MESSAGES };
+        let request = proto::ReadRequest { from_index, limit: PAGE_MESSAGES, ..Default::default() };
         let page = match stub.read(request).await {
             Err(status)
                 if ErrorCode::from_status(&status) == ErrorCode::Unavailable && Instant::now() < deadline =>

@@ -286,6 +286,12 @@ class Connections:
             options.append(("grpc.ssl_target_name_override", self.options.tls.server_name))
         return grpc.secure_channel(target, self._credentials, options)
 
+    def _encode_request(self, request: ProtobufMessage) -> bytes:
+        if self.options.allow_stale and "allow_stale" in request.DESCRIPTOR.fields_by_name:
+            # Concatenated encodings decode as one message, and threads share `request`.
+            return request.SerializeToString() + type(request)(allow_stale=True).SerializeToString()
+        return request.SerializeToString()
+
     def call_method(
         self, replica: int, method: str, request: ProtobufMessage, response_type: type[Response], timeout_s: float
     ) -> Response:
@@ -294,7 +300,7 @@ class Connections:
                 SERVICE_PATH + method, None, response_type.FromString
             )
         try:
-            response = stub(request.SerializeToString(), timeout_s, self._metadata)
+            response = stub(self._encode_request(request), timeout_s, self._metadata)
         except ValueError as error:
             raise ReplicaError("connection_lost", "the channel was closed") from error
         if response is None:
@@ -314,7 +320,7 @@ class Connections:
             stub: grpc.UnaryStreamMultiCallable[bytes, pb.Page] = self._get_channel(replica).unary_stream(
                 SERVICE_PATH + "Subscribe", None, pb.Page.FromString
             )
-            return stub(pb.ReadRequest(from_index=from_index, limit=limit).SerializeToString(), None, self._metadata)
+            return stub(self._encode_request(pb.ReadRequest(from_index=from_index, limit=limit)), None, self._metadata)
 
     def fetch_epochs(self, replica: int, timeout_s: float, *, is_confirmation_required: bool = False) -> None:
         """Append the newer epochs that the replica proves within `timeout_s`."""

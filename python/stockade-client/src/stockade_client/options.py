@@ -39,6 +39,9 @@ class ClientOptions:
     stall_timeout_s: float = 3.0
     # If false, a submission fails as soon as no member has room.
     retries_busy: bool = True
+    # If true, reads accept a replica's own disk, without a read lease and without a quorum for a negative answer. The
+    # log may then be incomplete, or abandoned by a recovery. Proofs are still verified.
+    allow_stale: bool = False
     tls: TlsOptions | None = None
     # HOST:PORT by replica id, to use instead of the group file's api_address.
     api_addresses: Mapping[int, str] = field(default_factory=dict)

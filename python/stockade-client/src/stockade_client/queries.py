@@ -55,6 +55,10 @@ class Query(ABC, Generic[T, Claim]):
     def evaluate_claims(self, claims: list[Claim], epoch: Epoch) -> Established[T] | None:
         """Each claim is from another member."""
 
+    def evaluate_stale_claims(self, claims: list[Claim]) -> Established[T] | None:
+        """With `allow_stale`, return the answer of fewer members than a quorum, if there is one without a proof."""
+        return None
+
     def count_immutable_claims(self, claims: list[Claim], verdict: T) -> int | None:
         """Return the number that equal `verdict` and state the client's newest epoch, or None if it can change."""
         return None
@@ -105,7 +109,9 @@ class QueryRun(Generic[T, Claim]):
                 # The heights of the claims determine the next request, and would be outdated after a check.
                 self._checker.refresh_epoch()
             # Replaced members refuse calls, but can prove the epoch that names their successors.
-            is_confirmed = not is_disputed and self._checker.confirm_epoch(0 if result else EPOCH_CHECK_LIFETIME_S)
+            is_confirmed = bool(result and connections.options.allow_stale) or (
+                not is_disputed and self._checker.confirm_epoch(0 if result else EPOCH_CHECK_LIFETIME_S)
+            )
             if connections.group.get_newest_epoch() is not epoch:
                 self._failures = {}
             elif result and is_confirmed:
@@ -200,6 +206,10 @@ class QueryRun(Generic[T, Claim]):
                     return established
                 is_proven = self._wait_for_quorum(calls, unasked, unanswered, verdict, epoch)
                 return Proven(verdict) if is_proven else established
+        may_be_proven = any(error.code in ("behind", "busy", "pruned") for error in failures.values())
+        is_stale_answer_allowed = connections.options.allow_stale and self._claims and not may_be_proven
+        if is_stale_answer_allowed and (established := query.evaluate_stale_claims(self._claims)):
+            return established
         # Without proofs a claim is an answer, and only a refusing quorum excludes f + 1 equal ones.
         negative_count = len(self._claims) if query.HAS_PROOFS else 0
         for code, error_type in query.REFUSAL_ERRORS.items():

@@ -81,6 +81,9 @@ class PageQuery(Query[list[LogMessage], None]):
     def evaluate_claims(self, claims: list[None], epoch: Epoch) -> Established[list[LogMessage]] | None:
         return Established([]) if len(claims) >= epoch.get_quorum() else None
 
+    def evaluate_stale_claims(self, claims: list[None]) -> Established[list[LogMessage]]:
+        return Established([])
+
 
 class LogEndQuery(Query[int, int]):
     """Returns an index beyond every message that had a receipt when the query began. One correct member proves it."""
@@ -94,6 +97,9 @@ class LogEndQuery(Query[int, int]):
 
     def evaluate_claims(self, claims: list[int], epoch: Epoch) -> Established[int] | None:
         return Established(max(claims)) if len(claims) >= epoch.get_quorum() else None
+
+    def evaluate_stale_claims(self, claims: list[int]) -> Established[int]:
+        return Established(max(claims))
 
 
 class SummaryQuery(Query[bool | None, bool | None]):
@@ -177,3 +183,6 @@ class LookupQuery(Query[Receipt | None, bool]):
         if sum(claims) > epoch.get_max_faulty():
             return Established(ExpiredError(f"{self.description}: {sum(claims)} members report it as expired"))
         return Established(None) if len(claims) >= epoch.get_quorum() else None
+
+    def evaluate_stale_claims(self, claims: list[bool]) -> Established[Receipt | None]:
+        return Established(None)

@@ -114,12 +114,14 @@ class Refusal(_message.Message):
     def __init__(self, tags: _Optional[_Iterable[int]] = ..., code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("from_index", "limit")
+    __slots__ = ("from_index", "limit", "allow_stale")
     FROM_INDEX_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
     from_index: int
     limit: int
-    def __init__(self, from_index: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
+    allow_stale: bool
+    def __init__(self, from_index: _Optional[int] = ..., limit: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class StoredMessage(_message.Message):
     __slots__ = ("payload", "nonce", "expires_at_ms")
@@ -158,12 +160,14 @@ class IdPage(_message.Message):
     def __init__(self, message_ids: _Optional[bytes] = ...) -> None: ...
 
 class LookupRequest(_message.Message):
-    __slots__ = ("message_id", "expires_at_ms")
+    __slots__ = ("message_id", "expires_at_ms", "allow_stale")
     MESSAGE_ID_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
     message_id: bytes
     expires_at_ms: int
-    def __init__(self, message_id: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ...) -> None: ...
+    allow_stale: bool
+    def __init__(self, message_id: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class LookupResponse(_message.Message):
     __slots__ = ("state", "index", "height", "receipt")
@@ -204,18 +208,22 @@ class StatusResponse(_message.Message):
     def __init__(self, replica: _Optional[int] = ..., group_id: _Optional[bytes] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., leader: _Optional[int] = ..., height: _Optional[int] = ..., message_count: _Optional[int] = ..., is_ready: _Optional[bool] = ..., json: _Optional[str] = ...) -> None: ...
 
 class BlockRequest(_message.Message):
-    __slots__ = ("height",)
+    __slots__ = ("height", "allow_stale")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
     height: int
-    def __init__(self, height: _Optional[int] = ...) -> None: ...
+    allow_stale: bool
+    def __init__(self, height: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class BlockRangeRequest(_message.Message):
-    __slots__ = ("height", "descendant_count")
+    __slots__ = ("height", "descendant_count", "allow_stale")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     DESCENDANT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
     height: int
     descendant_count: int
-    def __init__(self, height: _Optional[int] = ..., descendant_count: _Optional[int] = ...) -> None: ...
+    allow_stale: bool
+    def __init__(self, height: _Optional[int] = ..., descendant_count: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class BlockResponse(_message.Message):
     __slots__ = ("header", "block_proof")
@@ -276,10 +284,12 @@ class RecordResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class ResultRequest(_message.Message):
-    __slots__ = ("index",)
+    __slots__ = ("index", "allow_stale")
     INDEX_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
     index: int
-    def __init__(self, index: _Optional[int] = ...) -> None: ...
+    allow_stale: bool
+    def __init__(self, index: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class ResultResponse(_message.Message):
     __slots__ = ("height", "result", "newest_epoch", "signing_id")
@@ -294,12 +304,14 @@ class ResultResponse(_message.Message):
     def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ..., newest_epoch: _Optional[int] = ..., signing_id: _Optional[bytes] = ...) -> None: ...
 
 class QueryRequest(_message.Message):
-    __slots__ = ("query", "min_height")
+    __slots__ = ("query", "min_height", "allow_stale")
     QUERY_FIELD_NUMBER: _ClassVar[int]
     MIN_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
     query: bytes
     min_height: int
-    def __init__(self, query: _Optional[bytes] = ..., min_height: _Optional[int] = ...) -> None: ...
+    allow_stale: bool
+    def __init__(self, query: _Optional[bytes] = ..., min_height: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class QueryResponse(_message.Message):
     __slots__ = ("height", "result")

@@ -88,8 +88,8 @@ async fn evict_when_stalled(client: Arc<ClientQuota>, content: Arc<Mutex<Content
 
 pub struct PageBuffer {
     client: Arc<ClientQuota>,
-    /// Selects exactly the messages of the page.
-    pub request: proto::ReadRequest,
+    pub message_count: u32,
+    pub from_index: u64,
     content: Arc<Mutex<Content>>,
     remaining_bytes: usize,
     eviction_task: JoinSet<()>,
@@ -98,10 +98,11 @@ pub struct PageBuffer {
 impl PageBuffer {
     /// `charge` is that of `page` to the client's `subscription_bytes`.
     pub fn new(client: Arc<ClientQuota>, page: &proto::Page, charge: Charge) -> Self {
-        let limit = page.sections.iter().map(|section| section.messages.len() as u32).sum();
+        let message_count = page.sections.iter().map(|section| section.messages.len() as u32).sum();
         let message = encode_page(page);
         Self {
-            request: proto::ReadRequest { from_index: page.first_index, limit },
+            message_count,
+            from_index: page.first_index,
             remaining_bytes: message.len(),
             content: Arc::new(Mutex::new(Content::new(&client, message, charge))),
             client,
@@ -135,7 +136,7 @@ impl PageBuffer {
     pub fn reload_page(&mut self, page: &proto::Page, charge: Charge) -> Result<(), ApiError> {
         let (message, mut content) = (encode_page(page), lock(&self.content));
         if !matches!(*content, Content::Evicted(digest) if digest == hash_page(&message)) {
-            let from_index = self.request.from_index;
+            let from_index = self.from_index;
             let message =
                 format!("the stored page at from_index {from_index} changed while it was being sent");
             return Err(ApiError::new(ErrorCode::Unavailable, message));

@@ -13,7 +13,7 @@ use stockade_types::encode;
 use super::{caller::PageStream, page_buffer::PageBuffer};
 use crate::api::{
     limits::{ApiError, Charge, ClientQuota},
-    operations::{History, Reads, Section, choose_page_bytes},
+    operations::{History, ReadMode, Reads, Section, choose_page_bytes},
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ pub fn subscribe_to_pages(
                 None => {
                     let (page, page_charge) = wait_for_page(&reads, &client, request).await?;
                     let buffer = PageBuffer::new(client.clone(), &page, page_charge);
-                    request.from_index += u64::from(buffer.request.limit);
+                    request.from_index += u64::from(buffer.message_count);
                     buffer
                 }
             };
@@ -43,7 +43,12 @@ pub fn subscribe_to_pages(
                     let buffer = Some(buffer).filter(|buffer| !buffer.is_empty());
                     return Ok(Some((chunk, (reads, client, request, buffer, charge))));
                 }
-                let (page, page_charge) = load_page(&reads, &client, buffer.request, |_| usize::MAX).await?;
+                let evicted = proto::ReadRequest {
+                    from_index: buffer.from_index,
+                    limit: buffer.message_count,
+                    ..request
+                };
+                let (page, page_charge) = load_page(&reads, &client, evicted, |_| usize::MAX).await?;
                 buffer.reload_page(&page, page_charge)?;
             }
         },
@@ -84,11 +89,13 @@ async fn wait_for_page(
     client: &Arc<ClientQuota>,
     request: proto::ReadRequest,
 ) -> Result<(proto::Page, Charge), ApiError> {
+    let mode = ReadMode::from_allow_stale(request.allow_stale);
+    reads.progress.wait_for_lease(mode).await?;
     let mut head = reads.progress.subscribe_to_head();
     let wait_for_heartbeat = async {
         loop {
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-            let result = reads.progress.wait_for_complete_log().await;
+            let result = reads.progress.wait_for_log_end(mode).await;
             if result.is_ok() || !reads.progress.get_snapshot().is_delivering() {
                 return result;
             }
@@ -108,6 +115,7 @@ async fn load_page(
     request: proto::ReadRequest,
     choose_max_bytes: fn(&ClientQuota) -> usize,
 ) -> Result<(proto::Page, Charge), ApiError> {
+    let mode = ReadMode::from_allow_stale(request.allow_stale);
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
     let (budget, mut required_bytes) = (&client.subscription_bytes, 0);
     loop {
@@ -115,7 +123,7 @@ async fn load_page(
             tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await;
         }
         let max_bytes = choose_max_bytes(client);
-        match reads.read_large(client, move |history, _| read_page(history, request, max_bytes)).await {
+        match reads.read_large(client, mode, move |history, _| read_page(history, request, max_bytes)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
             Ok(page) if client.unsent_bytes.check_shared_room(page.encoded_len()).is_err() => {
                 drop(page);

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::api::{
     limits::ApiError,
-    operations::{Api, Evidence, History, Lookup, SavedMessage, encode_json},
+    operations::{Api, Evidence, History, Lookup, ReadMode, SavedMessage, encode_json},
 };
 
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -26,10 +26,11 @@ impl GrpcService {
     async fn read_block_response(
         &self,
         caller: &Caller,
-        height: u64,
-        descendant_count: u32,
+        request: proto::BlockRangeRequest,
     ) -> GrpcResult<proto::BlockResponse> {
-        let (header, proof) = self.0.reads.read_block(&caller.client, height, descendant_count).await?;
+        let proto::BlockRangeRequest { height, descendant_count, allow_stale } = request;
+        let mode = ReadMode::from_allow_stale(allow_stale);
+        let (header, proof) = self.0.reads.read_block(&caller.client, mode, height, descendant_count).await?;
         let header = match header {
             Err(_) if descendant_count > 0 => Vec::new(),
             header => encode(&header?),
@@ -76,6 +77,7 @@ impl Stockade for GrpcService {
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
         let (caller, request) = split_request(request);
+        let mode = ReadMode::from_allow_stale(request.allow_stale);
         let read = move |history: &History, evidence: Evidence, max_bytes| {
             let page = read_page(history, request, max_bytes)?;
             if page.sections.is_empty() {
@@ -83,7 +85,8 @@ impl Stockade for GrpcService {
             }
             Ok(page)
         };
-        let page = self.0.reads.read_fitting_page(&caller.client, read, proto::Page::encoded_len).await?;
+        let page =
+            self.0.reads.read_fitting_page(&caller.client, mode, read, proto::Page::encoded_len).await?;
         Ok(Response::new(page))
     }
 
@@ -97,16 +100,18 @@ impl Stockade for GrpcService {
 
     async fn read_ids(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::IdPage> {
         let (caller, request) = split_request(request);
+        let mode = ReadMode::from_allow_stale(request.allow_stale);
         let read = move |history: &History, evidence: Evidence| {
             let ids = history.read_ids(request.from_index, request.limit as usize)?;
             if ids.is_empty() { evidence.map(|()| ids) } else { Ok(ids) }
         };
-        let ids = self.0.reads.read_large(&caller.client, read).await?;
+        let ids = self.0.reads.read_large(&caller.client, mode, read).await?;
         Ok(Response::new(proto::IdPage { message_ids: proto::encode_digests(&ids) }))
     }
 
     async fn lookup(&self, request: Request<proto::LookupRequest>) -> GrpcResult<proto::LookupResponse> {
         let (caller, request) = split_request(request);
+        let mode = ReadMode::from_allow_stale(request.allow_stale);
         let message_id = request.message_id[..].try_into().map(Digest).map_err(|_| {
             ApiError::invalid(format!("message_id has {} bytes, but must have 32", request.message_id.len()))
         })?;
@@ -116,7 +121,7 @@ impl Stockade for GrpcService {
             match self
                 .0
                 .reads
-                .lookup_message(&caller.client, &*self.0.submissions, message_id, request.expires_at_ms)
+                .lookup_message(&caller.client, mode, &*self.0.submissions, message_id, request.expires_at_ms)
                 .await?
             {
                 Lookup::Saved(receipt) => proto::LookupResponse {
@@ -150,8 +155,12 @@ impl Stockade for GrpcService {
     }
 
     async fn get_block(&self, request: Request<proto::BlockRequest>) -> GrpcResult<proto::BlockResponse> {
-        let (caller, request) = split_request(request);
-        self.read_block_response(&caller, request.height, 0).await
+        let (caller, proto::BlockRequest { height, allow_stale }) = split_request(request);
+        self.read_block_response(
+            &caller,
+            proto::BlockRangeRequest { height, descendant_count: 0, allow_stale },
+        )
+        .await
     }
 
     async fn get_block_range(
@@ -159,7 +168,7 @@ impl Stockade for GrpcService {
         request: Request<proto::BlockRangeRequest>,
     ) -> GrpcResult<proto::BlockResponse> {
         let (caller, request) = split_request(request);
-        self.read_block_response(&caller, request.height, request.descendant_count).await
+        self.read_block_response(&caller, request).await
     }
 
     async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {
@@ -204,7 +213,8 @@ impl Stockade for GrpcService {
 
     async fn get_result(&self, request: Request<proto::ResultRequest>) -> GrpcResult<proto::ResultResponse> {
         let (caller, request) = split_request(request);
-        let answer = self.0.service.wait_for_result(&caller.client, request.index).await?;
+        let mode = ReadMode::from_allow_stale(request.allow_stale);
+        let answer = self.0.service.wait_for_result(&caller.client, mode, request.index).await?;
         let membership = self.0.progress.get_snapshot().epochs.get_newest().clone();
         Ok(Response::new(proto::ResultResponse {
             height: answer.height,
@@ -216,7 +226,9 @@ impl Stockade for GrpcService {
 
     async fn query(&self, request: Request<proto::QueryRequest>) -> GrpcResult<proto::QueryResponse> {
         let (caller, request) = split_request(request);
-        let answer = self.0.service.query_service(&caller.client, request.query, request.min_height).await?;
+        let mode = ReadMode::from_allow_stale(request.allow_stale);
+        let answer =
+            self.0.service.query_service(&caller.client, mode, request.query, request.min_height).await?;
         Ok(Response::new(proto::QueryResponse { height: answer.height, result: answer.result }))
     }
 

@@ -16,7 +16,7 @@ use stockade_types::MAX_PAYLOAD_BYTES;
 
 use crate::api::{
     limits::{ApiError, RequestBody, WAITER_PERCENT},
-    operations::{TextValue, parse_value},
+    operations::{ReadMode, TextValue, parse_value},
 };
 
 /// The base64 of the largest payload, with room for escapes.
@@ -53,6 +53,10 @@ impl<'a> Query<'a> {
             pairs.push((name, value));
         }
         Ok(Self(pairs))
+    }
+
+    pub fn get_read_mode(&self) -> Result<ReadMode, ApiError> {
+        Ok(ReadMode::from_allow_stale(self.get_value("allow_stale")?.unwrap_or(false)))
     }
 
     pub fn get_value<T: TextValue>(&self, name: &str) -> Result<Option<T>, ApiError> {

@@ -62,7 +62,13 @@ pub async fn lookup_message(
 ) -> Result<Value, ApiError> {
     let (status, mut document) = match api
         .reads
-        .lookup_message(client, &*api.submissions, message_id, query.get_value("expires_at_ms")?)
+        .lookup_message(
+            client,
+            query.get_read_mode()?,
+            &*api.submissions,
+            message_id,
+            query.get_value("expires_at_ms")?,
+        )
         .await?
     {
         Lookup::Saved(receipt) => ("saved", describe_receipt(&receipt)),
@@ -90,7 +96,7 @@ pub async fn read_messages(
             Ok(json)
         }
     };
-    api.reads.read_fitting_page(client, read, |json| json.len()).await
+    api.reads.read_fitting_page(client, query.get_read_mode()?, read, |json| json.len()).await
 }
 
 /// Writes the document directly: no value needs escaping, and scanning payloads for escapes would double the cost.

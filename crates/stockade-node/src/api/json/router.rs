@@ -21,7 +21,7 @@ use super::{
 };
 use crate::api::{
     limits::{ApiError, ClientQuota, ClientRole, RequestBody},
-    operations::{Api, STATUS_PAGE, STATUS_SCRIPT, encode_base64, encode_json, parse_value},
+    operations::{Api, ReadMode, STATUS_PAGE, STATUS_SCRIPT, encode_base64, encode_json, parse_value},
 };
 
 #[derive(Deserialize)]
@@ -30,6 +30,9 @@ struct QueryBody {
     query: String,
     #[serde(default)]
     min_height: u64,
+    /// Equivalent to the query parameter.
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 #[derive(Deserialize)]
@@ -68,7 +71,7 @@ pub async fn handle_request(
     // A body that no handler reads would stay in the HTTP library.
     let mut body = (method == Method::POST).then_some(body);
     let result = match route {
-        Some(route) => match api.check_access(role, route.get_required_role()) {
+        Some(route) => match role.check_role(route.get_required_role()) {
             Ok(()) => handle_route(api, client, route, head.uri.query().unwrap_or_default(), &mut body).await,
             Err(error) => Err(error),
         },
@@ -108,8 +111,9 @@ async fn handle_route(
     body: &mut Option<RequestBody>,
 ) -> Result<String, ApiError> {
     let accepted_names: &[&str] = match route {
-        Route::Read => &["from_index", "limit", "proofs"],
-        Route::Lookup(_) => &["expires_at_ms"],
+        Route::Read => &["from_index", "limit", "proofs", "allow_stale"],
+        Route::Lookup(_) => &["expires_at_ms", "allow_stale"],
+        Route::Block(_) | Route::MessageResult(_) | Route::ServiceQuery => &["allow_stale"],
         Route::Epochs => &["from_epoch"],
         _ => &[],
     };
@@ -125,7 +129,7 @@ async fn handle_route(
         Route::Lookup(id) => lookup_message(api, client, parse_value("message_id", id)?, &query).await?,
         Route::Block(height) => {
             let height: u64 = parse_value("height", height)?;
-            let (header, proof) = api.reads.read_block(client, height, 0).await?;
+            let (header, proof) = api.reads.read_block(client, query.get_read_mode()?, height, 0).await?;
             let header = header?;
             json!({
                 "height": height,
@@ -157,13 +161,17 @@ async fn handle_route(
         Route::Proposals => return Ok(encode_json(&api.governance.build_proposals())),
         Route::MessageResult(index) => {
             let index = parse_value("index", index)?;
-            let answer = api.service.wait_for_result(client, index).await?;
+            let answer = api.service.wait_for_result(client, query.get_read_mode()?, index).await?;
             json!({"index": index, "height": answer.height, "result": encode_base64(&answer.result)})
         }
         Route::ServiceQuery => {
-            let QueryBody { query, min_height } = parse_body(&read_body(body).await?)?;
-            let answer =
-                api.service.query_service(client, decode_base64("query", &query)?.into(), min_height).await?;
+            let mode = query.get_read_mode()?;
+            let QueryBody { query, min_height, allow_stale } = parse_body(&read_body(body).await?)?;
+            let mode = if allow_stale { ReadMode::Stale } else { mode };
+            let answer = api
+                .service
+                .query_service(client, mode, decode_base64("query", &query)?.into(), min_height)
+                .await?;
             json!({"height": answer.height, "result": encode_base64(&answer.result)})
         }
         Route::Record => {

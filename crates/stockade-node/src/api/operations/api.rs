@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use stockade_proto::ErrorCode;
 use stockade_storage::Reader;
-use stockade_types::{Digest, PublicKey};
+use stockade_types::Digest;
 use tokio::sync::watch;
 
 use super::{
@@ -17,7 +16,7 @@ use super::{
 };
 use crate::{
     EventReceiver, NodeConfig, NodeHandle,
-    api::limits::{ApiConfig, ApiError, ClientRole, Quotas, ServeError, TlsContext},
+    api::limits::{ApiConfig, Quotas, ServeError, TlsContext},
     latency::StageLatencies,
 };
 
@@ -30,8 +29,6 @@ pub struct ApiResources {
     pub events: EventReceiver,
     pub reader: Reader,
     pub latencies: StageLatencies,
-    /// The key of a replica that started as a learner.
-    pub learner_key: Option<PublicKey>,
 }
 
 /// The state that all requests share.
@@ -47,12 +44,11 @@ pub struct Api {
     pub status: StatusSource,
     pub sampler: Sampler,
     latencies: StageLatencies,
-    learner_key: Option<PublicKey>,
 }
 
 impl Api {
     pub fn start(config: NodeConfig, resources: &ApiResources) -> Result<Self, ServeError> {
-        let ApiResources { tls, node, reader, latencies, learner_key, .. } = resources;
+        let ApiResources { tls, node, reader, latencies, .. } = resources;
         let (settings, config) = (Settings::from_config(&config), config.api);
         let ApiConfig { submit_timeout_ms, client_max_in_flight_bytes, .. } = config;
         let quotas = Arc::new(Quotas::new(&config));
@@ -81,7 +77,6 @@ impl Api {
             },
             sampler: Sampler::default(),
             latencies: latencies.clone(),
-            learner_key: *learner_key,
             quotas,
             progress,
             reads,
@@ -98,27 +93,5 @@ impl Api {
 
     pub fn encode_metrics(&self) -> String {
         encode_metrics(&self.status, &self.sampler, &self.latencies)
-    }
-
-    /// Fails if `role` is below `required`, or if a learner is asked for messages. A recovery ends a learner's links, so
-    /// it cannot detect that its log was abandoned.
-    pub fn check_access(&self, role: ClientRole, required: ClientRole) -> Result<(), ApiError> {
-        role.check_role(required)?;
-        if required == ClientRole::Read && self.is_learner() {
-            let message = "the replica is a learner, and serves no messages until an epoch lists its key";
-            return Err(ApiError::new(ErrorCode::Unavailable, message));
-        }
-        // A duplicate submission would be answered from that log.
-        if required == ClientRole::Write && self.is_learner() {
-            return Err(ApiError::from_unready_snapshot(&self.progress.get_snapshot()));
-        }
-        Ok(())
-    }
-
-    fn is_learner(&self) -> bool {
-        self.learner_key.is_some_and(|key| {
-            let snapshot = self.progress.get_snapshot();
-            !snapshot.epochs.has_member_key(snapshot.status.replica, key)
-        })
     }
 }

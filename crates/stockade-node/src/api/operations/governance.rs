@@ -9,6 +9,7 @@ use stockade_types::{EpochProof, encode};
 
 use super::{
     encoding::encode_json,
+    log_progress::ReadMode,
     reads::{MAX_PAGE_BYTES, Reads},
 };
 use crate::{
@@ -41,7 +42,7 @@ impl GovernanceCalls {
         let snapshot = self.node.get_snapshot();
         let build_report =
             move || -> EvidenceReport { snapshot.governance.build_evidence_report(&snapshot.epochs) };
-        self.reads.read_large(client, move |_, _| Ok(encode_json(&build_report()))).await
+        self.reads.read_large(client, ReadMode::Stale, move |_, _| Ok(encode_json(&build_report()))).await
     }
 
     pub fn build_proposals(&self) -> ProposalReport {

@@ -1,6 +1,7 @@
 //! How far the log has advanced, and whether it holds everything that the group had saved when a request arrived.
 //!
-//! Invariant: only the replica's read barrier ends the wait with success. Timers and the snapshot can only refuse.
+//! Invariant: only the replica's read barrier shows that the log is complete, and only its read lease that no recovery had
+//! abandoned the log when the request arrived. Timers can only refuse.
 //! Memory: nothing besides the waiting request, which is charged to its client.
 
 use std::{
@@ -11,18 +12,37 @@ use std::{
 use stockade_proto::ErrorCode;
 use stockade_replica::Role;
 use stockade_storage::Reader;
-use stockade_types::{DeliverySummary, FinalBlock};
+use stockade_types::{DeliverySummary, FinalBlock, READ_LEASE_DURATION};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
     NodeHandle, NodeSnapshot,
     api::limits::{ApiError, lock},
+    snapshot::get_boot_time,
 };
 
 /// How often a waiting request checks whether its barrier can still pass.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a request waits for a block that is due: one that other members have, or one that lacks a certificate.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read without a lease fails once the lease has not advanced for this long, which spans several statuses and snapshots.
+const LEASE_RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a read needs besides the replica's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadMode {
+    /// The read lease, and for a negative answer a read barrier.
+    Confirmed,
+    /// Nothing.
+    Stale,
+}
+
+impl ReadMode {
+    pub fn from_allow_stale(allow_stale: bool) -> Self {
+        if allow_stale { Self::Stale } else { Self::Confirmed }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct PassedBarrier {
@@ -110,6 +130,39 @@ impl LogProgress {
     pub async fn wait_for_head(&self, height: u64) {
         let mut head = self.head.subscribe();
         let _ = tokio::time::timeout(CERTIFICATE_TIMEOUT, head.wait_for(|head| head.height >= height)).await;
+    }
+
+    /// Succeeds once the lease covers the time of this call. After a round trip that is longer than the lease, that time
+    /// is already past, which only delays the read.
+    pub async fn wait_for_lease(&self, mode: ReadMode) -> Result<(), ApiError> {
+        let (arrived_at, mut expiry) = (get_boot_time(), self.get_snapshot().read_lease_expiry);
+        let (started_at, mut renewed_at) = (Instant::now(), Instant::now());
+        while mode == ReadMode::Confirmed && expiry <= arrived_at {
+            if renewed_at.elapsed() >= LEASE_RENEWAL_TIMEOUT
+                || started_at.elapsed() >= Duration::from_millis(self.submit_timeout_ms)
+            {
+                let message = format!(
+                    "the replica has no read lease: no quorum has confirmed it within {READ_LEASE_DURATION:?}; a read with \
+                     allow_stale=true (--allow-stale) returns its own log, which a recovery may have abandoned"
+                );
+                let details = self.check_ready().err().map(|error| error.details).unwrap_or_default();
+                return Err(ApiError { details, ..ApiError::new(ErrorCode::Unavailable, message) });
+            }
+            tokio::time::sleep(LEASE_CHECK_INTERVAL).await;
+            let new_expiry = self.get_snapshot().read_lease_expiry;
+            if new_expiry > expiry {
+                (expiry, renewed_at) = (new_expiry, Instant::now());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the height at which the log ends for a read in `mode`.
+    pub async fn wait_for_log_end(&self, mode: ReadMode) -> Result<u64, ApiError> {
+        match mode {
+            ReadMode::Confirmed => self.wait_for_complete_log().await,
+            ReadMode::Stale => Ok(self.get_delivered_height()),
+        }
     }
 
     /// Returns a certified height that covers every receipt that any replica had issued before this call.

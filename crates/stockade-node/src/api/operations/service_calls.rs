@@ -1,13 +1,13 @@
 //! The calls that reach the attached service: a message's result, and queries.
 //!
-//! Invariant: a query reads a state that includes every block that the group had saved when it arrived.
+//! Invariant: a query without `allow_stale` reads a state that includes every block that the group had saved when it arrived.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_proto::ErrorCode;
 
-use super::log_progress::LogProgress;
+use super::log_progress::{LogProgress, ReadMode};
 use crate::{
     api::limits::{ApiError, ClientQuota, QUERY_CHARGE_BYTES},
     service::{ServiceAnswer, ServiceCallError, ServiceGateway},
@@ -45,7 +45,13 @@ impl ServiceCalls {
         })
     }
 
-    pub async fn wait_for_result(&self, client: &ClientQuota, index: u64) -> Result<ServiceAnswer, ApiError> {
+    pub async fn wait_for_result(
+        &self,
+        client: &ClientQuota,
+        mode: ReadMode,
+        index: u64,
+    ) -> Result<ServiceAnswer, ApiError> {
+        self.progress.wait_for_lease(mode).await?;
         let answer = self.get_gateway()?.wait_for_result(index).await?;
         client.unsent_bytes.check_room(0, 100).map(|()| answer)
     }
@@ -53,11 +59,13 @@ impl ServiceCalls {
     pub async fn query_service(
         &self,
         client: &Arc<ClientQuota>,
+        mode: ReadMode,
         query: Bytes,
         min_height: u64,
     ) -> Result<ServiceAnswer, ApiError> {
         let gateway = self.get_gateway()?;
-        let complete_height = self.progress.wait_for_complete_log().await?;
+        self.progress.wait_for_lease(mode).await?;
+        let complete_height = self.progress.wait_for_log_end(mode).await?;
         let _permit = tokio::time::timeout(QUERY_PERMIT_TIMEOUT, client.queries.acquire())
             .await
             .map_err(|_| ApiError::at_limit("client_max_in_flight_bytes", self.client_max_in_flight_bytes))?;

@@ -67,7 +67,7 @@ impl Router {
             .and_then(|()| match is_grpc {
                 // HTTP/1 reveals a closed connection only at a write, which a streaming call may never make.
                 true if head.version != Version::HTTP_2 => Err(ApiError::invalid("gRPC needs HTTP/2")),
-                true => self.api.check_access(role, grpc::get_required_role(head.uri.path())),
+                true => role.check_role(grpc::get_required_role(head.uri.path())),
                 false => Ok(()),
             })
             .and_then(|()| {

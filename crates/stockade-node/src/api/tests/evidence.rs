@@ -13,7 +13,7 @@ async fn assert_negative_answers_are_withheld(server: &TestServer) {
         let (status, reply) = server.call_json(&format!("GET {path}"), "").await;
         assert_eq!(status, 503, "{path}: {reply}");
     }
-    let request = stockade_client::proto::ReadRequest { from_index: 9, limit: 0 };
+    let request = stockade_client::proto::ReadRequest { from_index: 9, ..Default::default() };
     assert_eq!(server.create_stub().read(request).await.unwrap_err().code(), tonic::Code::Unavailable);
     assert_eq!(server.create_stub().read_ids(request).await.unwrap_err().code(), tonic::Code::Unavailable);
 }

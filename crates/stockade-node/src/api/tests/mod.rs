@@ -30,7 +30,7 @@ use tonic::transport::{Channel, Endpoint};
 use super::{ApiConfig, ApiResources, operations::encode_base64, serve_api};
 use crate::{
     DriverHandle, NodeConfig, NodeEvent, NodeSnapshot, Submission, handle::create_handles,
-    health::HealthMonitor,
+    health::HealthMonitor, snapshot::get_boot_time,
 };
 
 const REPLICA: ReplicaId = ReplicaId::from_index(0);
@@ -67,7 +67,8 @@ struct MockReplica {
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
     let status = ReplicaStatus {
-        is_key_removed: false,
+        key_state: Default::default(),
+        read_lease_expiry: Default::default(),
         unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
         is_deduplication_full: false,
@@ -96,6 +97,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
     };
     let governance = Arc::new(Governance::new(&group.membership));
     let mut snapshot = NodeSnapshot::new(status, group.epochs.clone(), governance);
+    snapshot.read_lease_expiry = get_boot_time() + READ_LEASE_DURATION;
     snapshot.health = HealthMonitor::default().assess_health(Now::default(), &snapshot);
     snapshot
 }
@@ -288,7 +290,6 @@ impl TestServer {
             events,
             reader: storage.reader,
             latencies: Default::default(),
-            learner_key: None,
         };
         let config =
             NodeConfig { api: config, ..NodeConfig::new(epochs.get_group_id(), REPLICA, address, address) };

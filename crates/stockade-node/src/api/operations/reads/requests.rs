@@ -19,7 +19,7 @@ use super::{
 };
 use crate::api::{
     limits::{ApiError, ClientQuota},
-    operations::log_progress::LogProgress,
+    operations::log_progress::{LogProgress, ReadMode},
 };
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
@@ -92,17 +92,19 @@ impl Reads {
         })?
     }
 
-    /// Like [`Self::read_once`], and reads again after a barrier if the answer needs evidence. A positive answer
-    /// therefore never waits.
+    /// Like [`Self::read_once`] under the read lease, and reads again after a barrier if the answer needs evidence. A
+    /// positive answer therefore waits for no block.
     async fn read_history<T: Send + 'static>(
         &self,
         client: &ClientQuota,
+        mode: ReadMode,
         read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
+        self.progress.wait_for_lease(mode).await?;
         let no_evidence = ApiError::from_missing_evidence();
         match self.read_once(client, Err(no_evidence.clone()), read.clone()).await {
             Err(error) if error == no_evidence => {
-                self.read_once(client, self.progress.wait_for_complete_log().await, read).await
+                self.read_once(client, self.progress.wait_for_log_end(mode).await, read).await
             }
             result => result,
         }
@@ -112,13 +114,14 @@ impl Reads {
     pub async fn read_large<T: Send + 'static>(
         &self,
         client: &Arc<ClientQuota>,
+        mode: ReadMode,
         read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
         let unsent_bytes = client.unsent_bytes.clone();
         let read_within_limit = move |history: &History, evidence| {
             unsent_bytes.check_room(0, 100).and_then(|()| read(history, evidence))
         };
-        self.read_history(client, read_within_limit).await
+        self.read_history(client, mode, read_within_limit).await
     }
 
     /// Like [`Self::read_large`], for a page whose `max_bytes` is the last argument of `read`. If other clients take
@@ -126,13 +129,15 @@ impl Reads {
     pub async fn read_fitting_page<T: Send + 'static>(
         &self,
         client: &Arc<ClientQuota>,
+        mode: ReadMode,
         read: impl FnOnce(&History, Evidence, usize) -> Result<T, ApiError> + Copy + Send + 'static,
         get_size_bytes: fn(&T) -> usize,
     ) -> Result<T, ApiError> {
         let mut max_bytes = choose_page_bytes(client);
         loop {
-            let page =
-                self.read_large(client, move |history, evidence| read(history, evidence, max_bytes)).await?;
+            let page = self
+                .read_large(client, mode, move |history, evidence| read(history, evidence, max_bytes))
+                .await?;
             let next_max_bytes = choose_page_bytes(client);
             match client.unsent_bytes.check_shared_room(get_size_bytes(&page)) {
                 Err(_) if next_max_bytes <= max_bytes / 2 => max_bytes = next_max_bytes,
@@ -144,25 +149,28 @@ impl Reads {
     pub async fn lookup_message(
         &self,
         client: &ClientQuota,
+        mode: ReadMode,
         pending: &impl PendingMessages,
         message_id: Digest,
         expires_at_ms: Option<u64>,
     ) -> Result<Lookup, ApiError> {
         let is_admitted = || pending.is_admitted(&message_id);
         if is_admitted() {
-            let lookup = self.read_message_state(client, pending, message_id, expires_at_ms, true).await?;
+            let lookup =
+                self.read_message_state(client, mode, pending, message_id, expires_at_ms, true).await?;
             // A snapshot that is restored during the barrier may cover the message, and ends its admission.
             if !matches!(lookup, Lookup::Pending) || is_admitted() {
                 return Ok(lookup);
             }
         }
-        self.read_message_state(client, pending, message_id, expires_at_ms, false).await
+        self.read_message_state(client, mode, pending, message_id, expires_at_ms, false).await
     }
 
     /// With `is_admitted`, it assumes that no pruned block holds the message.
     async fn read_message_state(
         &self,
         client: &ClientQuota,
+        mode: ReadMode,
         pending: &impl PendingMessages,
         message_id: Digest,
         expires_at_ms: Option<u64>,
@@ -186,7 +194,7 @@ impl Reads {
             }
             Err(error) => Err(error),
         };
-        self.read_history(client, read).await
+        self.read_history(client, mode, read).await
     }
 
     /// The proof includes the summaries of up to `descendant_count` further blocks. A damaged block can have a
@@ -194,6 +202,7 @@ impl Reads {
     pub async fn read_block(
         &self,
         client: &Arc<ClientQuota>,
+        mode: ReadMode,
         height: u64,
         descendant_count: u32,
     ) -> Result<(Result<BlockHeader, ApiError>, BlockProof), ApiError> {
@@ -219,6 +228,6 @@ impl Reads {
             let header = history.reader.read_block(height).map(|block| block.header.clone());
             Ok((header.map_err(ApiError::from), proof))
         };
-        self.read_large(client, read).await
+        self.read_large(client, mode, read).await
     }
 }

@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    convert::identity,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -24,7 +25,7 @@ use crate::{
         operations::{
             encoding::encode_base64,
             latency_recorder::LatencyRecorder,
-            log_progress::LogProgress,
+            log_progress::{LogProgress, ReadMode},
             reads::{Evidence, History, Location, PendingMessages, Reads, withhold_pruned},
         },
     },
@@ -244,7 +245,7 @@ impl Submissions {
                 _ = sweeps.tick() => {
                     let timeout_error = self.create_timeout_error();
                     let expired = lock(&self.waiters).remove_overdue(Instant::now(), timeout, &timeout_error);
-                    self.answer_from_history(expired);
+                    self.answer_from_history(expired, describe_history_failure);
                 }
             }
         }
@@ -258,11 +259,11 @@ impl Submissions {
                 waiters.time_admission(time, &admissions, &self.latencies);
                 let history_waiters = waiters.handle_admissions(token, admissions, &snapshot);
                 drop(waiters);
-                self.answer_from_history(history_waiters);
+                self.answer_from_history(history_waiters, identity);
             }
             NodeEvent::Rejections(rejections) => {
                 let history_waiters = lock(&self.waiters).handle_rejections(rejections);
-                self.answer_from_history(history_waiters);
+                self.answer_from_history(history_waiters, identity);
             }
             NodeEvent::Dropped { cause, message_ids } => {
                 lock(&self.waiters).handle_drops(cause, &message_ids)
@@ -278,7 +279,12 @@ impl Submissions {
         }
     }
 
-    fn answer_from_history(self: &Arc<Self>, mut history_waiters: Vec<HistoryWaiter>) {
+    /// `describe_missing_lease` adapts the error for waiters that may have been admitted.
+    fn answer_from_history(
+        self: &Arc<Self>,
+        mut history_waiters: Vec<HistoryWaiter>,
+        describe_missing_lease: fn(ApiError) -> ApiError,
+    ) {
         while let Some((last, _)) = history_waiters.last() {
             let session = last.session.clone();
             let mut job: Vec<_> = std::iter::from_fn(|| {
@@ -288,6 +294,10 @@ impl Submissions {
             .collect();
             let (submissions, height) = (self.clone(), self.progress.get_delivered_height());
             tokio::spawn(async move {
+                if let Err(error) = submissions.progress.wait_for_lease(ReadMode::Confirmed).await {
+                    let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
+                    return session.send_reply(Reply::Refused { tags, error: describe_missing_lease(error) });
+                }
                 let needs_barrier =
                     |(waiter, _): &HistoryWaiter| waiter.rejection.is_some() && waiter.message.is_some();
                 let complete_height = if job.iter().any(needs_barrier) {
