@@ -97,3 +97,53 @@ impl ReadLease {
             .unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{BlockRef, Digest, testing::TestGroup};
+
+    use super::*;
+
+    const NOW: Instant = Instant(60_000_000);
+
+    /// Returns the lease of member 0 after echoes of these (peer, owner of the key, recovery, age in ms).
+    fn compute_remainder(echoes: &[(usize, usize, Option<RecoveryId>, u64)]) -> Duration {
+        let (group, mut lease) = (TestGroup::new(4), ReadLease::default());
+        for &(peer, owner, last_recovery, age_ms) in echoes {
+            let sender = (ReplicaId::from_index(peer), group.keys[owner].get_public_key());
+            lease.record_echo(NOW, sender, last_recovery, Duration::from_millis(age_ms));
+        }
+        let (public_key, epochs) = (group.keys[0].get_public_key(), &group.epochs);
+        lease.compute_expiry(&LeaseHolder {
+            public_key,
+            height: 1,
+            delivered_epochs: epochs,
+            known_epochs: epochs,
+        }) - NOW
+    }
+
+    #[test]
+    fn lease_ends_with_the_oldest_echo_of_the_quorum() {
+        let expected = READ_LEASE_DURATION - CLOCK_TOLERANCE - Duration::from_secs(1);
+        assert_eq!(compute_remainder(&[(1, 1, None, 0), (2, 2, None, 1_000), (3, 3, None, 2_000)]), expected);
+    }
+
+    #[test]
+    fn echo_of_another_key_or_recovery_or_from_before_the_start_does_not_count() {
+        let recovery = Some(RecoveryId { timestamp_ms: 1, epoch: 1 });
+        for echo in [(2, 3, None, 0), (2, 2, recovery, 0), (2, 2, None, u32::MAX.into())] {
+            assert_eq!(compute_remainder(&[(1, 1, None, 0), echo]), Duration::ZERO, "{echo:?}");
+        }
+    }
+
+    #[test]
+    fn signer_of_a_recovery_is_excluded_until_it_rejoins() {
+        let is_excluded = |view, incarnation| {
+            let last_prepare = Some(BlockRef { epoch: 0, view, height: 1, digest: Digest::ZERO });
+            let state = SigningState { last_prepare, incarnation, ..SigningState::default() };
+            has_signed_pending_recovery(&state, &TestGroup::new(4).epochs)
+        };
+        assert!(is_excluded(RECOVERY_VIEW, None));
+        assert!(!is_excluded(RECOVERY_VIEW, Some(1)) && !is_excluded(0, None));
+    }
+}

@@ -281,6 +281,12 @@ impl Simulation {
         Some(self.get_protocol(host)?.get_status(self.hosts[host].read_clocks(self.events.now)))
     }
 
+    /// Returns for how long `host` keeps its read lease without further input; zero while it is down.
+    pub fn get_lease_remainder(&self, host: HostId) -> Duration {
+        let now = self.hosts[host].read_clocks(self.events.now);
+        self.get_status(host).map_or(Duration::ZERO, |status| status.read_lease_expiry - now.instant)
+    }
+
     /// Returns a hash of every frame sent and block delivered so far, with their times.
     pub fn get_trace_digest(&self) -> u64 {
         self.trace_hasher.finish()

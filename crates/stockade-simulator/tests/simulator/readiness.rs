@@ -25,13 +25,21 @@ fn replica_is_ready_after_a_stall_only_with_a_new_own_batch() -> Result<(), Viol
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(3).unwrap().is_ready)
 }
 
-/// Without a round trip after the question, a partition looks like silence.
+/// Without a round trip after the question, a partition looks like silence. So readiness can be outdated, and
+/// negative answers wait for a read barrier instead.
 #[test]
-#[should_panic(expected = "a ready replica lacks a saved message")]
-fn replica_that_is_cut_off_is_not_ready_once_it_lacks_a_message() {
-    let mut simulation = start_group(create_wide_area_config(4)).unwrap();
-    simulation.apply_fault(Fault::Partition(vec![3])).unwrap();
-    let index = save_message(&mut simulation, 1).unwrap();
+fn replica_that_is_cut_off_stays_ready_for_under_three_seconds() -> Result<(), Violation> {
+    let mut simulation = start_group(create_wide_area_config(4))?;
+    simulation.apply_fault(Fault::Partition(vec![3]))?;
+    let deadline = simulation.get_elapsed() + Duration::from_secs(3);
+    let index = save_message(&mut simulation, 1)?;
     let status = simulation.get_status(3).unwrap();
-    assert!(!status.is_ready || status.message_count > index, "a ready replica lacks a saved message");
+    assert!(status.is_ready && status.message_count <= index, "{status:?}");
+    simulation.run_for(deadline - simulation.get_elapsed())?;
+    let status = simulation.get_status(3).unwrap();
+    assert!(!status.is_ready && status.message_count <= index, "{status:?}");
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(3).unwrap().is_ready)?;
+    assert!(simulation.get_status(3).unwrap().message_count > index);
+    Ok(())
 }

@@ -153,10 +153,12 @@ fn correct_leader_stays_if_batches_wait_when_space_becomes_low() -> TestResult {
 
 /// The remaining rate of each lane lets governance records through, and the leader cannot tell them from filler.
 #[test]
-#[should_panic(expected = "filler uses the reserves")]
-fn filler_uses_no_space_while_f_plus_one_members_have_low_space() {
-    let (_, ordered_bytes) = measure_filler_at_low_space(3).unwrap();
-    assert!(ordered_bytes < 10_000, "filler uses the reserves: ordered_bytes={ordered_bytes}");
+fn filler_gets_only_the_limited_rate_while_f_plus_one_members_have_low_space() -> TestResult {
+    let (_, ordered_bytes) = measure_filler_at_low_space(3)?;
+    // Two lanes for 5 s, and one message of which the earlier seconds have paid a part.
+    let limit_bytes = 2 * 5 * stockade_consensus::LIMITED_BYTES_PER_S + 60_000;
+    assert!(ordered_bytes <= limit_bytes, "ordered_bytes={ordered_bytes}, limit_bytes={limit_bytes}");
+    Ok(())
 }
 
 /// The space of host 2 is low, and the hostile host 3 confirms a low space to `deceived_hosts` and denies it to the others.
@@ -208,11 +210,14 @@ fn correct_leader_stays_if_it_alone_gets_a_claim_of_low_space() -> TestResult {
 
 /// The members receive the same frames as if the space of both were low, in which case they must refuse.
 #[test]
-#[should_panic(expected = "a false claim of low space stops admission")]
-fn admits_messages_while_only_one_correct_member_has_low_space() {
-    let mut simulation = start_group_with_false_space_claims(&[0, 1, 2]).unwrap();
-    let admission = offer_payload(&mut simulation, 0, 100);
-    assert_eq!(admission, Admission::Admitted, "a false claim of low space stops admission");
+fn one_low_disk_beside_f_false_claims_gives_busy_until_it_has_space() -> TestResult {
+    let mut simulation = start_group_with_false_space_claims(&[0, 1, 2])?;
+    for host in 0..3 {
+        assert!(matches!(offer_payload(&mut simulation, host, 100), Admission::Busy { .. }), "host={host}");
+    }
+    simulation.apply_fault(Fault::SetSpaceLow { host: 2, is_low: false })?;
+    assert_eq!(save_message(&mut simulation, 0)?, 0, "a refused message was saved");
+    Ok(())
 }
 
 /// The group makes no newer snapshot without the vote of host 3, whose next block is pruned.

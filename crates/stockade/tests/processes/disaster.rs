@@ -728,6 +728,7 @@ fn learner_serves_no_message_that_a_recovery_abandoned() {
     wait_until("the learner has the message", || {
         group.get(3, "/v1/status").1["certified_height"].as_u64() > lost["height"].as_u64()
     });
+    assert!(serves_message(&group, 3, &lost), "the learner serves no reads");
     recover_three_replicas(&mut group, "");
     assert!(!serves_message(&group, 3, &lost));
     let mut retry = create_request(b"lost");
@@ -814,9 +815,8 @@ fn replaced_member_stops_if_it_returns_after_an_epoch_change_and_a_second_recove
     wait_until("replica 3 stops", || path.join("replica-3/data/abandoned").exists());
 }
 
-/// Open, see `journal/bugs/nonmember-serves-abandoned-messages.md`. Only the discarded epoch has the address of replica 3.
+/// Only the discarded epoch has the address of replica 3.
 #[test]
-#[should_panic(expected = "the replaced member serves an abandoned message")]
 fn replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoch() {
     let (mut group, lost) = start_group_with_old_backup();
     group.stop_replica(3, Signal::SIGTERM);
@@ -830,9 +830,8 @@ fn replaced_member_serves_no_abandoned_message_at_an_address_of_a_discarded_epoc
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
-/// Open, see `journal/bugs/nonmember-serves-abandoned-messages.md`. Only member 0 keeps its key, and replica 3 reaches it.
+/// Only member 0 keeps its key, and replica 3 reaches it.
 #[test]
-#[should_panic(expected = "the replaced member serves an abandoned message")]
 fn replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys() {
     let (mut group, lost) = start_group_with_old_backup();
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
@@ -847,9 +846,8 @@ fn replaced_member_serves_no_abandoned_message_if_the_recovery_kept_only_f_keys(
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 
-/// No packet passes between replica 3 and the members. See `journal/bugs/nonmember-serves-abandoned-messages.md`.
+/// No packet passes between replica 3 and the members.
 #[test]
-#[should_panic(expected = "the replaced member serves an abandoned message")]
 fn replaced_member_serves_no_abandoned_message_while_it_is_cut_off() {
     let (mut group, lost) = start_group_with_old_backup();
     group.stop_replica(3, Signal::SIGTERM);
@@ -858,6 +856,21 @@ fn replaced_member_serves_no_abandoned_message_while_it_is_cut_off() {
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
     recover_at_new_addresses(&mut group, "");
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
+}
+
+/// The signers know no recovery yet, so their statuses equal those of members that have lost their disks.
+#[test]
+fn signers_that_start_before_they_apply_the_plan_grant_no_read_lease() {
+    let (mut group, lost) = start_group_with_old_backup();
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    sign_recovery_of_three_replicas(&mut group, "");
+    assert!(!serves_message(&group, 3, &lost), "a lease outlasts the last signature");
+    (0..3).for_each(|replica| group.start_replica(replica));
+    wait_until("replica 3 receives the signers' statuses", || {
+        let peers = group.get(3, "/v1/status").1["peers"].clone();
+        peers.as_array().unwrap().iter().all(|peer| peer["silence_ms"].as_u64().is_some_and(|ms| ms < 500))
+    });
+    assert!(!serves_message(&group, 3, &lost), "the signers renew the lease");
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod logging;
 mod membership;
 mod messages;
 mod operations;
+mod read_lease;
 mod recovery;
 mod retention;
 mod safe_operations;

@@ -316,9 +316,7 @@ fn refusal_names_a_departing_archive_if_no_remaining_member_answers() {
     assert_command_fails(group.get_path(), &propose, "replica 3 may be the only archive");
 }
 
-/// Open, see `journal/bugs/removed-replica-diagnostics.md`.
 #[test]
-#[should_panic(expected = "the removed replica reports no_quorum")]
 fn removed_replica_reports_its_removal_after_a_group_update() {
     let mut group = start_group_with_unnoticed_removal();
     assert!(group.stop_replica(3, Signal::SIGTERM));
@@ -367,7 +365,11 @@ fn replica_learns_of_its_removal_without_an_updated_group_file() {
         let problem = group.get(3, "/v1/status").1["problem"].clone();
         problem["cause"] == "not_voter" && problem.to_string().contains("a later epoch lacks its key")
     });
-    assert_eq!(group.get(3, "/v1/messages?from_index=0&limit=1").1["messages"][0]["index"], 0);
+    assert_eq!(group.get(3, "/v1/messages?from_index=0&limit=1").0, 503);
+    assert_eq!(
+        group.get(3, "/v1/messages?from_index=0&limit=1&allow_stale=true").1["messages"][0]["index"],
+        0
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod access;
 mod evidence;
 mod exhaustion;
+mod lease;
 mod limits;
 mod protocols;
 mod receipts;
@@ -63,6 +64,8 @@ struct MockReplica {
     is_passing_barriers: bool,
     /// While `false`, submissions stay in their queue.
     is_judging: bool,
+    /// The age of the echoes behind each snapshot's read lease.
+    lease_lag: Duration,
 }
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
@@ -120,6 +123,7 @@ impl MockReplica {
         self.is_ready = is_ready;
         let mut snapshot = create_snapshot(&self.group, is_ready);
         snapshot.status.deduplication_used_percent = self.deduplication_used_percent;
+        snapshot.read_lease_expiry -= self.lease_lag;
         self.driver.set_snapshot(snapshot);
     }
 
@@ -313,6 +317,7 @@ impl TestServer {
             rejection: None,
             is_passing_barriers: true,
             is_judging: true,
+            lease_lag: Duration::ZERO,
         }));
         let weak_replica = Arc::downgrade(&replica);
         tokio::spawn(async move {
