@@ -36,8 +36,8 @@ fn lease_ends_before_a_quorum_that_stopped_could_complete_a_recovery() -> TestRe
         let (mut random, mut config) = (fastrand::Rng::with_seed(seed), Config::new(4, seed));
         config.load.messages_per_s = 5.0;
         config.network.round_trip = Duration::from_millis(1)..=Duration::from_millis(random.u64(2..1_500));
-        let mut simulation = start_steady_group(config)?;
-        assert!(has_lease(&simulation, 3), "seed={seed}");
+        let mut simulation = Simulation::start(config)?;
+        simulation.run_until(TIMEOUT, |simulation| has_lease(simulation, 3))?;
         let disturbances = [
             Fault::Pause(3),
             Fault::Partition(vec![3]),
