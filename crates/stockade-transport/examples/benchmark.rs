@@ -5,14 +5,13 @@
 #[allow(dead_code)]
 #[path = "../tests/transport/group.rs"]
 mod group;
-#[path = "../tests/transport/relay.rs"]
-mod relay;
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use nix::time::ClockId;
+use stockade_test_support::Conditions;
 use stockade_transport::{Event, Limits, PeerStats, Transport};
 use stockade_types::{Channel, ReplicaId};
 
@@ -91,12 +90,12 @@ fn main() {
     let arguments = Arguments::parse();
     let configs = (0..arguments.replica_count)
         .map(|index| group::create_config(index, &arguments.create_limits(index)));
-    let conditions = arguments.rtt_ms.map(|rtt_ms| relay::Conditions {
+    let conditions = arguments.rtt_ms.map(|rtt_ms| Conditions {
         one_way_delay: Duration::from_millis(rtt_ms) / 2,
         loss_probability: arguments.loss_percent / 100.0,
         max_payload_bytes: None,
         uplink_bytes_per_s: arguments.uplink_mbit_s.map(|rate| rate * 125_000.0),
-        ..relay::Conditions::default()
+        ..Conditions::default()
     });
     let group = group::Group::start(configs.collect(), conditions);
     let start = Instant::now();

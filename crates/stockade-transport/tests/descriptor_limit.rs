@@ -3,9 +3,6 @@
 #[allow(dead_code)]
 #[path = "transport/group.rs"]
 mod group;
-#[allow(dead_code)]
-#[path = "transport/relay.rs"]
-mod relay;
 
 use group::{Group, Replica, create_config, create_members};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};

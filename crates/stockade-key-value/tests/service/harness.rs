@@ -2,6 +2,7 @@
 
 use std::{
     net::SocketAddr,
+    ops::Deref,
     path::PathBuf,
     sync::Arc,
     thread::{self, JoinHandle},
@@ -16,9 +17,8 @@ use stockade_node::{
 };
 use stockade_replica::{Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaStatus};
 pub use stockade_test_support::wait_until;
-use stockade_test_support::{PortReservation, RESERVED_PORT_COUNT, TIMEOUT};
+use stockade_test_support::{Launcher, RESERVED_PORT_COUNT};
 use stockade_types::{Message, Now, Parameters, ReplicaId, SecretKey};
-use tempfile::TempDir;
 
 /// Retries while the replica is starting, busy or unavailable, and returns the first other reply.
 #[track_caller]
@@ -45,8 +45,15 @@ pub fn decode_result(reply: &Value) -> String {
 pub struct Group {
     pub config_paths: Vec<PathBuf>,
     pub configs: Vec<NodeConfig>,
-    _directory: TempDir,
-    _ports: PortReservation,
+    launcher: Launcher,
+}
+
+impl Deref for Group {
+    type Target = Launcher;
+
+    fn deref(&self) -> &Launcher {
+        &self.launcher
+    }
 }
 
 impl Group {
@@ -55,10 +62,10 @@ impl Group {
             replica_count <= RESERVED_PORT_COUNT.into(),
             "replica_count {replica_count} exceeds the reserved ports"
         );
-        let ports = PortReservation::reserve_ports();
+        let launcher = Launcher::new(env!("CARGO_TARGET_TMPDIR"));
         let replicas = (0..replica_count).map(|index| {
             let key = SecretKey::from_seed([index as u8; 32]);
-            let address = SocketAddr::from(([127, 0, 0, 1], ports.get_base_port() + index as u16));
+            let address = SocketAddr::from(([127, 0, 0, 1], launcher.base_port + index as u16));
             LocalReplicaSpec {
                 key,
                 peer_listen_address: address,
@@ -70,46 +77,18 @@ impl Group {
         let leader_order = (0..replica_count).map(ReplicaId::from_index).collect();
         let mut group = LocalGroup::new("test".into(), parameters, leader_order, replicas.collect()).unwrap();
         group.configs.iter_mut().for_each(configure);
-        let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let config_paths = group.write_to(directory.path()).unwrap();
+        let config_paths = group.write_to(launcher.get_path()).unwrap();
         let configs = config_paths.iter().map(|path| NodeConfig::read_from(path).unwrap()).collect();
-        Self { config_paths, configs, _directory: directory, _ports: ports }
-    }
-
-    /// Returns the HTTP status, or 0 without a reply, and the body.
-    fn send_request(&self, replica: usize, path: &str, body: Option<&Value>) -> (u16, Value) {
-        let config = ureq::Agent::config_builder()
-            .http_status_as_error(false)
-            .proxy(None)
-            .timeout_global(Some(TIMEOUT));
-        let (agent, url) = (
-            config.build().new_agent(),
-            format!("http://{}{path}", self.configs[replica].api_listen_address),
-        );
-        let response = match body {
-            Some(body) => agent.post(url).content_type("application/json").send(body.to_string()),
-            None => agent.get(url).call(),
-        };
-        let Ok(mut response) = response else { return (0, Value::Null) };
-        let body = response.body_mut().read_to_vec().unwrap_or_default();
-        (response.status().as_u16(), serde_json::from_slice(&body).unwrap_or_default())
-    }
-
-    pub fn get(&self, replica: usize, path: &str) -> (u16, Value) {
-        self.send_request(replica, path, None)
+        Self { config_paths, configs, launcher }
     }
 
     pub fn get_status(&self, replica: usize) -> Value {
         self.get(replica, "/v1/status").1
     }
 
-    pub fn post_message(&self, replica: usize, request: &Value) -> (u16, Value) {
-        self.send_request(replica, "/v1/messages", Some(request))
-    }
-
     pub fn post_query(&self, replica: usize, query: &str, min_height: u64) -> (u16, Value) {
         let body = json!({"query": BASE64_STANDARD.encode(query), "min_height": min_height});
-        self.send_request(replica, "/v1/queries", Some(&body))
+        self.post(replica, "/v1/queries", &body)
     }
 
     #[track_caller]

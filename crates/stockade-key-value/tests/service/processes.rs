@@ -3,15 +3,17 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
-    process::{Child, ChildStdout, Command, Stdio},
+    process::{ChildStdout, Command, Stdio},
 };
+
+use stockade_test_support::ChildProcess;
 
 use crate::harness::{
     Group, create_request, decode_result, enable_retention, retry_until_answered, wait_until,
 };
 
 /// Dropping it kills the process.
-struct Process(Child, BufReader<ChildStdout>);
+struct Process(ChildProcess, BufReader<ChildStdout>);
 
 impl Process {
     fn start(group: &Group, replica: usize) -> Self {
@@ -21,10 +23,7 @@ impl Process {
             .arg(&group.config_paths[replica])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped());
-        if std::env::var_os("STOCKADE_TEST_LOGS").is_none() {
-            command.stderr(Stdio::null());
-        }
-        let mut child = command.spawn().unwrap();
+        let mut child = ChildProcess::start(command.stderr(group.open_log(replica)));
         let output = BufReader::new(child.stdout.take().unwrap());
         Self(child, output)
     }
@@ -35,12 +34,6 @@ impl Process {
             writeln!(self.0.stdin.as_ref().unwrap(), "get {key}").unwrap();
             self.1.by_ref().lines().next().unwrap().unwrap() == format!("{expected:?}")
         });
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
     }
 }
 

@@ -2,16 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use stockade_test_support::Conditions;
 use stockade_transport::Limits;
 use stockade_types::{
     Channel::{Bulk, Datagram, Duplicated, Protected},
     ReplicaId,
 };
 
-use crate::{
-    group::{Group, create_frame},
-    relay::Conditions,
-};
+use crate::group::{Group, create_frame};
 
 fn queue_slice(group: &mut Group, source: usize, destination: usize, symbol_count: usize) {
     let symbol = create_frame(0, 1100);

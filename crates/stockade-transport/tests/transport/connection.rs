@@ -3,13 +3,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use stockade_test_support::{Conditions, Relay};
 use stockade_transport::{Limits, Transport, TransportConfig, TransportError, Waker};
 use stockade_types::Channel;
 
-use crate::{
-    group::{Group, Replica, create_config, create_frame, create_members},
-    relay::{Conditions, Relay},
-};
+use crate::group::{Group, Replica, create_config, create_frame, create_members};
 
 fn create_delay(one_way_ms: u64) -> Option<Conditions> {
     Some(Conditions { one_way_delay: Duration::from_millis(one_way_ms), ..Conditions::default() })

@@ -1,12 +1,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
+use stockade_test_support::Conditions;
 use stockade_transport::Limits;
 use stockade_types::Channel::{self, Batch, Bulk, Control, Datagram, Duplicated, Protected, Repair, Sync};
 
-use crate::{
-    group::{Group, create_frame},
-    relay::Conditions,
-};
+use crate::group::{Group, create_frame};
 
 const STREAM_CHANNELS: [Channel; 5] = [Control, Batch, Repair, Bulk, Sync];
 

@@ -7,10 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+use stockade_test_support::{Conditions, Relay};
 use stockade_transport::{Event, Limits, PeerConfig, PeerStats, Transport, TransportConfig};
 use stockade_types::{Channel, ReplicaId};
-
-use crate::relay::{Conditions, Relay};
 
 pub fn create_config(index: usize, limits: &Limits) -> TransportConfig {
     TransportConfig {

@@ -7,6 +7,5 @@ mod group;
 mod live_share;
 mod notices;
 mod quota;
-mod relay;
 mod reordering;
 mod replay;

@@ -3,13 +3,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use stockade_test_support::Conditions;
 use stockade_transport::{Limits, MemoryBound};
 use stockade_types::{Channel, ReplicaId};
 
-use crate::{
-    group::{Group, Replica, create_config, create_frame},
-    relay::Conditions,
-};
+use crate::group::{Group, Replica, create_config, create_frame};
 
 fn create_unlimited() -> Limits {
     Limits {

@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
+use stockade_test_support::Conditions;
 use stockade_transport::Limits;
 use stockade_types::Channel::{Bulk, Datagram, Duplicated};
 
-use crate::{
-    group::{Group, create_frame},
-    relay::Conditions,
-};
+use crate::group::{Group, create_frame};
 
 /// Returns a pair whose link has observed the reordering of its path.
 fn connect_over_reordering_path() -> Group {

@@ -1,12 +1,10 @@
 //! Recorded datagram packets are accepted neither on their own link, nor in the other direction, nor on a later link.
 
+use stockade_test_support::Conditions;
 use stockade_transport::Limits;
 use stockade_types::Channel;
 
-use crate::{
-    group::{Group, Replica, create_config, create_frame},
-    relay::Conditions,
-};
+use crate::group::{Group, Replica, create_config, create_frame};
 
 /// Injects `packets` as coming from `source`, with their sender byte as recorded and as `source`. Returns the
 /// unreliable frames that they deliver.

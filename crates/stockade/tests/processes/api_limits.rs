@@ -4,9 +4,11 @@ use std::{
     fs,
     io::Write,
     net::TcpStream,
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
     time::{Duration, Instant},
 };
+
+use stockade_test_support::ChildProcess;
 
 use crate::harness::{Group, create_request, get_binary_path, wait_until};
 
@@ -23,7 +25,7 @@ const MAX_WINDOW_BYTES: u32 = (1 << 31) - 1;
 const SUBMIT_STREAM_PATH: &str = "/stockade.v1.Stockade/SubmitStream";
 
 /// Replica 0, which is killed when this is dropped.
-struct ReplicaProcess(Child);
+struct ReplicaProcess(ChildProcess);
 
 impl ReplicaProcess {
     fn start(group: &Group, open_file_limit: u32) -> Self {
@@ -31,7 +33,7 @@ impl ReplicaProcess {
             format!(r#"ulimit -n {open_file_limit} && exec "$0" run --config replica-0/config.toml"#);
         let mut command = Command::new("sh");
         command.args(["-c", &script]).arg(get_binary_path()).current_dir(group.get_path());
-        let process = Self(command.stderr(Stdio::null()).spawn().unwrap());
+        let process = Self(ChildProcess::start(command.stderr(Stdio::null())));
         wait_until("the replica serves its API", || group.get(0, "/livez").0 == 200);
         process
     }
@@ -40,12 +42,6 @@ impl ReplicaProcess {
         let status = fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap();
         let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
         line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
-    }
-}
-
-impl Drop for ReplicaProcess {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
     }
 }
 

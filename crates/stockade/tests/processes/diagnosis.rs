@@ -12,6 +12,7 @@ use nix::{
     sys::signal::Signal,
     unistd::Pid,
 };
+use stockade_test_support::ChildProcess;
 
 use crate::harness::{
     Group, REPLICA_COUNT, TIMEOUT, assert_command_fails, create_command, create_request, run_command,
@@ -47,22 +48,17 @@ fn subscribe_reports_an_outage_and_its_end() {
     group.save_message(0, &create_request(b"first"));
     let mut command = create_command(&path, "subscribe --group group.toml --count 2");
     let output = File::create(path.join("output")).unwrap();
-    let mut subscriber =
-        command.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
+    let _subscriber =
+        ChildProcess::start(command.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output));
     let wait_for_text =
         |text: &str| wait_until(text, || fs::read_to_string(path.join("output")).unwrap().contains(text));
-    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-        wait_for_text("first");
-        (0..REPLICA_COUNT).for_each(|replica| _ = group.stop_replica(replica, Signal::SIGKILL));
-        wait_for_text("no replica serves the log");
-        group.start_all();
-        group.save_message(0, &create_request(b"second"));
-        wait_for_text("serves the log again");
-        wait_for_text("second");
-    }));
-    // A subscriber waits through any outage, so it would outlive a failed test.
-    subscriber.kill().and_then(|()| subscriber.wait()).unwrap();
-    result.unwrap();
+    wait_for_text("first");
+    (0..REPLICA_COUNT).for_each(|replica| _ = group.stop_replica(replica, Signal::SIGKILL));
+    wait_for_text("no replica serves the log");
+    group.start_all();
+    group.save_message(0, &create_request(b"second"));
+    wait_for_text("serves the log again");
+    wait_for_text("second");
 }
 
 #[test]

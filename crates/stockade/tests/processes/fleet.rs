@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
-    process::{Child, Stdio},
+    process::Stdio,
 };
 
 use nix::{
@@ -13,6 +13,7 @@ use nix::{
 };
 use serde_json::{Value, json};
 use stockade_client::{Client, ClientConfig, ClientTlsConfig, TlsCertificate, TlsIdentity};
+use stockade_test_support::ChildProcess;
 use stockade_types::{Change, GroupFile, ReplicaId, encode};
 
 use crate::harness::{
@@ -25,9 +26,9 @@ const MANIFEST: &str = "--manifest fleet/fleet.toml";
 const CREATE: &str = "fleet create --manifest fleet/fleet.toml --authority-directory private";
 
 struct Fleet {
-    /// Owns the directory and the ports.
+    replicas: BTreeMap<(usize, &'static str), ChildProcess>,
+    /// Owns the directory and the ports, so it is dropped last.
     reservation: Group,
-    replicas: BTreeMap<(usize, &'static str), Child>,
 }
 
 impl Fleet {
@@ -100,14 +101,13 @@ settings.max_disk_bytes = 1_000_000_000
             let arguments = get_value("ExecStart=\"stockade\"").replace('"', "") + " --stop-on-stdin-close";
             let log = File::create(self.get_path().join(format!("{name}-{host}.log"))).unwrap();
             let mut command = create_command(Path::new(get_value("WorkingDirectory=")), &arguments);
-            self.replicas.insert((host, name), command.stdin(Stdio::piped()).stderr(log).spawn().unwrap());
+            self.replicas
+                .insert((host, name), ChildProcess::start(command.stdin(Stdio::piped()).stderr(log)));
         }
     }
 
     fn stop_host(&mut self, host: usize) {
-        for (_, mut child) in self.replicas.extract_if(.., |key, _| key.0 == host) {
-            child.kill().and_then(|()| child.wait()).unwrap();
-        }
+        self.replicas.retain(|key, _| key.0 != host);
     }
 
     fn wait_until_healthy(&self, epoch: u64) {
@@ -118,12 +118,6 @@ settings.max_disk_bytes = 1_000_000_000
             let mut groups = report["groups"].as_array().unwrap().iter();
             groups.all(|group| group["verdict"] == "healthy" && group["epoch"] == epoch)
         });
-    }
-}
-
-impl Drop for Fleet {
-    fn drop(&mut self) {
-        (0..5).for_each(|host| self.stop_host(host));
     }
 }
 

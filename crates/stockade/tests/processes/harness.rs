@@ -1,21 +1,17 @@
 //! A local group of four replica processes.
 
 use std::{
-    fs::{self, File},
+    net::SocketAddr,
+    ops::{Deref, DerefMut},
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
-};
 use serde_json::{Value, json};
-use stockade_test_support::PortReservation;
+use stockade_test_support::{Conditions, Launcher, PortReservation, Relay};
 pub use stockade_test_support::{TIMEOUT, wait_until};
 use stockade_types::{EpochChain, GroupFile};
-use tempfile::TempDir;
 
 pub const REPLICA_COUNT: usize = 4;
 
@@ -61,29 +57,44 @@ pub fn create_request(payload: &[u8]) -> Value {
     json!({"payload": BASE64_STANDARD.encode(payload)})
 }
 
+/// Adds the commands of the `stockade` binary to a [`Launcher`].
 pub struct Group {
-    pub directory: TempDir,
-    pub base_port: u16,
-    replicas: [Option<Child>; REPLICA_COUNT],
-    _ports: PortReservation,
+    launcher: Launcher,
+    relay: Option<Relay>,
+}
+
+impl Deref for Group {
+    type Target = Launcher;
+
+    fn deref(&self) -> &Launcher {
+        &self.launcher
+    }
+}
+
+impl DerefMut for Group {
+    fn deref_mut(&mut self) -> &mut Launcher {
+        &mut self.launcher
+    }
 }
 
 impl Group {
     /// Returns a group without files.
     pub fn new() -> Self {
-        let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let ports = PortReservation::reserve_ports();
-        Self { directory, base_port: ports.get_base_port(), replicas: Default::default(), _ports: ports }
+        Self { launcher: Launcher::new(env!("CARGO_TARGET_TMPDIR")), relay: None }
     }
 
     pub fn initialize(options: &str) -> Self {
         let group = Self::new();
-        let base_port = group.base_port;
+        group.write_files(options);
+        group
+    }
+
+    fn write_files(&self, options: &str) {
+        let base_port = self.base_port;
         run_command(
-            group.get_path(),
+            self.get_path(),
             &format!("init --replicas 4 --output-directory . --base-port {base_port} {options}"),
         );
-        group
     }
 
     pub fn start(options: &str) -> Self {
@@ -92,12 +103,19 @@ impl Group {
         group
     }
 
-    pub fn get_path(&self) -> &Path {
-        self.directory.path()
-    }
-
-    fn get_log_path(&self, replica: usize) -> PathBuf {
-        self.get_path().join(format!("replica-{replica}.log"))
+    /// `get_delay_ms` returns the one-way delay of the peer traffic from a sender to a receiver.
+    pub fn start_with_delay(get_delay_ms: fn(usize, usize) -> u64) -> Self {
+        let mut group = Self::new();
+        let peer_ports = (group.base_port..).skip(REPLICA_COUNT).take(REPLICA_COUNT);
+        let relay = Relay::start(
+            peer_ports.map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect(),
+            Conditions { get_pair_delay_ms: Some(get_delay_ms), ..Conditions::default() },
+        );
+        let addresses: Vec<_> = relay.advertised_addresses.iter().map(SocketAddr::to_string).collect();
+        group.write_files(&format!("--advertised-peer-addresses {}", addresses.join(",")));
+        group.relay = Some(relay);
+        group.start_all();
+        group
     }
 
     pub fn read_epochs(&self) -> EpochChain {
@@ -105,15 +123,13 @@ impl Group {
     }
 
     pub fn start_replica(&mut self, replica: usize) {
-        let log = File::options().create(true).append(true).open(self.get_log_path(replica)).unwrap();
-        self.start_replica_with_stderr(replica, log.into());
+        self.start_replica_with_stderr(replica, self.open_log(replica).into());
     }
 
     pub fn start_replica_with_stderr(&mut self, replica: usize, log: Stdio) {
         let arguments = format!("run --stop-on-stdin-close --config replica-{replica}/config.toml");
-        let child =
-            create_command(self.get_path(), &arguments).stdin(Stdio::piped()).stderr(log).spawn().unwrap();
-        assert!(self.replicas[replica].replace(child).is_none(), "replica {replica} is already running");
+        let mut command = create_command(self.get_path(), &arguments);
+        self.launch_replica(replica, command.stdin(Stdio::piped()).stderr(log));
     }
 
     pub fn start_all(&mut self) {
@@ -125,48 +141,6 @@ impl Group {
         wait_until("all replicas are ready", || {
             (0..REPLICA_COUNT).all(|replica| self.get(replica, "/readyz").0 == 200)
         });
-    }
-
-    pub fn get_pid(&self, replica: usize) -> Pid {
-        Pid::from_raw(self.replicas[replica].as_ref().unwrap().id() as i32)
-    }
-
-    pub fn signal_replica(&self, replica: usize, signal: Signal) {
-        kill(self.get_pid(replica), signal).unwrap();
-    }
-
-    /// Sends `signal` and returns whether the replica then exited with status 0.
-    pub fn stop_replica(&mut self, replica: usize, signal: Signal) -> bool {
-        self.signal_replica(replica, signal);
-        let mut child = self.replicas[replica].take().unwrap();
-        // `wait` would close standard input, which also stops the replica.
-        let _stdin = child.stdin.take();
-        child.wait().unwrap().success()
-    }
-
-    /// Returns the HTTP status, or 0 without a reply, and the body if it is JSON.
-    pub fn send_request(&self, replica: usize, path: &str, body: Option<&[u8]>) -> (u16, Value) {
-        let config = ureq::Agent::config_builder()
-            .http_status_as_error(false)
-            .proxy(None)
-            .timeout_global(Some(TIMEOUT));
-        let agent = config.build().new_agent();
-        let url = format!("http://127.0.0.1:{}{path}", self.base_port + replica as u16);
-        let response = match body {
-            Some(body) => agent.post(url).content_type("application/json").send(body),
-            None => agent.get(url).call(),
-        };
-        let Ok(mut response) = response else { return (0, Value::Null) };
-        let body = response.body_mut().with_config().read_to_vec().unwrap_or_default();
-        (response.status().as_u16(), serde_json::from_slice(&body).unwrap_or_default())
-    }
-
-    pub fn get(&self, replica: usize, path: &str) -> (u16, Value) {
-        self.send_request(replica, path, None)
-    }
-
-    pub fn post_message(&self, replica: usize, request: &Value) -> (u16, Value) {
-        self.send_request(replica, "/v1/messages", Some(request.to_string().as_bytes()))
     }
 
     #[track_caller]
@@ -219,19 +193,5 @@ impl Group {
             assert!(read_log(replica) == expected, "the logs of replicas 0 and {replica} differ");
         }
         expected
-    }
-}
-
-impl Drop for Group {
-    fn drop(&mut self) {
-        for mut child in self.replicas.iter_mut().filter_map(Option::take) {
-            child.kill().and_then(|()| child.wait()).unwrap();
-        }
-        for replica in (0..REPLICA_COUNT).filter(|_| std::thread::panicking()) {
-            eprintln!(
-                "log of replica {replica}:\n{}",
-                fs::read_to_string(self.get_log_path(replica)).unwrap_or_default()
-            );
-        }
     }
 }

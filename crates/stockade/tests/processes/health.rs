@@ -4,17 +4,18 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
     time::{Duration, SystemTime},
 };
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use stockade_test_support::ChildProcess;
 
 use crate::harness::{Group, assert_command_fails, create_command, create_request, wait_until};
 
 /// A replica with `host_faults.c` preloaded, which is killed when this is dropped.
-struct FaultyReplica(Child);
+struct FaultyReplica(ChildProcess);
 
 impl FaultyReplica {
     fn start(group: &Group, replica: usize) -> Self {
@@ -25,13 +26,9 @@ impl FaultyReplica {
         assert!(compiler.status().unwrap().success());
         let arguments = format!("run --stop-on-stdin-close --config replica-{replica}/config.toml");
         let mut command = create_command(group.get_path(), &arguments);
-        Self(command.env("LD_PRELOAD", &library).stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
-    }
-}
-
-impl Drop for FaultyReplica {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+        Self(ChildProcess::start(
+            command.env("LD_PRELOAD", &library).stdin(Stdio::piped()).stderr(Stdio::null()),
+        ))
     }
 }
 

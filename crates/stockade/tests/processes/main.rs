@@ -3,7 +3,6 @@
 mod api_limits;
 mod bad_input;
 mod damaged_history;
-mod delay;
 mod dev;
 mod diagnosis;
 mod disaster;

@@ -16,6 +16,8 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg};
 #[derive(Clone, Default)]
 pub struct Conditions {
     pub one_way_delay: Duration,
+    /// Returns the additional one-way delay from a sender to a receiver, by their indexes.
+    pub get_pair_delay_ms: Option<fn(usize, usize) -> u64>,
     /// Each packet takes up to this much longer, independently, so packets are reordered.
     pub reordering_jitter: Duration,
     /// Further copies of each packet.
@@ -142,7 +144,11 @@ fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
                 *idle_at = now.max(*idle_at) + Duration::from_secs_f64(transmission_s);
                 let route = (source_index, addresses[destination_index]);
                 let jitter = conditions.reordering_jitter * u32::from((random_state >> 32) as u8) / 256;
-                let due_at = *idle_at + conditions.one_way_delay + jitter;
+                let pair_delay_ms = conditions
+                    .get_pair_delay_ms
+                    .map_or(0, |get_delay_ms| get_delay_ms(source_index, destination_index));
+                let due_at =
+                    *idle_at + conditions.one_way_delay + Duration::from_millis(pair_delay_ms) + jitter;
                 let packet_bytes =
                     if conditions.corrupts_segmented_sends { size_bytes } else { segment_bytes };
                 for packet in buffer[..size_bytes].chunks(packet_bytes.max(1)) {
