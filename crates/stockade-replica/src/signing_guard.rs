@@ -14,7 +14,7 @@
 use stockade_consensus::{Orderer, select_largest};
 use stockade_types::{
     BatchStatement, BlockRef, Digest, FinalBlock, Instant, LaneId, LaneTip, Member, MemberSet,
-    PrepareStatement, ReplicaId, SigningState,
+    PrepareStatement, ReplicaId, SigningState, is_bug_planted,
 };
 
 use crate::{
@@ -170,7 +170,8 @@ impl SigningGuard {
         epoch: u64,
         statements: &NewestStatements,
     ) -> bool {
-        let is_covered = !self.reveals_forgotten_statement(group, statements);
+        let is_covered =
+            !self.reveals_forgotten_statement(group, statements) || is_bug_planted("stale_disk_votes");
         if is_covered && epoch <= group.membership.epoch.number {
             self.answered.insert(peer);
         }
