@@ -14,22 +14,16 @@ use stockade_test_support::ChildProcess;
 
 use crate::harness::{Group, assert_command_fails, create_command, create_request, wait_until};
 
-/// A replica with `host_faults.c` preloaded, which is killed when this is dropped.
-struct FaultyReplica(ChildProcess);
-
-impl FaultyReplica {
-    fn start(group: &Group, replica: usize) -> Self {
-        let library = group.get_path().join(format!("host_faults_{replica}.so"));
-        fs::write(library.with_extension("c"), include_str!("host_faults.c")).unwrap();
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(library.with_extension("c"));
-        assert!(compiler.status().unwrap().success());
-        let arguments = format!("run --stop-on-stdin-close --config replica-{replica}/config.toml");
-        let mut command = create_command(group.get_path(), &arguments);
-        Self(ChildProcess::start(
-            command.env("LD_PRELOAD", &library).stdin(Stdio::piped()).stderr(Stdio::null()),
-        ))
-    }
+/// Starts a replica with `host_faults.c` preloaded.
+fn start_faulty_replica(group: &Group, replica: usize) -> ChildProcess {
+    let library = group.get_path().join(format!("host_faults_{replica}.so"));
+    fs::write(library.with_extension("c"), include_str!("host_faults.c")).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(library.with_extension("c"));
+    assert!(compiler.status().unwrap().success());
+    let arguments = format!("run --stop-on-stdin-close --config replica-{replica}/config.toml");
+    let mut command = create_command(group.get_path(), &arguments);
+    ChildProcess::start(command.env("LD_PRELOAD", &library).stdin(Stdio::piped()).stderr(Stdio::null()))
 }
 
 /// Sends a GET, which waits in the socket while the replica is paused.
@@ -126,7 +120,7 @@ fn missing_service_and_missing_quorum_are_named() {
 fn stalled_sync_and_wrong_clock_are_named() {
     let mut group = Group::initialize("");
     (0..3).for_each(|replica| group.start_replica(replica));
-    let _replica = FaultyReplica::start(&group, 3);
+    let _replica = start_faulty_replica(&group, 3);
     group.wait_until_ready();
     for (file_name, status, cause) in
         [("stall-sync", 429, "sync_stalled"), ("wrong-clock", 503, "wrong_clock")]
@@ -143,7 +137,7 @@ fn stalled_sync_and_wrong_clock_are_named() {
 fn member_with_a_stalled_sync_is_not_counted_as_a_vote() {
     let mut group = Group::initialize("");
     (0..3).for_each(|replica| group.start_replica(replica));
-    let _replica = FaultyReplica::start(&group, 3);
+    let _replica = start_faulty_replica(&group, 3);
     group.wait_until_ready();
     let path = group.get_path();
     fs::write(path.join("stall-sync"), "").unwrap();
@@ -185,7 +179,7 @@ fn resumed_replica_denies_no_message_that_was_saved_during_its_pause() {
 fn restarted_replicas_deny_no_message_whose_receipt_only_a_stopped_one_issued() {
     let mut group = Group::initialize("");
     group.start_replica(0);
-    let voters = [1, 2].map(|replica| FaultyReplica::start(&group, replica));
+    let voters = [1, 2].map(|replica| start_faulty_replica(&group, replica));
     wait_until("replica 0 is ready", || group.get(0, "/readyz").0 == 200);
     // The voters sync their votes, but are killed before they write the final block.
     fs::write(group.get_path().join("delay-writes"), "").unwrap();
@@ -194,7 +188,7 @@ fn restarted_replicas_deny_no_message_whose_receipt_only_a_stopped_one_issued() 
     group.stop_replica(0, Signal::SIGKILL);
 
     // Slow writes also prolong the time until they finalize it again.
-    let _replicas = [1, 2, 3].map(|replica| FaultyReplica::start(&group, replica));
+    let _replicas = [1, 2, 3].map(|replica| start_faulty_replica(&group, replica));
     wait_until("the APIs listen", || (1..4).all(|replica| group.get(replica, "/livez").0 == 200));
     wait_for_message(&group, &[1, 2, 3], &receipt);
 }
