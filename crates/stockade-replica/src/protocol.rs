@@ -67,6 +67,7 @@ pub enum Input {
     ReadBarrier {
         token: u64,
     },
+    Storage(crate::StorageInput),
     Service(ServiceInput),
     /// The service found that `member`'s lane ordered a message that admission rejects, in a block with this epoch and
     /// timestamp. A replayed block thus causes no complaint about a later time or incarnation.
@@ -112,7 +113,7 @@ pub enum Output {
     SetEpochs(EpochChain),
     /// The members to keep connections with; emitted at start and on each change. It excludes the replica itself.
     SetPeers(Vec<Member>),
-    /// Snapshot files and artifacts. A driver that never sends [`Input::Service`] may ignore these.
+    /// Snapshot files and artifacts. A driver that sends neither [`Input::Storage`] nor [`Input::Service`] may ignore these.
     Service(ServiceOutput),
     /// A recovery has abandoned the log or the known epochs, so the driver must stop serving them.
     HistoryAbandoned,

@@ -11,9 +11,9 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{
-    Input, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput, SnapshotId,
-    SnapshotManifest, SnapshotSource, SnapshotStanding, StoredHistory, compute_chunk_digest,
-    write_replica_state,
+    Input, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceOutput, SnapshotId, SnapshotManifest,
+    SnapshotPolicy, SnapshotSettings, SnapshotSource, SnapshotStanding, StorageInput, StoredHistory,
+    compute_chunk_digest, write_replica_state,
 };
 use stockade_types::{Digest, HistoryReader, encode};
 
@@ -68,26 +68,29 @@ impl SnapshotStore {
 }
 
 impl Simulation {
-    fn push_service_input(&mut self, host: HostId, input: ServiceInput) {
-        self.push_input(host, Input::Service(input));
+    fn push_storage_input(&mut self, host: HostId, input: StorageInput) {
+        self.push_input(host, Input::Storage(input));
     }
 
     /// Tells a starting replica about its configuration and its stored snapshots.
     pub(crate) fn configure_snapshots(&mut self, host: HostId) {
         let Some(retention) = self.config.retention else { return };
-        let interval_blocks = Some(retention.snapshot_interval_blocks);
-        self.push_service_input(
-            host,
-            ServiceInput::ConfigureSnapshots { interval_blocks, has_retention: true },
-        );
+        let interval_blocks =
+            retention.snapshot_interval_blocks.try_into().expect("the interval is positive");
+        let policy = SnapshotPolicy::Configured { interval_blocks, has_service: false };
+        let settings = SnapshotSettings { policy, has_retention: true, ..SnapshotSettings::default() };
+        self.push_storage_input(host, StorageInput::Settings(settings));
         self.prune_history(host);
         for id in self.hosts[host].disk.snapshots.complete.keys().copied().collect::<Vec<_>>() {
-            let standing = self.hosts[host].disk.snapshots.standings.get(&id).cloned();
-            self.push_service_input(
-                host,
-                standing.map_or(ServiceInput::SnapshotStored(id), ServiceInput::StandingLoaded),
-            );
+            self.report_snapshot(host, id);
         }
+    }
+
+    fn report_snapshot(&mut self, host: HostId, id: SnapshotId) {
+        let snapshots = &self.hosts[host].disk.snapshots;
+        let (size_bytes, standing) =
+            (snapshots.complete[&id].manifest.get_total_bytes(), snapshots.standings.get(&id).cloned());
+        self.push_storage_input(host, StorageInput::SnapshotStored { id, size_bytes, standing });
     }
 
     pub(crate) fn execute_service_output(
@@ -111,29 +114,28 @@ impl Simulation {
             ServiceOutput::OpenDownload(_)
                 if snapshots.max_count.is_some_and(|max_count| snapshots.complete.len() >= max_count) =>
             {
-                self.push_service_input(host, ServiceInput::DownloadLacksSpace);
-                self.push_service_input(host, ServiceInput::DownloadFailed);
+                self.push_storage_input(host, StorageInput::DownloadFailed { needs_older_space: true });
             }
             ServiceOutput::OpenDownload(manifest) => {
                 let (digest, missing_chunks) =
                     (manifest.compute_id().digest, snapshots.open_download(manifest));
-                self.push_service_input(host, ServiceInput::DownloadOpened { digest, missing_chunks });
+                self.push_storage_input(host, StorageInput::DownloadOpened { digest, missing_chunks });
             }
             ServiceOutput::StoreChunk { index, chunk } => {
                 if let Some(download) = &mut snapshots.download {
                     download.chunks.insert(index, chunk);
                 }
-                self.push_service_input(host, ServiceInput::ChunkStored);
+                self.push_storage_input(host, StorageInput::ChunkStored);
             }
             ServiceOutput::FinishDownload => {
                 let message = format!("host {host} finished a download that lacks a valid chunk");
                 let (id, replica_state) =
                     snapshots.finish_download().ok_or(Violation::new(Invariant::Contract, message))?;
                 self.check_snapshot(host, id)?;
-                self.push_service_input(host, ServiceInput::SnapshotStored(id));
-                self.push_service_input(
+                self.report_snapshot(host, id);
+                self.push_storage_input(
                     host,
-                    ServiceInput::DownloadFinished { digest: id.digest, replica_state },
+                    StorageInput::DownloadFinished { digest: id.digest, replica_state },
                 );
             }
             ServiceOutput::InstallCheckpoint { checkpoint, epoch_proofs, .. } => {
@@ -179,7 +181,7 @@ impl Simulation {
         self.check_snapshot(host, id)?;
         let chunks = (0..).zip(state.chunks(SNAPSHOT_CHUNK_BYTES).map(Bytes::copy_from_slice)).collect();
         self.hosts[host].disk.snapshots.complete.insert(id, Snapshot { manifest, chunks });
-        self.push_service_input(host, ServiceInput::SnapshotStored(id));
+        self.report_snapshot(host, id);
         Ok(())
     }
 
@@ -217,7 +219,7 @@ impl Simulation {
             expired_height,
             is_space_low: false,
         };
-        self.push_service_input(host_id, ServiceInput::StoredHistory(stored));
+        self.push_storage_input(host_id, StorageInput::History(stored));
     }
 
     /// Returns the lowest height that is within the retention period, if retention is configured.

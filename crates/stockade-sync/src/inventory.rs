@@ -1,15 +1,15 @@
-//! What each peer states to hold: blocks and snapshots.
+//! What each peer states to hold: its delivered height, its stored blocks and its snapshots.
 //!
 //! Invariant: a statement only selects holders and starts requests. Whatever is fetched is verified.
-//! Memory: per member, twice [`MAX_STATED_RANGES`] ranges and [`MAX_SNAPSHOTS_AFTER_RECOVERY`] offers, with at most one
+//! Memory: per member, twice [`MAX_STATED_RANGES`] ranges and [`MAX_OFFERS`] offers, with at most one
 //! signature per member in each.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
-use crate::{SnapshotId, SpaceReport, history::Availability, service::MAX_SNAPSHOTS_AFTER_RECOVERY};
+use crate::{SnapshotId, SpaceReport, history::Availability, service::MAX_OFFERS};
 
 /// A sender with more ranges merges its smallest gaps.
 pub const MAX_STATED_RANGES: usize = 64;
@@ -30,8 +30,45 @@ pub enum SnapshotUse {
     Write { height: u64 },
 }
 
-/// What the sender can serve. It replaces the previous inventory.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+impl SnapshotUse {
+    pub fn get_height(self) -> u64 {
+        let (Self::Restore { height } | Self::Write { height }) = self;
+        height
+    }
+}
+
+/// Whether a replica takes snapshots, and why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotPolicy {
+    #[default]
+    None,
+    /// The replica has neither an interval nor a service, and uses the interval of other members.
+    Inherited {
+        interval_blocks: NonZeroU64,
+    },
+    Configured {
+        interval_blocks: NonZeroU64,
+        has_service: bool,
+    },
+}
+
+impl SnapshotPolicy {
+    pub fn from_inherited_interval(interval_blocks: Option<NonZeroU64>) -> Self {
+        interval_blocks.map_or(Self::None, |interval_blocks| Self::Inherited { interval_blocks })
+    }
+
+    pub fn get_interval_blocks(self) -> Option<NonZeroU64> {
+        match self {
+            Self::None => None,
+            Self::Inherited { interval_blocks } | Self::Configured { interval_blocks, .. } => {
+                Some(interval_blocks)
+            }
+        }
+    }
+}
+
+/// What the sender can serve. It replaces the previous inventory. The default is a whole log without snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inventory {
     /// The heights at which the sender can read the record and all batches. The range that contains its head ends at
     /// `u64::MAX`, so a new block does not change the inventory.
@@ -47,12 +84,29 @@ pub struct Inventory {
     pub last_damaged_height: u64,
     /// The greatest height at which the sender cannot read the record, or 0.
     pub last_damaged_record_height: u64,
-    /// `false` if the sender is configured to take none.
-    pub takes_snapshots: bool,
+    pub snapshot_policy: SnapshotPolicy,
     /// Whether the sender has only its reserve of disk space left.
     pub is_space_low: bool,
     pub space_report: SpaceReport,
     pub offers: Vec<SnapshotOffer>,
+}
+
+impl Default for Inventory {
+    fn default() -> Self {
+        Self {
+            held_ranges: (1..=u64::MAX).into(),
+            unconfirmed_ranges: HeightRanges::default(),
+            snapshot_use: None,
+            first_height: 1,
+            unconfirmed_count: 0,
+            last_damaged_height: 0,
+            last_damaged_record_height: 0,
+            snapshot_policy: SnapshotPolicy::None,
+            is_space_low: false,
+            space_report: SpaceReport::default(),
+            offers: Vec::new(),
+        }
+    }
 }
 
 impl Inventory {
@@ -63,35 +117,90 @@ impl Inventory {
     fn is_within_limits(&self) -> bool {
         self.held_ranges.count_ranges() <= MAX_STATED_RANGES
             && self.unconfirmed_ranges.count_ranges() <= MAX_STATED_RANGES
-            && self.offers.len() <= MAX_SNAPSHOTS_AFTER_RECOVERY
+            && self.offers.len() <= MAX_OFFERS
             && self.offers.iter().all(|offer| offer.signatures.len() <= MAX_MEMBERS)
     }
 }
 
-/// The newest inventory on each peer's current link.
-#[derive(Debug, Default)]
+/// The delivered block that a peer claims.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PeerHead {
+    pub height: u64,
+    pub epoch: u64,
+}
+
+/// The newest statements of each peer.
+#[derive(Debug)]
 pub struct PeerInventory {
+    /// Includes learners and former members.
+    linked: MemberSet,
+    /// Indexed by replica id.
+    heads: Vec<PeerHead>,
+    /// Of members, on their current links.
     inventories: BTreeMap<ReplicaId, Inventory>,
+    /// Of members and learners, on their current links.
+    snapshot_uses: BTreeMap<ReplicaId, SnapshotUse>,
+}
+
+impl Default for PeerInventory {
+    fn default() -> Self {
+        let (linked, inventories, snapshot_uses) = Default::default();
+        Self { linked, heads: vec![PeerHead::default(); MAX_MEMBERS], inventories, snapshot_uses }
+    }
 }
 
 impl PeerInventory {
+    /// Starts a new link with `peer`, or ends the current one.
+    pub fn reset_link(&mut self, peer: ReplicaId, is_connected: bool) {
+        self.linked = if is_connected { self.linked.with(peer) } else { self.linked.without(peer) };
+        self.inventories.remove(&peer);
+        self.snapshot_uses.remove(&peer);
+    }
+
+    pub fn get_linked_peers(&self) -> MemberSet {
+        self.linked
+    }
+
+    pub(crate) fn set_head(&mut self, peer: ReplicaId, head: PeerHead) {
+        self.heads[peer.to_index()] = head;
+    }
+
+    pub(crate) fn get_head(&self, peer: ReplicaId) -> PeerHead {
+        self.heads[peer.to_index()]
+    }
+
+    /// Yields the delivered height that each linked one of `peers` claims.
+    pub fn list_heights(&self, peers: MemberSet) -> impl Iterator<Item = (ReplicaId, u64)> {
+        (self.linked & peers).iter().map(|peer| (peer, self.get_head(peer).height))
+    }
+
     /// Ignores an inventory that exceeds the limits.
     pub fn set_inventory(&mut self, peer: ReplicaId, inventory: Inventory) {
         if inventory.is_within_limits() {
+            self.set_snapshot_use(peer, inventory.snapshot_use);
             self.inventories.insert(peer, inventory);
         }
     }
 
-    pub fn remove_inventory(&mut self, peer: ReplicaId) {
-        self.inventories.remove(&peer);
+    pub fn set_snapshot_use(&mut self, peer: ReplicaId, snapshot_use: Option<SnapshotUse>) {
+        self.snapshot_uses.remove(&peer);
+        self.snapshot_uses.extend(snapshot_use.map(|snapshot_use| (peer, snapshot_use)));
+    }
+
+    pub fn get_snapshot_uses(&self) -> &BTreeMap<ReplicaId, SnapshotUse> {
+        &self.snapshot_uses
     }
 
     pub fn iter_inventories(&self) -> impl Iterator<Item = (ReplicaId, &Inventory)> {
         self.inventories.iter().map(|(&peer, inventory)| (peer, inventory))
     }
 
-    /// Returns the peers that have sent an inventory.
-    pub fn get_peers(&self) -> MemberSet {
+    pub fn has_statements(&self) -> bool {
+        !self.inventories.is_empty()
+    }
+
+    /// Returns the members that have sent an inventory.
+    pub fn get_stating_peers(&self) -> MemberSet {
         self.inventories.keys().copied().collect()
     }
 
@@ -115,12 +224,25 @@ impl PeerInventory {
 
     /// Returns the peers that state that they lack the block at `height`, or a part of it.
     pub fn get_block_non_holders(&self, height: u64) -> MemberSet {
-        self.get_peers() - self.get_block_holders(height)
+        self.get_stating_peers() - self.get_block_holders(height)
     }
 
-    /// Returns the heights that at least `peer_count` peers claim. `peer_count` must be positive.
-    pub fn find_ranges_claimed_by(&self, peer_count: usize) -> HeightRanges {
-        find_common_heights(self.inventories.values().map(|inventory| &inventory.held_ranges), peer_count)
+    /// Returns the heights that at least `peer_count` of `peers` claim. `peer_count` must be positive.
+    pub fn find_claimed_heights(&self, peers: MemberSet, peer_count: usize) -> HeightRanges {
+        let ranges =
+            peers.iter().filter_map(|peer| self.get_held_ranges(peer)).flat_map(HeightRanges::iter_ranges);
+        find_common_heights(ranges, peer_count)
+    }
+
+    /// Returns the heights from `min_height` on at which at least `peer_count` peers lack the block.
+    pub fn find_unavailable_heights(&self, min_height: u64, peer_count: usize) -> HeightRanges {
+        let peers =
+            self.select_peers(|inventory| !inventory.held_ranges.contains_range(min_height..=u64::MAX));
+        let Some(max_claim_count) = peers.len().checked_sub(peer_count) else {
+            return HeightRanges::default();
+        };
+        HeightRanges::from(min_height..=u64::MAX)
+            .compute_difference(&self.find_claimed_heights(peers, max_claim_count + 1))
     }
 
     pub fn get_snapshot_holders(&self, id: SnapshotId) -> MemberSet {
@@ -163,27 +285,11 @@ impl PeerInventory {
             !is_damaged && !inventory.has_pruned(height)
         })
     }
-
-    /// Returns the greatest height whose record is damaged at one peer, and damaged or pruned at `quorum - 1` peers, or 0.
-    pub fn find_lost_record_height(&self, quorum: usize) -> u64 {
-        (self.inventories.values().map(|inventory| inventory.last_damaged_record_height))
-            .filter(|&height| height > 0 && self.get_record_availability(height).pruners.len() + 1 >= quorum)
-            .max()
-            .unwrap_or(0)
-    }
-
-    /// Returns the lowest height that `threshold` peers claim to store.
-    pub fn find_group_first_height(&self, threshold: usize) -> Option<u64> {
-        let mut heights: Vec<_> = self.inventories.values().map(|inventory| inventory.first_height).collect();
-        heights.sort_unstable();
-        heights.get(threshold - 1).copied()
-    }
 }
 
-/// Returns the heights that are in at least `min_count` of `sets`.
-fn find_common_heights<'a>(sets: impl Iterator<Item = &'a HeightRanges>, min_count: usize) -> HeightRanges {
+/// Returns the heights that are in at least `min_count` of `ranges`.
+fn find_common_heights(ranges: impl Iterator<Item = RangeInclusive<u64>>, min_count: usize) -> HeightRanges {
     // At equal heights, starts sort before ends, since both are inclusive.
-    let ranges = sets.flat_map(HeightRanges::iter_ranges);
     let mut bounds: Vec<_> =
         ranges.flat_map(|range| [(*range.start(), false), (*range.end(), true)]).collect();
     bounds.sort_unstable();

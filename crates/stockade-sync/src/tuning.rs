@@ -1,7 +1,7 @@
 //! The crate's tuning constants, by the module that uses them. Members may differ in them, except where stated.
 //! Limits on which both sides of a link agree are in `history::encoding`, `service::kinds` and `service::manifest`.
 
-pub mod catch_up {
+pub mod plan {
     use std::time::Duration;
 
     /// A replica that is further behind `f + 1` members fetches whole blocks from their logs.
@@ -9,24 +9,58 @@ pub mod catch_up {
     /// A catch-up that has begun continues down to this lag. Requests by digest have a small quota, so under a heavy
     /// load they cannot close a larger one, and their refusals lower the rank of the holders of history.
     pub const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
+    /// A replay whose next block `f + 1` peers lack is reported as blocked after this time without a block.
+    pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+    /// The delay after the disk has failed to store a snapshot that the log needs.
+    pub const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+    const _: () = assert!(MAX_CAUGHT_UP_LAG_BLOCKS < MAX_LIVE_LAG_BLOCKS);
+}
+
+pub mod replay {
+    use std::time::Duration;
+
     /// History requests continue for this long after the last sign of lag.
     pub const HISTORY_LINGER: Duration = Duration::from_millis(300);
     /// Added to two round trips, the time for which a peer may be ahead before the next block is requested.
     pub const BEHIND_MARGIN: Duration = Duration::from_millis(100);
+}
+
+pub mod epochs {
+    use std::time::Duration;
+
     /// A replica whose next block does not arrive within this time asks for the epochs that a peer claims.
     pub const EPOCH_PROOF_DELAY: Duration = Duration::from_secs(1);
+    pub const EPOCH_PROOFS_PER_S: u64 = 100;
+    pub const EXPECTED_PROOF_BYTES: u64 = 8_000;
+}
+
+pub mod gap_wait {
+    use std::time::Duration;
+
+    /// Readiness waits for blocks that at most `f` peers claim while each window has this rate of verified data.
+    pub const MIN_BYTES_PER_S: u64 = 100_000;
+    pub const RATE_WINDOW: Duration = Duration::from_secs(5);
+}
+
+pub mod schedule {
     /// A group that makes few blocks, for example because its disks are full, takes snapshots as often as one that makes
     /// a block in this time, but at most once in [`MIN_SNAPSHOT_PERIOD_MS`]. All members need the same three values.
     pub const NOMINAL_BLOCK_INTERVAL_MS: u64 = 20;
     pub const MIN_SNAPSHOT_PERIOD_MS: u64 = 5_000;
-    /// The snapshot interval of a replica that has none configured, while a peer cannot replay past a lost record.
-    pub const ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS: u64 = 256;
     /// A block that follows its parent sooner is one of a group that reaches the next multiple of the interval in time.
     pub const SLOW_BLOCK_INTERVAL_MS: u64 = 5 * NOMINAL_BLOCK_INTERVAL_MS;
-    pub const SIGNATURE_CHECKS_PER_S: u64 = 100;
-    pub const SIGNATURE_CHECK_BURST: u64 = 400;
-    pub const EPOCH_PROOFS_PER_S: u64 = 100;
-    const _: () = assert!(MAX_CAUGHT_UP_LAG_BLOCKS < MAX_LIVE_LAG_BLOCKS);
+    /// The snapshot interval of a replica that has none, while a peer is below a lost block.
+    pub const ON_DEMAND_SNAPSHOT_INTERVAL_BLOCKS: u64 = 256;
+}
+
+pub mod pin {
+    use std::time::Duration;
+
+    /// A pin lasts for this time, plus the time that its snapshot takes at [`MIN_BYTES_PER_S`].
+    pub const BASE_DURATION: Duration = Duration::from_secs(60);
+    pub const MIN_BYTES_PER_S: u64 = 1_000_000;
+    /// Each expiry doubles a writer's next pin up to this time, since a service's speed is not a function of its size.
+    pub const MAX_WRITER_DURATION: Duration = Duration::from_secs(3600);
 }
 
 pub mod headers {
@@ -88,18 +122,11 @@ pub mod backfill {
     const _: () = assert!(DIGEST_TIMEOUT.as_millis() < PROGRESS_TIMEOUT.as_millis());
 }
 
-pub mod state_sync {
+pub mod download {
     use std::time::Duration;
 
-    /// Peers that have not pruned get this long to supply the next block.
-    pub const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
     /// A download without a delivery for this long gives way to a newer snapshot and to history requests.
     pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
-    /// The rate of a replay of pruned blocks is measured over the time that a download gets to make progress.
-    pub const REPLAY_WINDOW: Duration = DOWNLOAD_TIMEOUT;
-}
-
-pub mod download {
     /// Bounds the chunks that are requested or wait for the disk: 32 MiB.
     pub const WINDOW_CHUNKS: usize = 64;
     /// Once this few chunks are missing, each is asked from two holders, so that no withholder delays the end.
@@ -108,6 +135,11 @@ pub mod download {
 }
 
 pub mod certifier {
+    pub const SIGNATURE_CHECKS_PER_S: u64 = 100;
+    pub const SIGNATURE_CHECK_BURST: u64 = 400;
+}
+
+pub mod inventory {
     use std::time::Duration;
 
     /// The inventory is repeated this often, because a full queue drops frames.

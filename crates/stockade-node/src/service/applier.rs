@@ -86,7 +86,6 @@ fn build_service_block(reader: &Reader, block: &FinalBlock) -> Result<(ServiceBl
 impl Applier {
     pub fn run_until_stopped(mut self) {
         self.progress.applier_thread.get_or_init(thread::current);
-        self.notifier.send_service_input(ServiceInput::ServiceConfigured);
         let mut logged: Option<(ServiceState, Instant)> = None;
         while self.progress.is_running() {
             let Err(outage) = self.attach_service().and_then(|()| self.apply_blocks()) else { return };
@@ -276,11 +275,11 @@ impl Applier {
             thread::sleep(RETRY_DELAY);
         }
         let Some(checkpoint) = checkpoint.filter(is_allowed) else { return Ok(()) };
-        let result = self.application.create_snapshot(height).map_err(|error| {
+        let open_state = || self.application.create_snapshot(height).map(Some);
+        let result = self.jobs.create_snapshot(checkpoint.clone(), open_state).map_err(|error| {
             let message = format!("the service fails to create a snapshot at height {height}: {error}");
             Outage::new(ServiceState::Failing, message)
         });
-        let result = result.map(|state| self.jobs.create_snapshot(checkpoint.clone(), Some(state)));
         // The required heights are the last two of a recovery. A log that grows beyond them gets later snapshots.
         let is_awaited = || {
             is_required && self.progress.is_running() && self.progress.get_delivered_height() <= height + 1

@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use stockade_replica::{SnapshotPolicy, SnapshotSettings};
 use stockade_types::ReplicaId;
 
 const DEFAULT_SNAPSHOT_INTERVAL_BLOCKS: u64 = 16_384;
@@ -39,8 +40,8 @@ impl Default for ServiceConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SnapshotConfig {
-    /// Snapshots are taken at the multiples of this height, so all members need the same value. Without it, a
-    /// replica takes snapshots only if it has a service or `retention_s`, every 16,384 blocks.
+    /// Snapshots are taken at the multiples of this height, so all members need the same value. The default is
+    /// 16,384 with a service or `retention_s`, and otherwise the value of `f + 1` members without a service, if any.
     pub interval_blocks: Option<u64>,
     /// Enables pruning: blocks that are older than this are deleted once a certified snapshot covers them.
     pub retention_s: Option<u64>,
@@ -106,9 +107,18 @@ impl SnapshotConfig {
         Ok(())
     }
 
-    /// Returns `None` if the replica takes no snapshots.
-    pub(crate) fn get_interval_blocks(&self, has_service: bool) -> Option<u64> {
-        self.interval_blocks
-            .or((has_service || self.retention_s.is_some()).then_some(DEFAULT_SNAPSHOT_INTERVAL_BLOCKS))
+    /// `inherited_interval` applies only to a replica that has no interval of its own.
+    pub(crate) fn to_settings(
+        &self,
+        has_service: bool,
+        inherited_interval: Option<NonZeroU64>,
+    ) -> SnapshotSettings {
+        let has_retention = self.retention_s.is_some();
+        let default_interval = (has_service || has_retention).then_some(DEFAULT_SNAPSHOT_INTERVAL_BLOCKS);
+        let policy = match self.interval_blocks.or(default_interval).and_then(NonZeroU64::new) {
+            Some(interval_blocks) => SnapshotPolicy::Configured { interval_blocks, has_service },
+            None => SnapshotPolicy::from_inherited_interval(inherited_interval),
+        };
+        SnapshotSettings { policy, has_retention, lost_members: self.lost_members.iter().copied().collect() }
     }
 }

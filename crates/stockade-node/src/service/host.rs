@@ -1,10 +1,10 @@
 //! The event loop's side of the service and snapshot threads. No method waits for either.
 
-use std::{ops::Range, sync::Arc};
+use std::{convert::Infallible, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_replica::{
-    Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncBlocker, SyncStatus,
+    Input, Protocol, ServiceInput, ServiceOutput, StorageInput, StoredHistory, SyncBlocker, SyncStatus,
 };
 use stockade_storage::{Reader, Writer};
 use stockade_types::{Digest, EpochChain, FinalBlock, HistoryReader, Now};
@@ -24,6 +24,7 @@ pub(crate) enum ServiceNotification {
     Input(ServiceInput),
     /// Follows the inputs that describe the disk at the start.
     Attached,
+    Storage(StorageInput),
     /// The [`ServiceHandle`] has requests.
     Requests,
     Screened(Vec<Screening>),
@@ -33,6 +34,10 @@ pub(crate) enum ServiceNotification {
 }
 
 impl Notifier {
+    pub(super) fn send_storage_input(&self, input: StorageInput) {
+        self.send_notification(Notification::Service(ServiceNotification::Storage(input)));
+    }
+
     pub(super) fn send_service_input(&self, input: ServiceInput) {
         self.send_notification(Notification::Service(ServiceNotification::Input(input)));
     }
@@ -82,19 +87,13 @@ impl ServiceHost {
         let jobs = SnapshotJobs::start(store.clone(), reader.clone(), notifier.clone())?;
         let start_retention = |retention_s| Retention::start(reader.clone(), retention_s, notifier.clone());
         let retention = retention_s.map(start_retention).transpose()?;
-        let interval_blocks = config.snapshots.get_interval_blocks(service.is_some());
-        notifier.send_service_input(ServiceInput::ConfigureSnapshots {
-            interval_blocks,
-            has_retention: retention_s.is_some(),
-        });
-        notifier.send_service_input(ServiceInput::LostMembers(
-            config.snapshots.lost_members.iter().copied().collect(),
-        ));
-        stored_snapshots.into_iter().for_each(|input| notifier.send_service_input(input));
+        let settings = config.snapshots.to_settings(service.is_some(), store.read_inherited_interval());
+        notifier.send_storage_input(StorageInput::Settings(settings));
+        stored_snapshots.into_iter().for_each(|input| notifier.send_storage_input(input));
 
         let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
-        notifier.send_service_input(host.describe_scrub());
-        notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
+        notifier.send_storage_input(host.describe_scrub());
+        notifier.send_storage_input(StorageInput::History(host.describe_history()));
         let stores = (&host.reader, &host.store, &host.jobs);
         host.attachment = service
             .map(|service| Attachment::start(service, config, epochs, stores, notifier))
@@ -121,10 +120,10 @@ impl ServiceHost {
         }
     }
 
-    fn describe_scrub(&self) -> ServiceInput {
+    fn describe_scrub(&self) -> StorageInput {
         // In this order, the heights include all damage that a finished scrub has found.
         let is_pending = !self.reader.has_finished_first_scrub();
-        ServiceInput::Scrub { is_pending, damaged_heights: self.reader.get_damaged_heights() }
+        StorageInput::Scrub { is_pending, damaged_heights: self.reader.get_damaged_heights() }
     }
 
     /// Also tells the replica which blocks are stored, and which members the service has reported.
@@ -132,11 +131,15 @@ impl ServiceHost {
         self.reader.set_scrub_awaited(self.sync.blocker == Some(SyncBlocker::Scrub));
         // In this order, the damage includes the omitted batches of the blocks in `history`.
         let history = self.describe_history();
-        protocol.handle_input(now, Input::Service(self.describe_scrub()));
-        protocol.handle_input(now, Input::Service(ServiceInput::StoredHistory(history)));
+        protocol.handle_input(now, Input::Storage(self.describe_scrub()));
+        protocol.handle_input(now, Input::Storage(StorageInput::History(history)));
+        let has_spare_space = !self.reader.get_disk_usage().is_space_low;
+        protocol.handle_input(now, Input::Storage(StorageInput::SpareSpace(has_spare_space)));
         let status = ServiceStatus {
             snapshot_heights: self.store.list_ids().iter().map(|id| id.height).collect(),
             certified_snapshot_height: self.sync.certified_snapshots.iter().map(|id| id.height).max(),
+            snapshot_interval_blocks: self.sync.snapshot_interval_blocks.map(u64::from),
+            retention_s: self.retention.as_ref().map(|retention| retention.retention_s),
             disputed_snapshot_height: self.sync.disputed_snapshot_height,
             first_height: history.first_height,
             missing_retained_block_count: self.sync.missing_retained_block_count,
@@ -145,6 +148,14 @@ impl ServiceHost {
             ..ServiceStatus::default()
         };
         let Some(attachment) = &mut self.attachment else { return status };
+        let manifests = self.sync.certified_snapshots.iter().filter_map(|&id| self.store.get_manifest(id));
+        let state_heights =
+            manifests.filter(|manifest| manifest.service_bytes.is_some()).map(|manifest| manifest.height);
+        let state_height = state_heights.fold(attachment.progress.get_applied_height(), u64::max);
+        protocol.handle_input(
+            now,
+            Input::Service(ServiceInput::FirstNeededHeight(state_height.saturating_add(1))),
+        );
         attachment.refresh_status(now, protocol, status)
     }
 
@@ -184,6 +195,7 @@ impl ServiceHost {
     ) {
         match (notification, &mut self.attachment) {
             (ServiceNotification::Input(input), _) => protocol.handle_input(now, Input::Service(input)),
+            (ServiceNotification::Storage(input), _) => protocol.handle_input(now, Input::Storage(input)),
             (ServiceNotification::Prune { height }, _) => writer.prune_below(height),
             (ServiceNotification::Attached, _) => protocol.run_state_sync(now),
             (ServiceNotification::Requests, Some(attachment)) => {
@@ -205,7 +217,9 @@ impl ServiceHost {
             (ServiceOutput::CreateSnapshot(checkpoint), Some(attachment)) => {
                 attachment.progress.add_checkpoint(checkpoint)
             }
-            (ServiceOutput::CreateSnapshot(checkpoint), None) => self.jobs.create_snapshot(checkpoint, None),
+            (ServiceOutput::CreateSnapshot(checkpoint), None) => {
+                let Ok(()) = self.jobs.create_snapshot(checkpoint, || Ok::<_, Infallible>(None));
+            }
             (ServiceOutput::InstallCheckpoint { checkpoint, epoch_proofs, first_index }, _) => {
                 self.record_delivery(checkpoint.height);
                 writer.install_checkpoint(checkpoint, epoch_proofs, first_index);

@@ -655,6 +655,10 @@ impl Protocol for Replica {
                 self.catch_up.extend_epochs(&self.group.to_sync_context(&self.orderer), &epochs);
                 self.handle_sync_events();
             }
+            Input::Storage(input) => {
+                self.catch_up.handle_storage_input(&self.group.to_sync_context(&self.orderer), input);
+                self.handle_sync_events();
+            }
             Input::Service(input) => {
                 self.catch_up.handle_input(&self.group.to_sync_context(&self.orderer), input);
                 self.handle_sync_events();

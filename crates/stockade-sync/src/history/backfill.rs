@@ -386,16 +386,12 @@ impl Backfill {
         self.stored.map_or(1, |stored| stored.get_first_confirmed_height())
     }
 
-    /// Returns whether the disk has a block, given that the replica has delivered up to `delivered_height`.
-    pub fn has_stored_blocks(&self, delivered_height: u64) -> bool {
-        self.get_first_height() <= delivered_height.max(self.stored.map_or(0, |stored| stored.stored_height))
-    }
-
     fn is_active(&self) -> bool {
         self.stored.is_some_and(|stored| stored.first_height > 1 && !stored.covers_retention())
     }
 
     /// Returns whether the replica stores every block that it should and that the group still has.
+    #[allow(dead_code)]
     pub fn is_complete(&self) -> bool {
         !self.is_active() || self.is_exhausted
     }

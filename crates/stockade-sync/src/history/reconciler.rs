@@ -10,7 +10,7 @@ use super::{
     BlockRepair, DamagedBlock, StoredHistory, backfill::Backfill, encoding::DAMAGED_ENTRY_BODY,
     single_holder_repair::SingleHolderRepair,
 };
-use crate::{ServiceOutput, SyncContext, SyncEvent, SyncRequest, service::Certifier};
+use crate::{Inventory, PeerInventory, ServiceOutput, SyncContext, SyncEvent, SyncRequest};
 
 #[derive(Debug, Default)]
 pub(crate) struct Reconciler {
@@ -22,6 +22,7 @@ pub(crate) struct Reconciler {
     /// By damaged height, whose count storage bounds: the peers that have responded that their copy is damaged too.
     damaged_heights: BTreeMap<u64, MemberSet>,
     verified_bytes: u64,
+    last_damaged_heights: (u64, u64),
     events: VecDeque<SyncEvent>,
 }
 
@@ -34,6 +35,11 @@ impl Reconciler {
     pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
         self.repair.set_damaged_blocks(blocks);
         self.new_damaged_blocks = Some(blocks.to_vec());
+        let find_last_height = |is_intact: fn(&DamagedBlock) -> bool| {
+            blocks.iter().filter(|block| !is_intact(block)).map(|block| block.height).max().unwrap_or(0)
+        };
+        self.last_damaged_heights =
+            (find_last_height(|block| block.is_readable), find_last_height(|block| block.is_record_readable));
     }
 
     pub fn set_damaged_heights(&mut self, heights: Vec<u64>) {
@@ -67,58 +73,61 @@ impl Reconciler {
         self.backfill.get_first_confirmed_height()
     }
 
-    /// Returns whether the disk has a block, given that the replica has delivered up to `delivered_height`.
-    pub fn has_stored_blocks(&self, delivered_height: u64) -> bool {
-        self.backfill.has_stored_blocks(delivered_height)
-    }
-
     pub fn get_damaged_ranges(&self) -> HeightRanges {
         self.damaged_heights.keys().copied().collect()
     }
 
     /// Returns the heights whose record and batches are readable. The range of the head ends at `u64::MAX`.
-    #[allow(dead_code)]
     pub fn get_readable_ranges(&self) -> HeightRanges {
         HeightRanges::from(self.get_first_height()..=u64::MAX).compute_difference(&self.get_damaged_ranges())
     }
 
     /// Returns the held heights whose records may be unconfirmed.
-    #[allow(dead_code)]
     pub fn get_unconfirmed_ranges(&self) -> HeightRanges {
         (self.get_first_height()..=self.get_first_confirmed_height().saturating_sub(1)).into()
     }
 
     /// Returns the required heights that are absent or damaged.
-    #[allow(dead_code)]
     pub fn get_missing_ranges(&self) -> HeightRanges {
         let expired_height = self.get_stored_history().map_or(0, |stored| stored.expired_height);
         HeightRanges::from(expired_height.max(1)..=u64::MAX).compute_difference(&self.get_readable_ranges())
     }
 
     /// Returns the size of all missing items that were fetched and verified since the start.
-    #[allow(dead_code)]
     pub fn get_verified_bytes(&self) -> u64 {
         self.verified_bytes
     }
 
-    /// Returns whether the replica stores every block that it should and that the group still has.
-    pub fn is_complete(&self) -> bool {
-        self.backfill.is_complete()
+    /// Returns whether `peer` can supply no missing item.
+    pub fn has_exhausted(&self, peers: &PeerInventory, peer: ReplicaId) -> bool {
+        let height = self.get_first_height().saturating_sub(1);
+        let holders = peers.get_availability(height).get_all_holders();
+        let intact_holders = peers.get_record_availability(height).get_all_holders();
+        let has_other_damaged_holder = !(holders - intact_holders).without(peer).is_empty();
+        let may_extend =
+            height > 0 && if has_other_damaged_holder { intact_holders } else { holders }.contains(peer);
+        let may_repair = |(&height, responders): (&u64, &MemberSet)| {
+            peers.may_have_intact_block(peer, height, responders.contains(peer))
+        };
+        !may_extend && !self.damaged_heights.iter().any(may_repair)
     }
 
-    /// Returns the greatest damaged height that one of `peers` may supply.
-    pub fn find_repairable_height(&self, certifier: &Certifier, peers: MemberSet) -> Option<u64> {
-        self.damaged_heights.iter().rev().find_map(|(&height, &responders)| {
-            let may_supply = |peer| certifier.may_have_intact_block(peer, height, responders.contains(peer));
-            peers.iter().any(may_supply).then_some(height)
-        })
+    /// Returns the fields of the inventory that describe the log as one range.
+    pub fn describe_log(&self) -> Inventory {
+        Inventory {
+            first_height: self.get_first_confirmed_height(),
+            unconfirmed_count: self.get_first_confirmed_height() - self.get_first_height(),
+            last_damaged_height: self.last_damaged_heights.0,
+            last_damaged_record_height: self.last_damaged_heights.1,
+            ..Inventory::default()
+        }
     }
 
     /// `linked` are the peers with a link. While `is_paused`, only damaged blocks are fetched.
     pub fn collect_needs(
         &mut self,
         context: &SyncContext,
-        certifier: &Certifier,
+        peers: &PeerInventory,
         linked: MemberSet,
         is_paused: bool,
     ) -> Vec<(SyncRequest, FetchSpec)> {
@@ -129,14 +138,14 @@ impl Reconciler {
         let repair_needs = self.repair.get_needs(context.now, context.peers);
         let mut needs: Vec<_> =
             repair_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
-        let get_availability = |height| certifier.get_record_availability(height);
+        let get_availability = |height| peers.get_record_availability(height);
         let get_holders = |height| (linked & context.peers) - get_availability(height).pruners;
         needs.extend(self.single_holder_repair.collect_needs(context, get_holders).unwrap_or_default());
         self.events.extend(self.single_holder_repair.poll_block(epochs).map(SyncEvent::Repaired));
         // The holder that was asked has stated the damage in its response, which can precede its inventory.
         self.backfill.omit_lost_batch(|height, holder| {
             let availability = get_availability(height);
-            let damaged_peers = certifier.get_damaged_peers(height).with(holder);
+            let damaged_peers = peers.get_damaged_peers(height).with(holder);
             let quorum = epochs.get_newest().thresholds.quorum;
             ((availability.get_all_holders() & context.peers) - damaged_peers).is_empty()
                 && ((availability.pruners | damaged_peers) & context.peers).len() + 1 >= quorum

@@ -6,7 +6,9 @@
 //! Rationale: each claim is derived only from claims of the round before, so no state sustains itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::Thresholds;
+use stockade_types::{Membership, ReplicaId, Thresholds};
+
+use crate::PeerInventory;
 
 /// What a member has concluded from the inventories that it holds, its own included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,11 +32,24 @@ pub enum GroupSpace {
     Enforced,
 }
 
-/// Returns the replica's next report and its state. `claims` has each member's `is_space_low` and report.
-pub(super) fn evaluate_claims(
-    claims: &[(bool, SpaceReport)],
-    thresholds: Thresholds,
+/// Returns the replica's next report and its state. It counts `own_claim` too if it is a member, so that all members get
+/// the same result.
+pub(crate) fn evaluate_group_space(
+    peers: &PeerInventory,
+    own_claim: (ReplicaId, (bool, SpaceReport)),
+    membership: &Membership,
 ) -> (SpaceReport, GroupSpace) {
+    let peer_claims = peers
+        .iter_inventories()
+        .map(|(peer, inventory)| (peer, (inventory.is_space_low, inventory.space_report)));
+    let claims: Vec<_> = (peer_claims.chain([own_claim]))
+        .filter_map(|(member, claim)| membership.members.contains(member).then_some(claim))
+        .collect();
+    evaluate_claims(&claims, membership.thresholds)
+}
+
+/// `claims` has each member's `is_space_low` and report.
+fn evaluate_claims(claims: &[(bool, SpaceReport)], thresholds: Thresholds) -> (SpaceReport, GroupSpace) {
     let count_reports =
         |predicate: fn(&SpaceReport) -> bool| claims.iter().filter(|(_, report)| predicate(report)).count();
     let report = SpaceReport {

@@ -1,4 +1,4 @@
-//! Hostile input to the certifier, the download and the artifact pool.
+//! Hostile input to the divergence monitor, the download and the artifact pool.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use stockade_gossip::Outcome;
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId, encode, testing::TestGroup};
 
 use super::*;
-use crate::{Inventory, SnapshotOffer, SyncFrame, SyncRequest};
+use crate::{SyncFrame, SyncRequest};
 
 const KIND: ArtifactKind = ArtifactKind {
     id: 7,
@@ -19,177 +19,6 @@ const KIND: ArtifactKind = ArtifactKind {
 
 fn to_id(index: usize) -> ReplicaId {
     ReplicaId::from_index(index)
-}
-
-fn create_snapshot_id(height: u64) -> SnapshotId {
-    SnapshotId { height, digest: Digest([height as u8; 32]) }
-}
-
-/// Replica 0 of seven, so three signatures make a certificate. The number is that of the peers that offer.
-struct CertifierFixture(TestGroup, Certifier, usize);
-
-impl CertifierFixture {
-    /// Delivers an offer from each peer with a signature for each (claimed signer, actual key).
-    fn offer_snapshot(&mut self, id: SnapshotId, signers: &[(usize, usize)]) -> Vec<ServiceOutput> {
-        let Self(group, certifier, _) = self;
-        let membership = group.epochs.get_newest();
-        let sign = |&(signer, key): &(usize, usize)| {
-            (to_id(signer), group.keys[key].sign_statement(membership.group_id, &id))
-        };
-        let offers = vec![SnapshotOffer { id, signatures: signers.iter().map(sign).collect() }];
-        for peer in 1..=self.2 {
-            let inventory =
-                Inventory { takes_snapshots: true, offers: Vec::clone(&offers), ..Inventory::default() };
-            certifier.handle_inventory(to_id(peer), inventory);
-        }
-        certifier.update_certificates(membership, (to_id(0), &group.keys[0]), |_| true)
-    }
-}
-
-#[test]
-fn repeated_forged_and_foreign_signatures_certify_nothing() {
-    let (mut fixture, id) =
-        (CertifierFixture(TestGroup::new(7), Certifier::default(), 1), create_snapshot_id(16));
-    fixture.offer_snapshot(id, &[(1, 1), (1, 1), (2, 2), (3, 1), (9, 1)]);
-    assert_eq!(fixture.1.list_certified_offers(3).count(), 0);
-    fixture.offer_snapshot(id, &[(4, 4)]);
-    assert_eq!(Vec::from_iter(fixture.1.list_certified_offers(3)), [id]);
-}
-
-#[test]
-fn prunes_only_behind_the_older_of_two_certified_snapshots() {
-    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 4);
-    let (mut deleted, mut prunable) = (Vec::new(), Vec::new());
-    for (height, is_signed) in [(10, false), (20, true), (30, true), (40, false), (50, false), (60, true)] {
-        let id = create_snapshot_id(height);
-        fixture.1.add_snapshot(id);
-        for output in fixture.offer_snapshot(id, if is_signed { &[(1, 1), (2, 2)] } else { &[(1, 1)] }) {
-            match output {
-                ServiceOutput::DeleteSnapshot(id) => deleted.push(id.height),
-                ServiceOutput::AllowPruning { height } => prunable.push(height),
-                ServiceOutput::StoreStanding(_) => {}
-                output => panic!("unexpected output {output:?}"),
-            }
-        }
-    }
-    assert_eq!((deleted, prunable), (vec![10, 40, 20], vec![21, 31]));
-}
-
-/// Of seven members, four are fast. The fifth finishes each fourth snapshot after they have stored the next one.
-#[test]
-#[should_panic(expected = "no snapshot above height 20 was confirmed")]
-fn prunes_if_the_quorum_needs_a_member_whose_snapshots_finish_an_interval_later() {
-    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 0);
-    for height in (10..=400).step_by(10) {
-        let id = create_snapshot_id(height);
-        fixture.1.add_snapshot(id);
-        fixture.2 = if height <= 20 { 4 } else { 3 };
-        fixture.offer_snapshot(id, &[(1, 1), (2, 2)]);
-        if height > 40 && height % 40 == 10 {
-            fixture.2 = 4;
-            fixture.offer_snapshot(create_snapshot_id(height - 10), &[(1, 1), (2, 2), (4, 4)]);
-        }
-    }
-    assert!(fixture.1.get_prunable_height() >= 11, "the first two snapshots allow no pruning");
-    assert!(fixture.1.get_prunable_height() > 11, "no snapshot above height 20 was confirmed");
-}
-
-/// Of seven members, the last `abstainer_count` take no snapshots.
-#[test]
-fn keeps_two_uncertified_snapshots_if_f_plus_one_members_take_none() {
-    for (abstainer_count, expected) in [(2, [10, 20, 50]), (3, [20, 40, 50])] {
-        let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 2);
-        for index in 7 - abstainer_count..7 {
-            fixture.1.handle_inventory(to_id(index), Inventory::default());
-        }
-        for id in [10, 20, 30, 40, 50].map(create_snapshot_id) {
-            fixture.1.add_snapshot(id);
-            fixture.offer_snapshot(id, if id.height <= 20 { &[(1, 1), (2, 2)] } else { &[] });
-        }
-        let offers = fixture.1.create_inventory().offers;
-        assert_eq!(Vec::from_iter(offers.iter().map(|offer| offer.id.height)), expected);
-    }
-}
-
-#[test]
-fn sends_an_empty_inventory_to_every_peer_once_any_peer_has_sent_one() {
-    let (mut certifier, peers) = (Certifier::default(), (1..5).map(to_id).collect());
-    assert_eq!(certifier.get_uninformed(Instant(0), peers), MemberSet::EMPTY);
-    certifier.handle_inventory(to_id(1), Inventory::default());
-    assert_eq!(certifier.get_uninformed(Instant(0), peers), peers);
-}
-
-#[test]
-fn single_confirmed_snapshot_allows_no_pruning() {
-    let (mut fixture, id) =
-        (CertifierFixture(TestGroup::new(7), Certifier::default(), 4), create_snapshot_id(16));
-    fixture.1.add_snapshot(id);
-    let outputs = fixture.offer_snapshot(id, &[(1, 1), (2, 2)]);
-    assert!(matches!(outputs[..], [ServiceOutput::StoreStanding(_)]), "{outputs:?}");
-}
-
-#[test]
-fn certified_snapshot_allows_pruning_only_with_a_quorum_and_is_not_restored_once_disputed() {
-    let (mut fixture, id) =
-        (CertifierFixture(TestGroup::new(7), Certifier::default(), 3), create_snapshot_id(16));
-    fixture.1.add_snapshot(id);
-    assert!(matches!(
-        fixture.offer_snapshot(id, &[(1, 1), (2, 2), (3, 3)])[..],
-        [ServiceOutput::StoreStanding(_)]
-    ));
-    let rival = SnapshotId { digest: Digest::ZERO, ..id };
-    fixture.offer_snapshot(rival, &[(4, 4), (5, 5)]);
-    assert_eq!((fixture.1.list_restorable(), fixture.1.get_disputed_height()), (vec![id], None));
-    fixture.offer_snapshot(rival, &[(6, 6)]);
-    assert_eq!((fixture.1.list_restorable(), fixture.1.get_disputed_height()), (vec![], Some(16)));
-    assert_eq!(fixture.1.list_certified_offers(3).count(), 0);
-}
-
-#[test]
-fn certificates_and_the_permission_to_prune_survive_a_restart_without_peers() {
-    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 4);
-    let mut restarted = CertifierFixture(TestGroup::new(7), Certifier::default(), 0);
-    let [older, newer] = [10, 20].map(create_snapshot_id);
-    for id in [older, newer] {
-        fixture.1.add_snapshot(id);
-        for output in fixture.offer_snapshot(id, &[(1, 1), (2, 2)]) {
-            if let ServiceOutput::StoreStanding(standing) = output {
-                restarted.1.load_standing(SnapshotStanding::decode(&standing.encode()).unwrap());
-            }
-        }
-    }
-    assert!(matches!(restarted.offer_snapshot(newer, &[])[..], [ServiceOutput::AllowPruning { height: 11 }]));
-    assert_eq!(restarted.1.list_restorable(), [newer, older]);
-    assert!(restarted.1.create_inventory().offers.iter().map(|offer| offer.signatures.len()).eq([3, 3]));
-}
-
-#[test]
-fn uncertified_snapshots_do_not_displace_the_only_restorable_one() {
-    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 1);
-    for id in [10, 20, 30, 40, 50].map(create_snapshot_id) {
-        fixture.1.add_snapshot(id);
-        fixture.offer_snapshot(id, if id.height == 10 { &[(1, 1), (2, 2)] } else { &[] });
-    }
-    assert_eq!(fixture.1.list_restorable(), [create_snapshot_id(10)]);
-    assert_eq!(fixture.1.create_inventory().offers.len(), MAX_HELD_SNAPSHOTS);
-}
-
-#[test]
-fn offers_both_recovery_snapshots_beside_two_confirmed_ones_until_a_later_snapshot() {
-    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 4);
-    fixture.1.set_recovery_height(Some(10));
-    for id in [4, 8, 9, 10].map(create_snapshot_id) {
-        fixture.1.add_snapshot(id);
-        fixture.offer_snapshot(id, if id.height < 9 { &[(1, 1), (2, 2)] } else { &[] });
-    }
-    let mut peer = Certifier::default();
-    peer.handle_inventory(to_id(0), fixture.1.create_inventory());
-    for height in [4, 8, 9, 10] {
-        assert!(peer.get_holders(create_snapshot_id(height)).contains(to_id(0)), "height={height}");
-    }
-    fixture.1.add_snapshot(create_snapshot_id(12));
-    fixture.offer_snapshot(create_snapshot_id(12), &[]);
-    assert_eq!(fixture.1.create_inventory().offers.len(), MAX_HELD_SNAPSHOTS);
 }
 
 #[test]

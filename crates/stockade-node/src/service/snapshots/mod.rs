@@ -20,7 +20,7 @@ use std::{
 };
 
 use stockade_replica::{
-    ServiceInput, ServiceOutput, SnapshotId, SnapshotSource, SnapshotStanding, write_replica_state,
+    ServiceOutput, SnapshotId, SnapshotSource, SnapshotStanding, StorageInput, write_replica_state,
 };
 use stockade_storage::Reader;
 
@@ -47,6 +47,7 @@ pub(super) struct SnapshotJobs {
     /// The snapshots that are queued or being written.
     pending_count: Arc<AtomicUsize>,
     pub schedule: Arc<Mutex<SnapshotSchedule>>,
+    notifier: Notifier,
 }
 
 impl SnapshotJobs {
@@ -57,14 +58,14 @@ impl SnapshotJobs {
         let worker = Worker {
             store,
             reader,
-            notifier,
+            notifier: notifier.clone(),
             schedule: schedule.clone(),
             download: None,
             unwritten_standings: BTreeMap::new(),
         };
         let shared_count = pending_count.clone();
         spawn_thread("snapshots", move || worker.run_jobs(&jobs, &shared_count))?;
-        Ok(Self { sender, pending_count, schedule })
+        Ok(Self { sender, pending_count, schedule, notifier })
     }
 
     pub fn is_creating(&self) -> bool {
@@ -72,11 +73,21 @@ impl SnapshotJobs {
     }
 
     /// Skips a snapshot that is not required if the previous one is still being written. Only one thread calls it.
-    pub fn create_snapshot(&self, source: Arc<SnapshotSource>, service_state: ServiceBytes) {
+    /// The peers learn of the snapshot before `open_service_state` is called, which can take most of the time.
+    pub fn create_snapshot<E>(
+        &self,
+        source: Arc<SnapshotSource>,
+        open_service_state: impl FnOnce() -> Result<ServiceBytes, E>,
+    ) -> Result<(), E> {
         if source.is_required || !self.is_creating() {
+            let report_height =
+                |height| self.notifier.send_storage_input(StorageInput::SnapshotInProgress(height));
+            report_height(Some(source.height));
+            let service_state = open_service_state().inspect_err(|_| report_height(None))?;
             self.pending_count.fetch_add(1, Ordering::Relaxed);
             self.sender.send(Job::Create(source, service_state)).ok();
         }
+        Ok(())
     }
 
     pub fn execute_output(&self, output: ServiceOutput) {
@@ -101,6 +112,7 @@ impl Worker {
                     if let Err(error) = self.create_snapshot(&source, service_state) {
                         tracing::warn!(height = source.height, %error, "cannot create a snapshot");
                     }
+                    self.notifier.send_storage_input(StorageInput::SnapshotInProgress(None));
                     pending_count.fetch_sub(1, Ordering::Relaxed);
                 }
                 Job::Output(output) => {
@@ -111,12 +123,10 @@ impl Worker {
                     if let Err(error) = self.execute_output(output) {
                         tracing::warn!(%error, "cannot store a downloaded snapshot");
                         self.download = None;
-                        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-                            && manifest.is_some_and(|manifest| self.store.discard_download(&manifest))
-                        {
-                            self.notifier.send_service_input(ServiceInput::DownloadLacksSpace);
-                        }
-                        self.notifier.send_service_input(ServiceInput::DownloadFailed);
+                        let needs_older_space =
+                            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+                                && manifest.is_some_and(|manifest| self.store.discard_download(&manifest));
+                        self.notifier.send_storage_input(StorageInput::DownloadFailed { needs_older_space });
                     }
                 }
             }
@@ -147,7 +157,7 @@ impl Worker {
         lock(&self.schedule).record_snapshot(started_at, Instant::now());
         let (size_bytes, duration_ms) = (manifest.get_total_bytes(), started_at.elapsed().as_millis() as u64);
         tracing::info!(height = manifest.height, size_bytes, duration_ms, "created a snapshot");
-        self.notifier.send_service_input(ServiceInput::SnapshotStored(manifest.compute_id()));
+        self.notifier.send_storage_input(StorageInput::from_new_snapshot(&manifest));
         Ok(())
     }
 
@@ -164,24 +174,29 @@ impl Worker {
                     self.unwritten_standings.insert(standing.offer.id, standing);
                 }
             }
+            ServiceOutput::StoreInheritedInterval(interval_blocks) => {
+                if let Err(error) = self.store.write_inherited_interval(interval_blocks) {
+                    tracing::warn!(%error, "cannot store the inherited snapshot interval, so a restart forgets it");
+                }
+            }
             ServiceOutput::OpenDownload(manifest) => {
                 let download = self.download.insert(self.store.open_download(manifest)?);
                 let (digest, missing_chunks) = (download.id.digest, download.list_missing_chunks());
                 tracing::info!(missing_chunk_count = missing_chunks.len(), "opened the snapshot's file");
-                self.notifier.send_service_input(ServiceInput::DownloadOpened { digest, missing_chunks });
+                self.notifier.send_storage_input(StorageInput::DownloadOpened { digest, missing_chunks });
             }
             ServiceOutput::StoreChunk { index, chunk } => {
                 let result =
                     self.download.as_ref().map_or(Ok(()), |download| download.write_chunk(index, &chunk));
-                self.notifier.send_service_input(ServiceInput::ChunkStored);
+                self.notifier.send_storage_input(StorageInput::ChunkStored);
                 result?;
             }
             ServiceOutput::FinishDownload => {
                 let download = self.download.take().ok_or_else(|| io::Error::other("no download is open"))?;
                 let replica_state = self.store.finish_download(&download)?;
-                self.notifier.send_service_input(ServiceInput::SnapshotStored(download.id));
+                self.notifier.send_storage_input(StorageInput::from_new_snapshot(&download.manifest));
                 let digest = download.id.digest;
-                self.notifier.send_service_input(ServiceInput::DownloadFinished { digest, replica_state });
+                self.notifier.send_storage_input(StorageInput::DownloadFinished { digest, replica_state });
             }
             _ => {}
         }
@@ -218,8 +233,12 @@ mod tests {
         // The notification of the next job shows that the write has been attempted.
         jobs.execute_output(ServiceOutput::FinishDownload);
         notifications.recv().unwrap();
-        let is_stored =
-            || matches!(store.describe_snapshots().unwrap()[..], [ServiceInput::StandingLoaded(_)]);
+        let is_stored = || {
+            matches!(
+                store.describe_snapshots().unwrap()[..],
+                [StorageInput::SnapshotStored { standing: Some(_), .. }]
+            )
+        };
         assert!(!is_stored());
 
         fs::remove_dir(&temporary_path).unwrap();

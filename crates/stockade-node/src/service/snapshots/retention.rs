@@ -27,6 +27,7 @@ const BACKFILL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping it ends the thread.
 pub struct Retention {
+    pub retention_s: u64,
     prunable_heights: mpsc::Sender<u64>,
     /// The greatest height that is known to be older than `retention_s`, or 0.
     expired_height: Arc<AtomicU64>,
@@ -41,7 +42,7 @@ impl Retention {
             reader.get_final_height(),
             Duration::ZERO,
         )));
-        let retention = Self { prunable_heights, expired_height: expired_height.clone() };
+        let retention = Self { retention_s, prunable_heights, expired_height: expired_height.clone() };
         spawn_thread("retention", move || {
             let mut prunable_height = 0;
             let (mut final_height, mut final_since) = (reader.get_final_height(), Instant::now());

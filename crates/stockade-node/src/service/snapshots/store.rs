@@ -1,5 +1,6 @@
 //! The snapshot files: `HEIGHT-DIGEST.data`, and `HEIGHT-DIGEST.manifest` once the data is complete and synced.
 //! `HEIGHT-DIGEST.standing` holds a [`SnapshotStanding`] and its digest; without it the snapshot is uncertified.
+//! `inherited-interval` holds the interval of [`stockade_replica::SnapshotPolicy::Inherited`] in decimal.
 //!
 //! Invariant: every chunk is checked against the manifest when it is read, so damage is never served or restored.
 //! A download needs no record of its progress: the chunks that pass this check are the ones that it has.
@@ -8,6 +9,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Read, Write},
+    num::NonZeroU64,
     ops::RangeInclusive,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
@@ -16,8 +18,8 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{
-    MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput,
-    SnapshotId, SnapshotManifest, SnapshotStanding, compute_chunk_digest,
+    MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, SnapshotId,
+    SnapshotManifest, SnapshotStanding, StorageInput, compute_chunk_digest,
 };
 use stockade_types::{Checkpoint, Digest, encode};
 
@@ -26,7 +28,9 @@ use crate::service::lock;
 /// Below the data directory.
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const CREATION_FILE_NAME: &str = "new.data";
-const NEW_STANDING_FILE_NAME: &str = "new.standing";
+/// Renamed to a manifest, a standing or the interval.
+const TEMPORARY_FILE_NAME: &str = "new.standing";
+const INTERVAL_FILE_NAME: &str = "inherited-interval";
 /// In the order of deletion.
 const EXTENSIONS: [&str; 3] = ["manifest", "data", "standing"];
 
@@ -252,21 +256,38 @@ impl SnapshotStore {
         }
     }
 
-    pub fn write_standing(&self, standing: &SnapshotStanding) -> io::Result<()> {
-        let path = self.directory.join(NEW_STANDING_FILE_NAME);
-        let mut file = File::create(&path)?;
-        file.write_all(&standing.encode())?;
+    /// Replaces the file at `path` durably and atomically.
+    fn replace_file(&self, path: PathBuf, content: &[u8]) -> io::Result<()> {
+        let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(content)?;
         file.sync_all()?;
-        fs::rename(path, self.get_path(standing.offer.id, "standing"))?;
+        fs::rename(temporary_path, path)?;
         File::open(&self.directory)?.sync_all()
     }
 
+    pub fn write_standing(&self, standing: &SnapshotStanding) -> io::Result<()> {
+        self.replace_file(self.get_path(standing.offer.id, "standing"), &standing.encode())
+    }
+
+    pub fn write_inherited_interval(&self, interval_blocks: Option<NonZeroU64>) -> io::Result<()> {
+        let content = interval_blocks.map_or(0, u64::from).to_string();
+        self.replace_file(self.directory.join(INTERVAL_FILE_NAME), content.as_bytes())
+    }
+
+    /// Returns `None` for an unreadable file too, since the peers state the interval again.
+    pub fn read_inherited_interval(&self) -> Option<NonZeroU64> {
+        fs::read_to_string(self.directory.join(INTERVAL_FILE_NAME)).ok()?.parse().ok()
+    }
+
     /// Returns the inputs that tell a starting replica about its snapshots.
-    pub fn describe_snapshots(&self) -> io::Result<Vec<ServiceInput>> {
-        let describe_snapshot = |id| {
-            Ok(self.read_standing(id)?.map_or(ServiceInput::SnapshotStored(id), ServiceInput::StandingLoaded))
+    pub fn describe_snapshots(&self) -> io::Result<Vec<StorageInput>> {
+        let manifests = lock(&self.manifests).clone();
+        let describe_snapshot = |(id, manifest): (_, Arc<SnapshotManifest>)| {
+            let (size_bytes, standing) = (manifest.get_total_bytes(), self.read_standing(id)?);
+            Ok(StorageInput::SnapshotStored { id, size_bytes, standing })
         };
-        self.list_ids().into_iter().map(describe_snapshot).collect()
+        manifests.into_iter().map(describe_snapshot).collect()
     }
 
     /// Makes a snapshot whose data file is written durable and visible.
@@ -277,11 +298,7 @@ impl SnapshotStore {
         data: &File,
     ) -> io::Result<()> {
         data.sync_all()?;
-        let mut file =
-            File::options().write(true).create(true).truncate(false).open(self.get_path(id, "manifest"))?;
-        file.write_all(&encode(&manifest))?;
-        file.sync_all()?;
-        File::open(&self.directory)?.sync_all()?;
+        self.replace_file(self.get_path(id, "manifest"), &encode(&manifest))?;
         lock(&self.manifests).insert(id, manifest);
         Ok(())
     }

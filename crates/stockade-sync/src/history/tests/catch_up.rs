@@ -18,6 +18,15 @@ use crate::{
 
 const STEP_DURATION: Duration = Duration::from_millis(100);
 
+fn create_inventory(first_height: u64) -> Inventory {
+    Inventory { held_ranges: (first_height..=u64::MAX).into(), first_height, ..Inventory::default() }
+}
+
+fn create_pruning_settings() -> StorageInput {
+    let policy = SnapshotPolicy::Configured { interval_blocks: 4.try_into().unwrap(), has_service: false };
+    StorageInput::Settings(SnapshotSettings { policy, has_retention: true, ..SnapshotSettings::default() })
+}
+
 /// Replica 0 of seven.
 struct Fixture {
     history: History,
@@ -31,7 +40,7 @@ struct Fixture {
     blocker: Option<SyncBlocker>,
     is_only_archive: bool,
     /// The next step handles them.
-    inputs: Vec<ServiceInput>,
+    inputs: Vec<StorageInput>,
 }
 
 impl Fixture {
@@ -55,8 +64,7 @@ impl Fixture {
     fn from_snapshot(history: History, first_heights: &[u64]) -> Self {
         let mut fixture = Self::new(history);
         for (index, &first_height) in first_heights.iter().enumerate() {
-            let (peer, inventory) =
-                (ReplicaId::from_index(index + 1), Inventory { first_height, ..Inventory::default() });
+            let (peer, inventory) = (ReplicaId::from_index(index + 1), create_inventory(first_height));
             fixture.catch_up.reset_link(fixture.now, peer, true);
             fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
         }
@@ -102,8 +110,8 @@ impl Fixture {
                 expired_height: 0,
                 is_space_low: false,
             };
-            self.inputs.drain(..).for_each(|input| self.catch_up.handle_input(context, input));
-            self.catch_up.handle_input(context, ServiceInput::StoredHistory(stored));
+            self.inputs.drain(..).for_each(|input| self.catch_up.handle_storage_input(context, input));
+            self.catch_up.handle_storage_input(context, StorageInput::History(stored));
             self.catch_up.run_tick(context);
             for (request, spec) in self.catch_up.collect_needs(context) {
                 let frame = build_history_response(&self.history, 0, request, MAX_FRAME_BYTES);
@@ -249,7 +257,7 @@ fn omits_a_retained_batch_only_if_it_is_damaged_at_a_quorum_without_the_replica(
 }
 
 #[test]
-fn gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it() {
+fn is_ready_without_a_retained_block_only_if_at_most_f_peers_claim_it() {
     let is_ready_after = |first_heights: &[u64], step_count| {
         let mut history = History::new(7);
         history.append_blocks(1, 0, 0, 1);
@@ -263,8 +271,11 @@ fn gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it() {
     assert!(!is_ready_after(&[2, 2, 1, 1, 1, 1], 100), "f claims and a timeout prove nothing");
     assert!(!is_ready_after(&[2, 2, 2, 1], 10));
     assert!(is_ready_after(&[2, 2, 2, 1], 100), "f members that are down cannot keep the replica unready");
-    assert!(is_ready_after(&[2, 2, 2, 1, 1, 1], 100));
-    assert!(is_ready_after(&[2, 2, 2, 2, 1, 1], 1), "false holders cannot keep the replica from being ready");
+    assert!(!is_ready_after(&[2, 2, 2, 1, 1, 1], 100), "one of f + 1 holders is correct");
+    assert!(
+        is_ready_after(&[2, 2, 2, 2, 1, 1], 51),
+        "false holders cannot keep the replica from being ready"
+    );
     assert!(is_ready_after(&[2, 2, 2, 2], 1));
 }
 
@@ -299,7 +310,7 @@ fn fetches_retained_records_that_fill_or_exceed_a_frame() {
 }
 
 #[test]
-fn refuses_a_state_sync_without_retention_once_it_stores_a_block() {
+fn archive_waits_for_a_snapshot_whether_or_not_it_stores_a_block() {
     for stored_count in [0, 1] {
         let mut history = History::new(7);
         history.append_blocks(5, 0, 0, 1);
@@ -307,8 +318,7 @@ fn refuses_a_state_sync_without_retention_once_it_stores_a_block() {
         let mut fixture = Fixture::from_snapshot(history, &[100; 6]);
         fixture.prepended = vec![block; stored_count];
         fixture.run_steps(20, |_, _, _| None);
-        let expected = [SyncBlocker::NoSnapshot(5), SyncBlocker::CompleteHistory(5)][stored_count];
-        assert_eq!(fixture.blocker, Some(expected));
+        assert_eq!(fixture.blocker, Some(SyncBlocker::NoSnapshot(5)));
     }
 }
 
@@ -347,7 +357,7 @@ fn omit_second_record(request: SyncRequest, body: Option<Bytes>) -> Option<Bytes
 #[test]
 fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_departing_member() {
     for case @ (departing, is_damaged, expected) in
-        [(6, false, [false, true]), (6, true, [false, false]), (5, true, [true, true])]
+        [(6, false, [false, true]), (6, true, [false, false]), (5, true, [false, true])]
     {
         let mut history = History::new(7);
         history.append_blocks(3, 2, 100, 1);
@@ -361,7 +371,7 @@ fn archive_learner_lacks_the_retained_history_until_it_has_the_blocks_of_a_depar
             fixture.catch_up.has_retained_history()
         });
         assert_eq!(actual, expected, "{case:?}");
-        assert_eq!(fixture.blocker, (!expected[1]).then_some(SyncBlocker::Backfill(3)));
+        assert_eq!(fixture.blocker, (!expected[1]).then_some(SyncBlocker::Repair(1)));
     }
 }
 
@@ -390,10 +400,9 @@ fn learner_replaces_an_unlinked_member_if_it_has_block_1_or_retention_or_the_mem
         let mut fixture = Fixture::from_snapshot(history, &[2, 2, 2, 2, peer_first_height]);
         let departing = ReplicaId::from_index(6);
         fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
-        fixture.inputs.push(ServiceInput::ConfigureSnapshots { interval_blocks: None, has_retention });
-        fixture
-            .inputs
-            .push(ServiceInput::LostMembers(MemberSet::EMPTY.with(ReplicaId::from_index(lost_index))));
+        let lost_members = MemberSet::EMPTY.with(ReplicaId::from_index(lost_index));
+        let settings = SnapshotSettings { has_retention, lost_members, ..SnapshotSettings::default() };
+        fixture.inputs.push(StorageInput::Settings(settings));
         fixture.run_steps(200, |_, _, body| body);
         assert_eq!(fixture.catch_up.has_retained_history(), expected, "{case:?}");
         assert_eq!(fixture.blocker, (!expected).then_some(SyncBlocker::UnlinkedDepartingMember(departing)));
@@ -417,7 +426,7 @@ fn create_learner(is_pending: bool, damaged_heights: &[u64], peer_damaged_height
     for peer in (1..7).map(ReplicaId::from_index) {
         let (first_height, last_damaged_height) =
             if peer == departing { (1, peer_damaged_height) } else { (4, 0) };
-        let inventory = Inventory { first_height, last_damaged_height, ..Inventory::default() };
+        let inventory = Inventory { last_damaged_height, ..create_inventory(first_height) };
         fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
     }
     fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
@@ -432,7 +441,7 @@ fn create_learner(is_pending: bool, damaged_heights: &[u64], peer_damaged_height
             is_readable: false,
         }
     })));
-    fixture.inputs.push(ServiceInput::Scrub { is_pending, damaged_heights: damaged_heights.to_vec() });
+    fixture.inputs.push(StorageInput::Scrub { is_pending, damaged_heights: damaged_heights.to_vec() });
     fixture.run_steps(1, |_, _, _| None);
     assert_eq!(fixture.catch_up.has_retained_history(), fixture.blocker.is_none());
     fixture
@@ -477,7 +486,7 @@ fn learner_does_not_wait_for_blocks_while_they_are_damaged_at_the_departing_memb
     let mut fixture = create_learner(false, &[1, 2, 3], 3);
     fixture.run_steps(80, |_, request, body| damage_item(1, request, body));
     assert!(fixture.catch_up.has_retained_history(), "blocker={:?}", fixture.blocker);
-    fixture.inputs.push(ServiceInput::Scrub { is_pending: false, damaged_heights: vec![1, 2] });
+    fixture.inputs.push(StorageInput::Scrub { is_pending: false, damaged_heights: vec![1, 2] });
     fixture.run_steps(1, |_, _, _| None);
     assert_eq!(fixture.blocker, None);
 
@@ -512,9 +521,7 @@ fn lagging_replica_takes_a_scheduled_snapshot_that_a_peer_offers_without_a_certi
         let inventory =
             Inventory { offers: vec![SnapshotOffer { id, signatures: Vec::new() }], ..Inventory::default() };
         fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(1), SyncFrame::Inventory(inventory));
-        fixture
-            .inputs
-            .push(ServiceInput::ConfigureSnapshots { interval_blocks: Some(4), has_retention: true });
+        fixture.inputs.push(create_pruning_settings());
         fixture.run_steps(1, |_, _, _| None);
         let is_due = fixture.catch_up.is_snapshot_due(&block, block.header.timestamp_ms);
         assert_eq!(is_due, expected, "height={height}, offered_height={offered_height}");
@@ -527,13 +534,15 @@ fn takes_snapshots_while_a_learner_is_below_a_lost_record() {
     history.append_blocks(256, 0, 0, 50);
     let (block, mut fixture) = (history.blocks[255].0.clone(), Fixture::from_snapshot(history, &[1; 6]));
     for peer in (1..7).map(ReplicaId::from_index) {
-        let inventory = Inventory { first_height: 1, last_damaged_record_height: 5, ..Inventory::default() };
+        let held_ranges = [1..=4, 6..=u64::MAX].into_iter().collect();
+        let inventory = Inventory { held_ranges, last_damaged_record_height: 5, ..Inventory::default() };
         fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
         fixture.catch_up.record_claim(peer, 256, 0);
     }
     let damaged =
         DamagedBlock { height: 5, summary_digest: None, is_record_readable: false, is_readable: false };
     fixture.catch_up.set_damaged_blocks(&[damaged]);
+    fixture.inputs.push(StorageInput::Scrub { is_pending: false, damaged_heights: vec![5] });
     for is_learner_linked in [false, true, false] {
         fixture.catch_up.reset_link(fixture.now, ReplicaId::from_index(7), is_learner_linked);
         fixture.run_steps(1, |_, _, _| None);
@@ -786,13 +795,16 @@ fn list_recovery_snapshots(stored_snapshot_heights: &[u64]) -> Vec<u64> {
         is_required: true,
     });
     let mut catch_up = CatchUp::new(ReplicaId::from_index(0)).with_recovery_snapshots(sources.into());
-    catch_up.handle_input(
-        context,
-        ServiceInput::ConfigureSnapshots { interval_blocks: Some(4), has_retention: true },
-    );
+    catch_up.handle_storage_input(context, create_pruning_settings());
     for &height in stored_snapshot_heights {
-        catch_up
-            .handle_input(context, ServiceInput::SnapshotStored(SnapshotId { height, digest: Digest::ZERO }));
+        catch_up.handle_storage_input(
+            context,
+            StorageInput::SnapshotStored {
+                id: SnapshotId { height, digest: Digest::ZERO },
+                size_bytes: 1,
+                standing: None,
+            },
+        );
     }
     catch_up.run_tick(context);
     std::iter::from_fn(|| catch_up.poll_event())

@@ -1,0 +1,170 @@
+//! Routes what the links, the disk and the service report.
+
+use bytes::Bytes;
+use stockade_types::{Checkpoint, Digest, EpochChain, Instant, RecoveryId, ReplicaId};
+
+use super::CatchUp;
+use crate::{
+    DamagedBlock, HistorySync, Inventory, ServiceInput, SnapshotPolicy, StorageInput, SyncContext, SyncEvent,
+    SyncFrame,
+    gap_wait::GapWait,
+    inventory::PeerHead,
+    plan::{BlockedReason, Mode},
+    recovery_notices::RecoveryNotices,
+};
+
+impl CatchUp {
+    /// Starts a new link with `peer`, or ends the current one.
+    pub fn reset_link(&mut self, now: Instant, peer: ReplicaId, is_connected: bool) {
+        self.peers.reset_link(peer, is_connected);
+        self.inventory_sender.reset_link(peer);
+        self.epochs.recoveries.record_claim(peer, None);
+        self.certifier.record_inventory_change(peer);
+        self.artifacts.reset_link(now, peer, is_connected);
+    }
+
+    /// Forgets what belongs to the previous key or incarnation of `peer`.
+    pub fn reset_member(&mut self, peer: ReplicaId) {
+        self.peers.set_head(peer, PeerHead::default());
+        self.epochs.reset_member(peer);
+        self.certifier.reset_member(peer);
+        self.reconciler.reset_member(peer);
+        self.replay.history.iter_mut().for_each(HistorySync::reset_record);
+        self.divergence.reset_member(peer);
+    }
+
+    /// Records the delivered height and epoch that `peer` has stated.
+    pub fn record_claim(&mut self, peer: ReplicaId, height: u64, epoch: u64) {
+        self.peers.set_head(peer, PeerHead { height, epoch });
+    }
+
+    /// Records the newest recovery that `peer` has stated to know.
+    pub fn record_last_recovery(&mut self, peer: ReplicaId, recovery: Option<RecoveryId>) {
+        self.epochs.recoveries.record_claim(peer, recovery);
+    }
+
+    /// Returns the notice that asks a member without a link whether a recovery has abandoned the log.
+    pub fn create_dial_notice(&self, context: &SyncContext) -> Option<Vec<u8>> {
+        RecoveryNotices::create_query(context, self.replica)
+    }
+
+    /// Handles a notice, which anyone may have sent, and returns the reply.
+    pub fn handle_notice(&mut self, context: &SyncContext, notice: &[u8]) -> Option<Vec<u8>> {
+        self.epochs.notices.handle_notice(context, self.replica, notice)
+    }
+
+    /// Accepts the epochs of `other` that follow the known ones, up to the first that contradicts them or the log.
+    /// A replica whose peers have all changed their keys or addresses can learn them from no link.
+    pub fn extend_epochs(&mut self, context: &SyncContext, other: &EpochChain) {
+        self.events
+            .extend(self.epochs.list_new_proofs(context, other).into_iter().map(SyncEvent::EpochProof));
+    }
+
+    /// Sets what the replica states about its own disk.
+    pub fn set_space_low(&mut self, is_space_low: bool) {
+        self.driver.is_space_low = is_space_low;
+    }
+
+    /// Replaces the list of stored blocks that cannot be read.
+    pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
+        self.reconciler.set_damaged_blocks(blocks);
+    }
+
+    /// No frame is blamable. The inventory of a learner goes to [`Self::handle_learner_inventory`] instead.
+    pub fn handle_frame(&mut self, now: Instant, peer: ReplicaId, frame: SyncFrame) {
+        match frame {
+            SyncFrame::Inventory(inventory) => {
+                self.peers.set_inventory(peer, inventory);
+                self.certifier.record_inventory_change(peer);
+            }
+            SyncFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
+            SyncFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),
+            SyncFrame::StateSamples(samples) => self.divergence.handle_samples(peer, &samples),
+        }
+    }
+
+    /// Records only the snapshot that the learner uses: the claims of `f + 1` inventories must include a correct member's.
+    pub fn handle_learner_inventory(&mut self, peer: ReplicaId, inventory: &Inventory) {
+        self.peers.set_snapshot_use(peer, inventory.snapshot_use);
+    }
+
+    pub fn handle_storage_input(&mut self, context: &SyncContext, input: StorageInput) {
+        match input {
+            StorageInput::Settings(settings) => {
+                let has_service =
+                    matches!(settings.policy, SnapshotPolicy::Configured { has_service: true, .. });
+                self.schedule.policy = settings.policy;
+                self.promotion.lost_members = settings.lost_members;
+                self.driver.has_retention = settings.has_retention;
+                self.driver.first_service_height = has_service.then_some(1);
+            }
+            StorageInput::History(stored) => {
+                self.reconciler.set_stored_history(stored);
+                // At a start, this input follows the stored snapshots and precedes the service's first block.
+                self.create_recovery_snapshots(context);
+            }
+            StorageInput::Scrub { is_pending, damaged_heights } => {
+                self.reconciler.set_damaged_heights(damaged_heights);
+                self.promotion.is_scrub_pending = is_pending;
+            }
+            StorageInput::SpareSpace(has_spare_space) => self.driver.has_spare_space = has_spare_space,
+            StorageInput::SnapshotInProgress(height) => self.driver.written_snapshot_height = height,
+            StorageInput::SnapshotStored { id, size_bytes, standing } => {
+                self.certifier.add_snapshot(id, size_bytes, standing);
+            }
+            StorageInput::DownloadOpened { digest, missing_chunks } => {
+                self.downloader.set_missing_chunks(context.now, digest, missing_chunks);
+            }
+            StorageInput::ChunkStored => self.downloader.record_stored_chunk(),
+            StorageInput::DownloadFinished { digest, replica_state } => {
+                self.finish_download(context, digest, replica_state);
+            }
+            StorageInput::DownloadFailed { needs_older_space } => {
+                self.fail_download(context.now, needs_older_space)
+            }
+        }
+    }
+
+    /// Restores the snapshot if the log still waits for it.
+    fn finish_download(&mut self, context: &SyncContext, digest: Digest, state: Bytes) {
+        let Some(download) = self.downloader.finish_download(digest) else { return };
+        let (now, height) = (context.now, download.id.height);
+        let is_awaited = self.mode.get_snapshot() == Some(download.id) && height > context.position.height;
+        let Some(manifest) = download.manifest.filter(|_| is_awaited) else { return };
+        let duration_ms = (now - download.started_at).as_millis() as u64;
+        tracing::info!(height, size_bytes = manifest.get_total_bytes(), duration_ms, "restored a snapshot");
+        self.mode.enter_mode(Mode::Replay { height, since: now });
+        self.restored_height = Some(height);
+        self.replay.history = None;
+        self.reconciler.record_restore(height);
+        self.gap_wait = GapWait::NoGap;
+        let checkpoint = Checkpoint { height, replay_from_height: height + 1, state };
+        self.events.push_back(SyncEvent::Restored { checkpoint, epoch: manifest.epoch });
+    }
+
+    fn fail_download(&mut self, now: Instant, needs_older_space: bool) {
+        self.downloader.record_failure();
+        let Some(id) = self.mode.get_snapshot() else { return };
+        self.mode
+            .enter_mode(Mode::Blocked(BlockedReason::DownloadFailed { height: id.height, failed_at: now }));
+        if needs_older_space {
+            let outputs = self.certifier.release_older_snapshots();
+            self.push_outputs(outputs);
+        }
+    }
+
+    pub fn handle_input(&mut self, context: &SyncContext, input: ServiceInput) {
+        match input {
+            ServiceInput::FirstNeededHeight(height) => self.driver.first_service_height = Some(height),
+            ServiceInput::NeedSnapshot(height) => self.downloader.service_height = height,
+            ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
+            ServiceInput::ServiceReset => self.divergence.reset_service(),
+            ServiceInput::ServiceDiverged { height } => self.divergence.restore_divergence(height),
+            ServiceInput::RegisterKinds(kinds) => self.artifacts.register_kinds(kinds),
+            ServiceInput::Publish { kind, slot, body } => self.artifacts.publish_artifact(kind, slot, body),
+            ServiceInput::Verdict { slot, digest, verdict } => {
+                self.artifacts.handle_verdict(context.now, slot, digest, verdict);
+            }
+        }
+    }
+}

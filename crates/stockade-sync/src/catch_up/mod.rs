@@ -1,0 +1,306 @@
+//! The component that a replica calls: it routes frames, requests and inputs to the parts of this crate.
+//!
+//! Invariant: it holds no policy. [`choose_plan`] selects the mode, and each other decision has its own component.
+//! Memory: that of the parts.
+
+mod inputs;
+mod reports;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use stockade_types::{
+    BlockHeader, CheckpointHead, FinalBlock, HeightRanges, Instant, MemberSet, RecoveryId, ReplicaId,
+};
+
+use crate::tuning::plan::MAX_LIVE_LAG_BLOCKS;
+use crate::{
+    GroupSpace, HistorySync, PeerInventory, ServiceOutput, SnapshotPolicy, SnapshotSource, SyncContext,
+    SyncEvent, SyncStatus, SyncedBlock,
+    epochs::EpochSync,
+    gap_wait::{GapProgress, GapWait},
+    history::Reconciler,
+    inventory_sender::InventorySender,
+    plan::{LocalLog, Mode, Offers, choose_plan},
+    promotion::Promotion,
+    replay::Replay,
+    service::{ArtifactPool, Certifier, DivergenceMonitor, Downloader, SnapshotSchedule},
+};
+
+/// The driver's newest reports, other than the stored blocks.
+#[derive(Debug)]
+struct DriverState {
+    has_retention: bool,
+    is_space_low: bool,
+    /// See [`crate::StorageInput::SpareSpace`].
+    has_spare_space: bool,
+    /// See [`crate::StorageInput::SnapshotInProgress`].
+    written_snapshot_height: Option<u64>,
+    /// See [`crate::ServiceInput::FirstNeededHeight`]. `None` without a service.
+    first_service_height: Option<u64>,
+}
+
+/// Fetches what a replica lacks outside the live data path.
+///
+/// The replica passes inputs to the `handle_*`, `record_*` and `reset_*` methods. At least every 50 ms it calls
+/// [`Self::run_tick`]. In each step it delivers the blocks of [`Self::poll_block`], gives
+/// [`Self::collect_needs`] to its fetcher, and calls [`Self::send_frames`]. It drains [`Self::poll_event`] after
+/// every call that takes `&mut self` and a [`SyncContext`], before it changes that context.
+#[derive(Debug)]
+pub struct CatchUp {
+    replica: ReplicaId,
+    driver: DriverState,
+    peers: PeerInventory,
+    inventory_sender: InventorySender,
+    mode: Mode,
+    /// The height of the restored snapshot, until the replica is live.
+    restored_height: Option<u64>,
+    replay: Replay,
+    downloader: Downloader,
+    reconciler: Reconciler,
+    gap_wait: GapWait,
+    promotion: Promotion,
+    epochs: EpochSync,
+    schedule: SnapshotSchedule,
+    certifier: Certifier,
+    group_space: GroupSpace,
+    artifacts: ArtifactPool,
+    divergence: DivergenceMonitor,
+    /// As last passed to the driver.
+    prunable_height: u64,
+    status: SyncStatus,
+    events: VecDeque<SyncEvent>,
+}
+
+impl CatchUp {
+    pub fn new(replica: ReplicaId) -> Self {
+        Self {
+            replica,
+            driver: DriverState {
+                has_retention: false,
+                is_space_low: false,
+                has_spare_space: true,
+                written_snapshot_height: None,
+                first_service_height: None,
+            },
+            peers: PeerInventory::default(),
+            inventory_sender: InventorySender::default(),
+            mode: Mode::Live,
+            restored_height: None,
+            replay: Replay::default(),
+            downloader: Downloader::default(),
+            reconciler: Reconciler::default(),
+            gap_wait: GapWait::NoGap,
+            promotion: Promotion::default(),
+            epochs: EpochSync::new(),
+            schedule: SnapshotSchedule::default(),
+            certifier: Certifier::default(),
+            group_space: GroupSpace::Sufficient,
+            artifacts: ArtifactPool::new(replica),
+            divergence: DivergenceMonitor::default(),
+            prunable_height: 0,
+            status: SyncStatus::default(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Refuses every epoch proof that contradicts one of `headers` or `heads`, as for a delivered block.
+    pub fn with_unreplayed_headers(mut self, headers: Vec<BlockHeader>, heads: Vec<CheckpointHead>) -> Self {
+        (self.epochs.unreplayed_headers, self.epochs.unreplayed_heads) = (headers, heads);
+        self
+    }
+
+    /// Sets the states after a recovery's last two blocks. While the log ends there, they become snapshots.
+    /// A recovered log can exceed the disk limit and lack the two snapshots that allow pruning, and no block would follow.
+    /// They are taken regardless of space, because a service may pass both heights before the peers state theirs.
+    pub fn with_recovery_snapshots(mut self, recovery_snapshots: Vec<SnapshotSource>) -> Self {
+        self.certifier.set_recovery_height(recovery_snapshots.last().map(|source| source.height));
+        self.schedule.recovery_snapshots = recovery_snapshots;
+        self
+    }
+
+    /// Returns a height that a correct member has reached, as of the last tick.
+    pub fn get_group_height(&self) -> u64 {
+        self.replay.get_group_height()
+    }
+
+    /// Returns the greatest height that a fetched certificate has proven final, or 0.
+    pub fn get_certified_height(&self) -> u64 {
+        self.replay.get_certified_height()
+    }
+
+    /// Returns whether the replica is too far behind for the live data path, or is not in the newest epoch.
+    pub fn is_lagging(&self, context: &SyncContext) -> bool {
+        let epoch = context.delivered_epochs.get_newest().epoch.number;
+        self.get_group_height() > context.position.height + MAX_LIVE_LAG_BLOCKS
+            || epoch != context.signing_epoch
+            || epoch != context.position.epochs.get_newest().epoch.number
+    }
+
+    /// Returns whether the last [`Self::collect_needs`] was fetching whole blocks, so that live repairs should pause.
+    pub fn is_catching_up(&self) -> bool {
+        self.mode != Mode::Live
+    }
+
+    /// Returns until when history is, or was last, requested.
+    pub fn get_history_deadline(&self) -> Instant {
+        self.replay.get_deadline()
+    }
+
+    /// Returns `false` while the replica lacks blocks that the group retains, as of the last tick. It may vote, but must
+    /// not be ready.
+    pub fn has_retained_history(&self) -> bool {
+        self.status.blocker.is_none()
+    }
+
+    /// Sets the members that this replica's promotion removes; none unless it is a learner.
+    pub fn set_departing_members(&mut self, members: MemberSet) {
+        if std::mem::replace(&mut self.promotion.departing_members, members) != members {
+            self.publish_status(SyncStatus { blocker: self.find_blocker(), ..self.status.clone() });
+        }
+    }
+
+    /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.
+    pub fn is_group_space_low(&self) -> bool {
+        self.group_space >= GroupSpace::Low
+    }
+
+    /// Returns how widely that is known.
+    pub fn get_group_space(&self) -> GroupSpace {
+        self.group_space
+    }
+
+    /// Returns whether the replica should output [`ServiceOutput::CreateSnapshot`] for `block`, which it has just made
+    /// final.
+    pub fn is_snapshot_due(&self, block: &FinalBlock, parent_timestamp_ms: u64) -> bool {
+        self.schedule.is_snapshot_due(block, parent_timestamp_ms, self.get_group_height(), &self.certifier)
+    }
+
+    /// Returns the value of [`Self::record_last_recovery`] on the current link.
+    pub fn get_last_recovery(&self, peer: ReplicaId) -> Option<RecoveryId> {
+        self.epochs.recoveries.get_claim(peer)
+    }
+
+    /// Returns whether `f + 1` members have stated that an epoch after the newest known one lacks this replica's key.
+    pub fn is_key_removed(&self, context: &SyncContext) -> bool {
+        self.epochs.notices.is_key_removed(context)
+    }
+
+    /// Returns the block after the delivered one if it is complete. The replica must then deliver it.
+    pub fn poll_block(&mut self, context: &SyncContext) -> Option<SyncedBlock> {
+        self.replay.history.as_mut()?.poll_block(&context.position)
+    }
+
+    /// See [`HistorySync::reject_certificate`].
+    pub fn reject_certificate(&mut self, context: &SyncContext) {
+        self.replay.history.iter_mut().for_each(|history| history.reject_certificate(&context.position));
+    }
+
+    pub fn poll_event(&mut self) -> Option<SyncEvent> {
+        self.events.extend(self.artifacts.outputs.drain(..).map(SyncEvent::Service));
+        self.events.pop_front().or_else(|| self.reconciler.poll_event())
+    }
+
+    fn push_outputs(&mut self, outputs: impl IntoIterator<Item = ServiceOutput>) {
+        self.events.extend(outputs.into_iter().map(SyncEvent::Service));
+    }
+
+    /// Runs the rules that scan all peers.
+    pub fn run_tick(&mut self, context: &SyncContext) {
+        self.replay.update_claims(context, &self.peers);
+        let is_log_contradicted = self.replay.history.as_ref().is_some_and(HistorySync::is_log_contradicted);
+        if self.epochs.is_history_abandoned(context, is_log_contradicted) {
+            self.events.push_back(SyncEvent::HistoryAbandoned);
+        }
+        self.update_snapshots(context);
+        self.update_plan(context);
+        self.update_gap_wait(context);
+        self.divergence.compare_samples(context.peers, context.position.epochs.get_newest().thresholds);
+        self.publish_reports(context);
+    }
+
+    fn update_snapshots(&mut self, context: &SyncContext) {
+        let newest = context.position.epochs.get_newest();
+        let (signer, has_spare_space) = ((self.replica, context.key), self.driver.has_spare_space);
+        let outputs =
+            self.certifier.update_snapshots(context.now, &self.peers, newest, signer, has_spare_space);
+        self.push_outputs(outputs);
+        let output = self.schedule.inherit_interval(&self.peers, newest, self.replica);
+        self.push_outputs(output);
+        self.create_recovery_snapshots(context);
+
+        let unavailable = self.peers.find_unavailable_heights(1, newest.thresholds.quorum - 1);
+        let lost_height =
+            self.reconciler.get_damaged_ranges().compute_intersection(&unavailable).get_last_height();
+        // Unlike `context.peers`, this includes the learners.
+        let mut heights = self.peers.list_heights(self.peers.get_linked_peers() - context.former_members);
+        self.schedule.is_snapshot_demanded = heights.any(|(_, height)| Some(height) < lost_height);
+    }
+
+    fn create_recovery_snapshots(&mut self, context: &SyncContext) {
+        let outputs = self.schedule.take_recovery_snapshots(context.position.height, &self.certifier);
+        self.push_outputs(outputs);
+    }
+
+    fn get_offers(&self, context: &SyncContext) -> Offers<'_> {
+        Offers {
+            peers: &self.peers,
+            snapshots: self.certifier.get_certified_offers(),
+            progressing_download: self.downloader.get_progressing_snapshot(context.now),
+            one_honest: context.position.epochs.get_newest().thresholds.one_honest,
+        }
+    }
+
+    /// Enters the next mode, and downloads its snapshot, or else one that the service or a backup needs.
+    fn update_plan(&mut self, context: &SyncContext) {
+        let log = LocalLog {
+            height: context.position.height,
+            group_height: self.get_group_height(),
+            is_lagging: self.is_lagging(context),
+            needs_snapshot_to_prune: self.reconciler.get_stored_history().is_some_and(|stored| {
+                stored.is_space_low
+                    && stored.expired_height > stored.first_height.max(self.certifier.get_prunable_height())
+            }),
+        };
+        let offers = self.get_offers(context);
+        let mode = choose_plan(context.now, self.mode, log, &offers);
+        let snapshot = mode.get_snapshot().or_else(|| {
+            offers.select_snapshot(self.downloader.service_height.or_else(|| self.find_uncovered_height())?)
+        });
+        self.mode.enter_mode(mode);
+        self.restored_height.take_if(|_| mode == Mode::Live);
+        let newest_epoch = context.position.epochs.get_newest().epoch.number;
+        let output = self.downloader.set_snapshot(context.now, snapshot, newest_epoch);
+        self.push_outputs(output);
+    }
+
+    /// No backup of a log with a gap can be verified without a snapshot, so a replica that takes none downloads one of at
+    /// least this height. It does not repeat a download that its disk has failed to store.
+    fn find_uncovered_height(&self) -> Option<u64> {
+        let height = self.reconciler.get_first_height().saturating_sub(1);
+        let is_downloadable = self.schedule.policy == SnapshotPolicy::None && !self.downloader.has_failed;
+        (height > 0 && is_downloadable && !self.certifier.has_snapshot_from(height)).then_some(height)
+    }
+
+    fn update_gap_wait(&mut self, context: &SyncContext) {
+        let (gaps, stating_peers) = (self.list_gaps(), self.peers.get_stating_peers());
+        let is_exhausted =
+            |&peer: &ReplicaId| !gaps.is_empty() && self.reconciler.has_exhausted(&self.peers, peer);
+        let progress = GapProgress {
+            gaps: &gaps,
+            linked: self.peers.get_linked_peers() & context.peers,
+            exhausted_peers: stating_peers.iter().filter(is_exhausted).collect(),
+            verified_bytes: self.reconciler.get_verified_bytes(),
+            is_paused: self.mode.is_transferring(),
+        };
+        let thresholds = context.position.epochs.get_newest().thresholds;
+        self.gap_wait = self.gap_wait.choose_next_state(context.now, progress, &self.peers, thresholds);
+    }
+
+    /// Returns the required heights that the log lacks, without the damaged ones.
+    fn list_gaps(&self) -> HeightRanges {
+        self.reconciler.get_missing_ranges().compute_difference(&self.reconciler.get_damaged_ranges())
+    }
+}

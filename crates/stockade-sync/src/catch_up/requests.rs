@@ -1,0 +1,90 @@
+//! Collects the parts' requests, routes the responses, and answers the peers' requests.
+
+use bytes::Bytes;
+use stockade_gossip::{FetchSpec, Outcome};
+use stockade_types::{Channel, HistoryRequest, ReplicaId};
+
+use super::CatchUp;
+use crate::{SyncContext, SyncEvent, SyncRequest, SyncResponse};
+
+impl CatchUp {
+    /// Returns every request that should be in flight now, most urgent first within each urgency.
+    pub fn collect_needs(&mut self, context: &SyncContext) -> Vec<(SyncRequest, FetchSpec)> {
+        self.update_plan(context);
+        let (linked, is_live) = (self.peers.get_linked_peers(), !self.is_catching_up());
+        let excluded_peers =
+            self.mode.select_excluded_peers(context.position.height, &self.get_offers(context), linked);
+        let mut history_needs = self.replay.collect_needs(context, &self.peers, is_live, excluded_peers);
+        history_needs.extend(self.downloader.get_needs(&self.peers));
+        let mut needs: Vec<_> =
+            history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
+        needs.extend(self.epochs.collect_need(context, &self.peers, self.replay.get_behind_since()));
+        needs.extend(self.reconciler.collect_needs(
+            context,
+            &self.peers,
+            linked,
+            self.mode.is_transferring(),
+        ));
+        if !self.artifacts.is_unused() {
+            self.artifacts
+                .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);
+            self.artifacts.repeat_deferred_validations(context.now);
+            needs.extend(self.artifacts.collect_needs(context.now));
+        }
+        needs
+    }
+
+    /// Verifies the body of a response. [`Outcome::Invalid`] is blamable: no correct peer causes it.
+    pub fn handle_response(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        request: SyncRequest,
+        body: Bytes,
+    ) -> Outcome {
+        let (now, position) = (context.now, &context.position);
+        match request {
+            SyncRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
+                let (outcome, output) = self.downloader.handle_response(now, digest, chunk_index, body);
+                self.push_outputs(output);
+                outcome
+            }
+            SyncRequest::History(history_request) => (self.replay.history.as_mut())
+                .and_then(|history| history.handle_loss_response(position, peer, history_request, &body))
+                .or_else(|| self.reconciler.handle_response(context, peer, request, &body))
+                .or_else(|| {
+                    Some(self.replay.history.as_mut()?.handle_response(position, peer, history_request, body))
+                })
+                .unwrap_or(Outcome::Missing),
+            SyncRequest::EpochProof { epoch } => {
+                let (outcome, proof) = self.epochs.handle_response(context, peer, epoch, &body);
+                self.events.extend(proof.map(SyncEvent::EpochProof));
+                outcome
+            }
+            SyncRequest::Artifact { slot, digest } => {
+                self.artifacts.handle_response(now, peer, slot, digest, body)
+            }
+            _ => self.reconciler.handle_response(context, peer, request, &body).unwrap_or(Outcome::Missing),
+        }
+    }
+
+    /// Charges `peer`'s own quotas for what is served from memory.
+    pub fn serve_request(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        request: SyncRequest,
+    ) -> SyncResponse {
+        let response = match request {
+            SyncRequest::EpochProof { epoch } => {
+                self.epochs.serve_proof(context, peer, epoch).map(|body| (Channel::Repair, body))
+            }
+            SyncRequest::Artifact { slot, digest } => {
+                self.artifacts.serve_artifact(context.now, peer, slot, digest)
+            }
+            _ => return SyncResponse::Stored,
+        };
+        let (channel, body) = response.unzip();
+        SyncResponse::Ready { channel: channel.unwrap_or(Channel::Control), body }
+    }
+}

@@ -1,0 +1,285 @@
+//! The modes of replica 0 of four, whose peers state ranges and offer snapshots of one chunk.
+
+use std::time::Duration;
+
+use stockade_types::{Digest, HistoryRequest, encode, testing::TestGroup};
+
+use super::*;
+use crate::{
+    HistoryPosition, Inventory, SNAPSHOT_FORMAT_VERSION, ServiceInput, SnapshotManifest, SnapshotOffer,
+    SnapshotSettings, SnapshotUse, StorageInput, StoredHistory, SyncBlocker, SyncFrame, SyncRequest,
+    compute_chunk_digest,
+};
+
+const STEP_DURATION: Duration = Duration::from_millis(100);
+const GROUP_HEIGHT: u64 = 500;
+
+fn to_id(index: usize) -> ReplicaId {
+    ReplicaId::from_index(index)
+}
+
+fn create_manifest(height: u64) -> SnapshotManifest {
+    SnapshotManifest {
+        format_version: SNAPSHOT_FORMAT_VERSION,
+        height,
+        epoch: 0,
+        replica_bytes: 5,
+        service_bytes: None,
+        chunk_digests: vec![compute_chunk_digest(b"state")],
+    }
+}
+
+fn create_ranges(first_height: u64, damaged_heights: &[u64]) -> HeightRanges {
+    HeightRanges::from(first_height..=u64::MAX).compute_difference(&damaged_heights.iter().copied().collect())
+}
+
+fn create_history(final_height: u64, expired_height: u64, is_space_low: bool) -> StorageInput {
+    StorageInput::History(StoredHistory {
+        first_height: 1,
+        unconfirmed_count: 0,
+        parent_summary: None,
+        final_height,
+        stored_height: final_height,
+        expired_height,
+        is_space_low,
+    })
+}
+
+fn create_context(group: &TestGroup, now: Instant, height: u64) -> SyncContext<'_> {
+    SyncContext {
+        now,
+        key: &group.keys[0],
+        position: HistoryPosition { height, digest: Digest::ZERO, lane_tips: &[], epochs: &group.epochs },
+        delivered_epochs: &group.epochs,
+        signing_epoch: 0,
+        peers: (1..4).map(to_id).collect(),
+        former_members: MemberSet::EMPTY,
+        round_trip: Duration::ZERO,
+    }
+}
+
+struct Fixture {
+    group: TestGroup,
+    catch_up: CatchUp,
+    now: Instant,
+    height: u64,
+    /// The peers that the last step asked for the next block.
+    replay_peers: MemberSet,
+}
+
+impl Fixture {
+    /// Peer `k + 1` claims the heights from `first_heights[k]`, and each peer offers `snapshot_heights`.
+    fn new(height: u64, first_heights: &[u64], snapshot_heights: &[u64]) -> Self {
+        let (group, catch_up) = (TestGroup::new(4), CatchUp::new(to_id(0)));
+        let mut fixture = Self { group, catch_up, now: Instant(0), height, replay_peers: MemberSet::EMPTY };
+        fixture.send_input(create_history(height, 0, false));
+        for (index, &first_height) in (1..).zip(first_heights) {
+            fixture.catch_up.reset_link(fixture.now, to_id(index), true);
+            fixture.catch_up.record_claim(to_id(index), GROUP_HEIGHT, 0);
+            fixture.send_inventory(index, create_ranges(first_height, &[]), snapshot_heights);
+        }
+        fixture
+    }
+
+    fn send_input(&mut self, input: StorageInput) {
+        self.catch_up.handle_storage_input(&create_context(&self.group, self.now, self.height), input);
+    }
+
+    fn send_inventory(&mut self, index: usize, held_ranges: HeightRanges, snapshot_heights: &[u64]) {
+        let create_offer = |&height: &u64| {
+            let id = create_manifest(height).compute_id();
+            let signature = self.group.keys[index].sign_statement(self.group.membership.signing_id, &id);
+            SnapshotOffer { id, signatures: vec![(to_id(index), signature)] }
+        };
+        let offers = snapshot_heights.iter().map(create_offer).collect();
+        let inventory = Inventory { held_ranges, offers, ..Inventory::default() };
+        self.catch_up.handle_frame(self.now, to_id(index), SyncFrame::Inventory(inventory));
+    }
+
+    /// Answers no request, and returns the blocker.
+    fn run_steps(&mut self, step_count: usize) -> Option<SyncBlocker> {
+        for _ in 0..step_count {
+            self.now = self.now + STEP_DURATION;
+            let context = create_context(&self.group, self.now, self.height);
+            self.catch_up.run_tick(&context);
+            let next_block = SyncRequest::History(HistoryRequest::Headers { first_height: self.height + 1 });
+            let needs = self.catch_up.collect_needs(&context).into_iter();
+            let specs = needs.filter(|(request, _)| *request == next_block).map(|(_, spec)| spec);
+            self.replay_peers = specs.flat_map(|spec| (spec.holders | spec.fallback).iter()).collect();
+            while self.catch_up.poll_event().is_some() {}
+        }
+        self.catch_up.status.blocker
+    }
+
+    /// Stores the snapshot at `height`, and returns whether the replica restores it.
+    fn finish_download(&mut self, height: u64) -> bool {
+        let manifest = create_manifest(height);
+        let digest = manifest.compute_id().digest;
+        let request = HistoryRequest::SnapshotPart { digest, chunk_index: None }.into();
+        let context = create_context(&self.group, self.now, self.height);
+        self.catch_up.handle_response(&context, to_id(2), request, encode(&manifest).into());
+        self.send_input(StorageInput::from_new_snapshot(&manifest));
+        self.send_input(StorageInput::DownloadFinished { digest, replica_state: "state".into() });
+        let mut events = std::iter::from_fn(|| self.catch_up.poll_event());
+        let is_restored = events.any(|event| matches!(event, SyncEvent::Restored { .. }));
+        self.height = if is_restored { height } else { self.height };
+        is_restored
+    }
+
+    fn get_snapshot_use(&self) -> Option<SnapshotUse> {
+        self.catch_up.inventory_sender.get_inventory().snapshot_use
+    }
+}
+
+#[test]
+fn downloads_the_newest_snapshot_only_if_f_plus_one_peers_lack_a_block_below_it() {
+    for case @ (height, first_heights, snapshot_heights, expected) in [
+        (5, [1, 90, 90], &[100, 200][..], Some(SyncBlocker::Download(200))),
+        (0, [90, 90, 90], &[100, 200], Some(SyncBlocker::Download(200))),
+        (5, [1, 1, 90], &[100, 200], None),
+        (89, [90, 90, 90], &[100, 200], None),
+        (5, [1, 90, 90], &[2, 5], Some(SyncBlocker::NoSnapshot(5))),
+        (5, [1, 90, 90], &[], Some(SyncBlocker::NoSnapshot(5))),
+    ] {
+        let mut fixture = Fixture::new(height, &first_heights, snapshot_heights);
+        assert_eq!(fixture.run_steps(11), expected, "case={case:?}");
+        assert_eq!(fixture.replay_peers.contains(to_id(1)), first_heights[0] <= height + 1, "case={case:?}");
+    }
+}
+
+#[test]
+fn downloads_a_snapshot_above_a_block_that_is_damaged_at_f_plus_one_peers() {
+    for case @ (damaged_heights, expected) in
+        [([150, 150], Some(SyncBlocker::Download(200))), ([150, 151], None), ([202, 202], None)]
+    {
+        let mut fixture = Fixture::new(5, &[1; 3], &[100, 200]);
+        for (index, damaged_height) in (1..).zip(damaged_heights) {
+            fixture.send_inventory(index, create_ranges(1, &[damaged_height]), &[100, 200]);
+        }
+        assert_eq!(fixture.run_steps(11), expected, "case={case:?}");
+    }
+}
+
+/// Peer 3 is down, so the quorum needs this replica.
+#[test]
+fn empty_archive_restores_a_snapshot_below_reported_damage_while_the_intact_holder_is_down() {
+    let mut fixture = Fixture::new(0, &[90, 90], &[]);
+    (1..3).for_each(|index| fixture.send_inventory(index, create_ranges(90, &[202]), &[100, 200]));
+    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(200)));
+    assert!(fixture.finish_download(200));
+    fixture.height = 201;
+    assert_eq!(fixture.run_steps(11), Some(SyncBlocker::NoSnapshot(201)));
+    (1..3).for_each(|index| fixture.send_inventory(index, create_ranges(90, &[202]), &[200, 300]));
+    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(300)));
+    assert!(fixture.finish_download(300));
+}
+
+#[test]
+fn replay_from_a_single_holder_continues_beside_the_download_and_the_first_to_finish_is_used() {
+    for (replayed_height, expected) in [(88, true), (89, false), (200, false)] {
+        let mut fixture = Fixture::new(5, &[1, 90, 90], &[100, 200]);
+        assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(200)));
+        assert_eq!(fixture.replay_peers, MemberSet::EMPTY.with(to_id(1)));
+        fixture.height = replayed_height;
+        fixture.run_steps(1);
+        assert_eq!(fixture.finish_download(200), expected, "replayed_height={replayed_height}");
+    }
+}
+
+#[test]
+fn repeats_a_failed_download_if_the_only_holder_serves_just_above_the_block_rate() {
+    let mut fixture = Fixture::new(0, &[1, 290, 290], &[300, 400]);
+    for _ in 0..3 {
+        assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(400)));
+        fixture.send_input(StorageInput::DownloadFailed { needs_older_space: false });
+        for _ in 0..9 {
+            fixture.height += 1;
+            assert_eq!(fixture.run_steps(1), Some(SyncBlocker::DownloadFailed(400)));
+            assert!(fixture.replay_peers.contains(to_id(1)));
+        }
+    }
+    assert_eq!(fixture.run_steps(600), Some(SyncBlocker::Download(400)), "a timeout ends the download");
+    assert_eq!(fixture.replay_peers.len(), 3, "a stalled download restricts the replay");
+    assert!(fixture.finish_download(400));
+}
+
+#[test]
+fn replaces_a_download_only_once_it_stalls_or_at_most_f_peers_hold_its_snapshot() {
+    let mut fixture = Fixture::new(5, &[90; 3], &[100]);
+    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(100)));
+    (1..4).for_each(|index| fixture.send_inventory(index, create_ranges(90, &[]), &[100, 200]));
+    assert_eq!(fixture.run_steps(49), Some(SyncBlocker::Download(100)));
+    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(200)));
+    fixture.send_inventory(3, create_ranges(90, &[]), &[200, 300]);
+    for (index, expected_height) in [(1, 200), (2, 300)] {
+        fixture.send_inventory(index, create_ranges(90, &[]), &[300]);
+        assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(expected_height)));
+    }
+}
+
+#[test]
+fn full_log_is_continued_by_a_snapshot_only_below_two_of_them_and_with_expired_blocks() {
+    for case @ (is_space_low, expired_height, height, expected) in
+        [(true, 50, 99, true), (false, 50, 99, false), (true, 0, 99, false), (true, 50, 100, false)]
+    {
+        let mut fixture = Fixture::new(height, &[1, 51, 90], &[100, 200]);
+        fixture.send_input(create_history(height, expired_height, is_space_low));
+        assert_eq!(fixture.run_steps(1), expected.then_some(SyncBlocker::Download(200)), "case={case:?}");
+        assert_eq!(fixture.replay_peers.is_empty(), expected, "case={case:?}");
+    }
+}
+
+#[test]
+fn states_the_snapshot_from_its_download_until_the_replica_is_live() {
+    let mut fixture = Fixture::new(5, &[90; 3], &[100, 200]);
+    fixture.send_input(StorageInput::SnapshotInProgress(Some(4)));
+    fixture.run_steps(1);
+    assert_eq!(fixture.get_snapshot_use(), Some(SnapshotUse::Restore { height: 200 }));
+    assert!(fixture.finish_download(200));
+    for (height, expected) in [
+        (GROUP_HEIGHT - 3, SnapshotUse::Restore { height: 200 }),
+        (GROUP_HEIGHT - 2, SnapshotUse::Write { height: 4 }),
+    ] {
+        fixture.height = height;
+        fixture.run_steps(1);
+        assert_eq!(fixture.get_snapshot_use(), Some(expected));
+    }
+}
+
+/// The archive, peer 1, pauses, and the snapshot has no service state.
+#[test]
+fn restore_allows_pruning_below_the_gap_except_for_the_blocks_that_the_service_needs() {
+    for (has_service, expected_heights) in [(false, [201, 201]), (true, [1, 6])] {
+        let mut fixture = Fixture::new(5, &[1, 90, 90], &[100, 200]);
+        let policy = SnapshotPolicy::Configured { interval_blocks: 100.try_into().unwrap(), has_service };
+        let settings = SnapshotSettings { policy, has_retention: true, ..SnapshotSettings::default() };
+        fixture.send_input(StorageInput::Settings(settings));
+        fixture.run_steps(1);
+        assert!(fixture.catch_up.prunable_height <= 1);
+        assert!(fixture.finish_download(200));
+        fixture.run_steps(1);
+        assert_eq!(fixture.catch_up.prunable_height, expected_heights[0]);
+        if has_service {
+            let context = create_context(&fixture.group, fixture.now, fixture.height);
+            fixture.catch_up.handle_input(&context, ServiceInput::FirstNeededHeight(6));
+        }
+        fixture.run_steps(1);
+        assert_eq!(fixture.catch_up.prunable_height, expected_heights[1]);
+    }
+}
+
+#[test]
+fn unavailable_heights_equal_a_count_of_the_non_holders() {
+    for seed in 0..200 {
+        let (mut rng, mut peers) = (fastrand::Rng::with_seed(seed), PeerInventory::default());
+        for index in 1..rng.usize(1..7) {
+            let damaged_heights: Vec<_> = (0..rng.usize(..6)).map(|_| rng.u64(1..20)).collect();
+            let held_ranges = create_ranges(rng.u64(1..10), &damaged_heights);
+            peers.set_inventory(to_id(index), Inventory { held_ranges, ..Inventory::default() });
+        }
+        let (min_height, peer_count) = (rng.u64(1..20), rng.usize(1..5));
+        let is_unavailable = |&height: &u64| peers.get_block_non_holders(height).len() >= peer_count;
+        let expected: HeightRanges = (min_height..20).filter(is_unavailable).collect();
+        assert_eq!(peers.find_unavailable_heights(min_height, peer_count), expected, "seed={seed}");
+    }
+}

@@ -1,0 +1,35 @@
+//! Decides whether a learner without retention may replace the departing members, whose blocks may be the only copies.
+//!
+//! Invariant: it is promoted only after its scrub, and once no departing member can supply an item that it lacks.
+//! No timeout distinguishes a paused member from a lost one, so only the operator ends the wait for a silent member.
+//! Memory: constant.
+
+use stockade_types::MemberSet;
+
+use crate::{PeerInventory, SyncBlocker, history::Reconciler};
+
+#[derive(Debug, Default)]
+pub(crate) struct Promotion {
+    /// The members that the promotion removes; none unless the replica is a learner.
+    pub departing_members: MemberSet,
+    /// See [`crate::SnapshotSettings::lost_members`].
+    pub lost_members: MemberSet,
+    /// A stored block counts only if it is intact, which the scrub determines.
+    pub is_scrub_pending: bool,
+}
+
+impl Promotion {
+    pub fn find_blocker(&self, peers: &PeerInventory, reconciler: &Reconciler) -> Option<SyncBlocker> {
+        let awaited_members = self.departing_members - self.lost_members;
+        if awaited_members.is_empty() {
+            return None;
+        }
+        let scrub = self.is_scrub_pending.then_some(SyncBlocker::Scrub);
+        let Some(missing_height) = reconciler.get_missing_ranges().get_first_height() else { return scrub };
+        let unlinked_member = (awaited_members - peers.get_stating_peers()).iter().next();
+        let may_supply = awaited_members.iter().any(|member| !reconciler.has_exhausted(peers, member));
+        (unlinked_member.map(SyncBlocker::UnlinkedDepartingMember))
+            .or(scrub)
+            .or(may_supply.then_some(SyncBlocker::Repair(missing_height)))
+    }
+}

@@ -1,0 +1,55 @@
+//! What [`crate::CatchUp`] reports to its driver.
+
+use std::num::NonZeroU64;
+
+use stockade_types::{MemberSet, ReplicaId};
+
+use crate::SnapshotId;
+
+/// Why a replica lacks blocks that it cannot fetch by an ordinary catch-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SyncBlocker {
+    #[error(
+        "peers have pruned or lost the block after height {0}, and none offers a certified snapshot above it"
+    )]
+    NoSnapshot(u64),
+    #[error("the replica is downloading the snapshot at height {0}")]
+    Download(u64),
+    #[error(
+        "the disk cannot store the snapshot at height {0}, which the replica needs; its log names the cause"
+    )]
+    DownloadFailed(u64),
+    #[error("the replica is fetching the retained blocks below height {0}")]
+    Backfill(u64),
+    #[error(
+        "the learner lacks blocks and has no link with replica {0}, which its promotion removes and which may be the only \
+         archive; start replica {0}, or if its disk is lost or it cannot catch up, restart the learner with \
+         snapshots.lost_members = [{0}]"
+    )]
+    UnlinkedDepartingMember(ReplicaId),
+    #[error("the learner is verifying its stored blocks, since its promotion may remove the only other copy")]
+    Scrub,
+    #[error(
+        "the learner is fetching the block at height {0}, since its promotion may remove the only intact copy; if the \
+         departing member cannot supply it, keep that member's disk, and restart the learner with its id in \
+         snapshots.lost_members"
+    )]
+    Repair(u64),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncStatus {
+    pub blocker: Option<SyncBlocker>,
+    /// While the blocker is [`SyncBlocker::Backfill`], the missing blocks that a peer claims, and otherwise 0.
+    pub missing_retained_block_count: u64,
+    /// The linked peers that claim every block of this replica that another peer lacks. `None` if it has retention.
+    pub archive_peers: Option<MemberSet>,
+    /// The configured or inherited interval.
+    pub snapshot_interval_blocks: Option<NonZeroU64>,
+    /// The stored snapshots that a service may restore, best first.
+    pub certified_snapshots: Vec<SnapshotId>,
+    /// A height at which `f + 1` members signed another snapshot than this replica, with no agreement since.
+    pub disputed_snapshot_height: Option<u64>,
+    /// A height at which `f + 1` services had another state than this replica's, with no agreement since.
+    pub diverged_height: Option<u64>,
+}
