@@ -133,7 +133,7 @@ impl ServiceHost {
         let history = self.describe_history();
         protocol.handle_input(now, Input::Storage(self.describe_scrub()));
         protocol.handle_input(now, Input::Storage(StorageInput::History(history)));
-        let has_spare_space = !self.reader.get_disk_usage().is_space_low;
+        let has_spare_space = self.reader.get_disk_usage().has_spare_space;
         protocol.handle_input(now, Input::Storage(StorageInput::SpareSpace(has_spare_space)));
         let status = ServiceStatus {
             snapshot_heights: self.store.list_ids().iter().map(|id| id.height).collect(),
@@ -142,6 +142,7 @@ impl ServiceHost {
             retention_s: self.retention.as_ref().map(|retention| retention.retention_s),
             disputed_snapshot_height: self.sync.disputed_snapshot_height,
             first_height: history.first_height,
+            expired_height: history.expired_height,
             missing_retained_block_count: self.sync.missing_retained_block_count,
             archive_peers: self.sync.archive_peers,
             sync_error: self.sync.blocker.map(|blocker| blocker.to_string()),

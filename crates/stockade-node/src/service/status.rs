@@ -83,8 +83,10 @@ pub struct ServiceStatus {
     pub retention_s: Option<u64>,
     /// `f + 1` members signed another snapshot at this height than this replica, so nothing is pruned.
     pub disputed_snapshot_height: Option<u64>,
-    /// The lowest height that is not pruned.
+    /// The start of the held range that contains the head.
     pub first_height: u64,
+    /// The greatest height that is known to be older than `retention_s`, or 0.
+    pub expired_height: u64,
     /// An upper bound on the blocks of the retention period that the replica is still fetching.
     pub missing_retained_block_count: u64,
     /// Set while a snapshot or retained blocks are missing, which keeps the replica from being ready.

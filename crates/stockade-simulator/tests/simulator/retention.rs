@@ -244,9 +244,7 @@ fn restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote() -> Te
     Ok(())
 }
 
-/// Open, see `journal/bugs/snapshot-is-deleted-during-download.md`.
 #[test]
-#[should_panic(expected = "seed 28276 violates Liveness")]
 fn new_member_catches_up_if_a_download_exceeds_the_snapshot_interval() {
     if let Err(violation) = stockade_simulator::check_seed(28_276) {
         panic!("seed 28276 violates {:?}: {violation}", violation.invariant);

@@ -15,6 +15,7 @@ use std::{
 };
 
 use stockade_storage::Reader;
+use stockade_types::HeightRanges;
 
 use crate::{
     driver::{Notification, Notifier},
@@ -36,28 +37,25 @@ pub struct Retention {
 impl Retention {
     pub fn start(reader: Reader, retention_s: u64, notifier: Notifier) -> io::Result<Self> {
         let (prunable_heights, receiver) = mpsc::channel();
-        let expired_height = Arc::new(AtomicU64::new(find_expired_height(
-            &reader,
-            retention_s,
-            reader.get_final_height(),
-            Duration::ZERO,
-        )));
+        let expired_height =
+            Arc::new(AtomicU64::new(find_expired_height(&reader, retention_s, Duration::ZERO)));
         let retention = Self { retention_s, prunable_heights, expired_height: expired_height.clone() };
         spawn_thread("retention", move || {
             let mut prunable_height = 0;
-            let (mut final_height, mut final_since) = (reader.get_final_height(), Instant::now());
+            let (mut newest_height, mut newest_since) = (None, Instant::now());
             loop {
-                if reader.get_final_height() != final_height {
-                    (final_height, final_since) = (reader.get_final_height(), Instant::now());
+                let heights = list_final_heights(&reader);
+                if heights.get_last_height() != newest_height {
+                    (newest_height, newest_since) = (heights.get_last_height(), Instant::now());
                 }
                 let first_height = reader.get_first_height();
                 expired_height.fetch_max(
-                    find_expired_height(&reader, retention_s, final_height, final_since.elapsed()),
+                    find_expired_height(&reader, retention_s, newest_since.elapsed()),
                     Ordering::Relaxed,
                 );
                 let expired_height = expired_height.load(Ordering::Relaxed);
                 let height = expired_height.min(prunable_height);
-                if height > first_height {
+                if heights.get_first_height().is_some_and(|lowest_height| height > lowest_height) {
                     notifier.send_notification(Notification::Service(ServiceNotification::Prune { height }));
                 }
                 let may_backfill = first_height > expired_height.max(1);
@@ -84,22 +82,58 @@ impl Retention {
     }
 }
 
-/// Returns the greatest stored height that is older than `retention_s`, or 0. An unreadable block counts as newer.
-/// The block at `final_height` is at least `final_age` old.
-fn find_expired_height(reader: &Reader, retention_s: u64, final_height: u64, final_age: Duration) -> u64 {
+/// Returns the held heights up to the final one, which is not held itself after a restore.
+fn list_final_heights(reader: &Reader) -> HeightRanges {
+    reader.get_held_ranges().compute_intersection(&(0..=reader.get_final_height()).into())
+}
+
+/// Returns the greatest held height that is older than `retention_s`, or 0. The newest block is at least `newest_age` old.
+fn find_expired_height(reader: &Reader, retention_s: u64, newest_age: Duration) -> u64 {
+    let heights = list_final_heights(reader).compute_difference(&reader.get_damaged_ranges());
     let read_timestamp = |height| reader.read_block(height).ok().map(|block| block.header.timestamp_ms);
-    let (mut lowest, mut highest) = (reader.get_first_height(), final_height);
-    let now_ms = read_timestamp(highest)
-        .map_or(0, |timestamp_ms| timestamp_ms.saturating_add(final_age.as_millis() as u64));
+    let newest_ms = heights.get_last_height().and_then(read_timestamp).unwrap_or(0);
+    let now_ms = newest_ms.saturating_add(newest_age.as_millis() as u64);
     let oldest_ms = now_ms.saturating_sub(retention_s.saturating_mul(1000));
-    let mut expired_height = 0;
+    find_last_match(&heights, |height| {
+        read_timestamp(height).is_some_and(|timestamp_ms| timestamp_ms < oldest_ms)
+    })
+}
+
+/// Bisects `heights` without its last element, and returns 0 if `is_match`, which must hold for a prefix, holds for none.
+fn find_last_match(heights: &HeightRanges, is_match: impl Fn(u64) -> bool) -> u64 {
+    let (mut lowest, mut highest) =
+        (heights.get_first_height().unwrap_or(0), heights.get_last_height().unwrap_or(0));
+    let mut last_match = 0;
     while lowest < highest {
         let middle = lowest.midpoint(highest);
-        if read_timestamp(middle).is_some_and(|timestamp_ms| timestamp_ms < oldest_ms) {
-            (expired_height, lowest) = (middle, middle + 1);
-        } else {
-            highest = middle;
+        match heights.find_next_height(middle).filter(|&height| height < highest && is_match(height)) {
+            Some(height) => (last_match, lowest) = (height, height + 1),
+            None => highest = middle,
         }
     }
-    expired_height
+    last_match
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bisects_only_held_heights() {
+        for mask in 0..1u32 << 10 {
+            let held_heights: Vec<u64> = (1..=10).filter(|height| mask >> (height - 1) & 1 == 1).collect();
+            let heights: HeightRanges = held_heights.iter().copied().collect();
+            for max_height in 0..=10 {
+                let expected = held_heights.iter().rev().skip(1).find(|&&height| height <= max_height);
+                let actual = find_last_match(&heights, |height| {
+                    held_heights.contains(&height) && height <= max_height
+                });
+                assert_eq!(
+                    actual,
+                    expected.copied().unwrap_or(0),
+                    "heights={heights:?}, max_height={max_height}"
+                );
+            }
+        }
+    }
 }

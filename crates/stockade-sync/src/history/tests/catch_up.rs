@@ -493,7 +493,7 @@ fn learner_does_not_wait_for_blocks_while_they_are_damaged_at_the_departing_memb
     let inventory = Inventory { first_height: 1, ..Inventory::default() };
     fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(6), SyncFrame::Inventory(inventory));
     fixture.run_steps(1, |_, _, _| None);
-    assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(2)));
+    assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(1)));
 }
 
 /// Open, see `journal/bugs/learner-is-promoted-with-damage.md`. The departing member has every batch of block 2 but the last.
