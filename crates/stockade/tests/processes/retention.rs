@@ -84,9 +84,8 @@ fn only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup() {
     }
 }
 
-/// Open, see `journal/bugs/outage-prevents-snapshot-certificates.md`. Replicas 0 and 1 are archives that take no snapshots.
+/// Replicas 0 and 1 are archives without a configured interval.
 #[test]
-#[should_panic(expected = "replica 2 prunes no expired block")]
 fn prunes_while_one_of_f_plus_one_members_that_take_snapshots_is_down() {
     let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
     for replica in [0, 1] {
