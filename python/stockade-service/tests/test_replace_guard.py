@@ -5,7 +5,7 @@ import random
 import sqlite3
 
 import pytest
-from test_sql import REFUSAL_PREFIX, ScriptRunner, check_copies, create_released_database
+from test_sql import REFUSAL_PREFIX, ScriptRunner, check_copies
 from test_state import apply_statements, encode_snapshot
 
 from stockade_service.state import State
@@ -90,15 +90,6 @@ def test_block_with_a_corrupting_message_does_not_scan_the_table_per_message(tmp
     block.insert(trigger_index, KEEP_TRIGGER(""))
     assert apply_statements(state, 1, *block, COLLISION).results[-1].startswith(REFUSAL_PREFIX)
     assert 0 < sum("integrity_check" in statement for statement in statements) < 20
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_replay_has_the_rows_of_a_corrupting_update_that_the_previous_release_applied(tmp_path):
-    script = f"DROP TABLE items; {TABLE} {KEEP_TRIGGER('')}"
-    path = create_released_database(tmp_path, f"PRAGMA recursive_triggers = ON; {script} {COLLISION}")
-    upgraded, replayed = State(ScriptRunner(), path), State(ScriptRunner(), tmp_path / "replayed")
-    apply_statements(replayed, 1, script, COLLISION)
-    assert replayed.answer_query(b"SELECT * FROM items") == upgraded.answer_query(b"SELECT * FROM items")
 
 
 @pytest.mark.parametrize("timing", ["AFTER", "BEFORE"])

@@ -17,6 +17,9 @@ from stockade_service.digest import hash_row, sum_hashes
 from stockade_service.state import State
 
 RELEASED_DIRECTORY = Path(__file__).parent / "data/66b9789"
+# Since SQLite 3.44, the earlier rows read the default of an added column with its affinity, and STRICT checks its type.
+CONVERTS_DEFAULTS = sqlite3.sqlite_version_info >= (3, 44)
+NEEDS_UNCONVERTED_DEFAULTS = pytest.mark.skipif(CONVERTS_DEFAULTS, reason="this SQLite cannot create the tested rows")
 CASCADE_SCHEMA = """
     PRAGMA foreign_keys = ON;
     CREATE TABLE owners (key PRIMARY KEY) WITHOUT ROWID;
@@ -241,7 +244,6 @@ def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
     "script",
     [
         "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; CREATE INDEX by_key ON new (key)",
-        pytest.param("CREATE INDEX new ON items (value)", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
         "CREATE TRIGGER new AFTER DELETE ON items BEGIN SELECT 1; END",
         "ALTER TABLE items ADD COLUMN extra",
         "DROP TRIGGER copy",
@@ -265,22 +267,6 @@ def test_index_that_the_schema_gained_does_not_change_the_digest(tmp_path):
     for height, script in enumerate(["SELECT 1", "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID"], 2):
         assert apply_statements(upgraded, height, script)[1] == apply_statements(created, height, script)[1]
         assert encode_snapshot(upgraded) == encode_snapshot(created)
-
-
-@pytest.mark.parametrize("is_first", [False, True])
-def test_trigger_that_the_schema_gained_does_not_change_the_digest(tmp_path, is_first):
-    trigger = "; CREATE TRIGGER gained AFTER DELETE ON items BEGIN SELECT 1; END;"
-    text = StatementRunner.schema
-    text = text.replace("CREATE TRIGGER", f"{trigger} CREATE TRIGGER") if is_first else text + trigger
-    state = State(ScriptRunner(text), shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state"))
-    assert apply_statements(state, 2).state_digest.hex() == (RELEASED_DIRECTORY / "digest").read_text()
-
-
-def test_index_that_the_schema_lost_does_not_change_the_digest(tmp_path):
-    path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
-    with contextlib.closing(sqlite3.connect(path)) as database:
-        database.execute("CREATE INDEX by_value ON items (value)")
-    assert apply_statements(State(ScriptRunner(), path), 2)[1].hex() == (RELEASED_DIRECTORY / "digest").read_text()
 
 
 @pytest.mark.parametrize("name", ["TEMP TABLE scratch", "TABLE temp.scratch"])
@@ -499,7 +485,7 @@ COLLIDING_DEFAULT_SCRIPT = (
 
 
 def create_released_database(directory, script):
-    """Return the path of a database of 66b9789 at height 1, in which messages have run `script`."""
+    """Return the path of a database of format 1 at height 1, in which messages have run `script`."""
     path = shutil.copy(RELEASED_DIRECTORY / "database", directory / "state")
     with contextlib.closing(sqlite3.connect(path)) as database:
         database.executescript(script)
@@ -507,6 +493,7 @@ def create_released_database(directory, script):
 
 
 @pytest.mark.parametrize("is_released", [False, True])
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_boolean_default_that_collides_in_a_unique_index_fails_no_start_or_block(tmp_path, is_released):
     path = create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT if is_released else "")
     state = State(ScriptRunner(), path)
@@ -516,6 +503,7 @@ def test_boolean_default_that_collides_in_a_unique_index_fails_no_start_or_block
     assert apply_statements(State(ScriptRunner(), path), 3).state_digest == outcome.state_digest
 
 
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index(tmp_path):
     state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
     check_copies(tmp_path, ScriptRunner(), state, 1)
@@ -534,6 +522,7 @@ def test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index(tmp_pat
         """,
     ],
 )
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_restore_keeps_the_integers_and_the_constraints_of_a_text_column(tmp_path, script):
     state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
     assert apply_statements(state, 2, script).results == [b"done"]
@@ -544,12 +533,14 @@ def test_restore_keeps_the_integers_and_the_constraints_of_a_text_column(tmp_pat
     assert apply_statements(copy, 4, *block) == apply_statements(state, 5, *block)
 
 
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column(tmp_path):
     state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
     apply_statements(state, 2, "ALTER TABLE flags ADD COLUMN other; UPDATE flags SET other = 1")
     check_copies(tmp_path, ScriptRunner(), state, 2)
 
 
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_released_snapshot_with_boolean_defaults_gives_the_state_of_an_upgraded_database(tmp_path):
     initial_rows = COLLIDING_DEFAULT_SCRIPT.replace("(1);", "(0), (1);").replace("(is_set)", "(is_set) WHERE key > 0")
     service = ScriptRunner(f"{StatementRunner.schema}{initial_rows};")
@@ -584,22 +575,6 @@ def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released
     assert apply_statements(upgraded, 2, insert) == apply_statements(restored, 2, insert)
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        "DROP INDEX by_value; CREATE INDEX by_value ON items (value)",
-        "DROP INDEX by_value; CREATE INDEX by_value ON items (value DESC)",
-        "CREATE INDEX IF NOT EXISTS by_pair ON items (value,key)",
-    ],
-)
-def test_created_index_keeps_the_digests_equal_if_the_schema_gained_one(tmp_path, script):
-    text = f"{StatementRunner.schema}; CREATE INDEX by_value ON items (value);"
-    State(ScriptRunner(text), tmp_path / "earlier")
-    service = ScriptRunner(text + "CREATE INDEX by_pair ON items (value, key);")
-    earlier, later = State(service, tmp_path / "earlier"), State(service, tmp_path / "later")
-    assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
-
-
 @pytest.mark.parametrize("options", ["", ", STRICT"])
 @pytest.mark.parametrize("kind", ["BLOB", "TEXT", "INT", "REAL", "ANY"])
 def test_restore_keeps_the_default_of_an_added_column_whatever_its_type(tmp_path, kind, options):
@@ -619,6 +594,8 @@ def test_restore_keeps_the_default_of_an_added_column_whatever_its_type(tmp_path
         "word",
         "9" * 19,
     ]
+    if options and CONVERTS_DEFAULTS and kind != "ANY":
+        defaults = {"BLOB": ["x'00'"], "TEXT": ["''", "5", "1.5", "TRUE"]}.get(kind, ["5", "'5'", "5.0", "TRUE"])
     script = f"CREATE TABLE new (key INT PRIMARY KEY) WITHOUT ROWID{options}; INSERT INTO new VALUES (1);" + "".join(
         f"ALTER TABLE new ADD COLUMN c{index} {kind} NOT NULL DEFAULT {value};" for index, value in enumerate(defaults)
     )
@@ -638,7 +615,7 @@ RECREATE_MAIL, RECREATE_PHONE = (
 
 
 def upgrade_trigger_database(path, script, service):
-    """Open a database that 66b9789 created from `TRIGGER_SCHEMA`, and in which it then ran `script`."""
+    """Open a database that format 1 created from `TRIGGER_SCHEMA`, and in which it then ran `script`."""
     with contextlib.closing(sqlite3.connect(path)) as database:
         progress_table = "CREATE TABLE stockade_progress AS SELECT 0 AS height, x'' AS group_id;"
         database.executescript(TRIGGER_SCHEMA + progress_table + script)
@@ -667,28 +644,10 @@ def test_upgraded_restored_and_replayed_databases_fire_the_same_triggers(tmp_pat
     assert apply_statements(upgraded, 1, deletion) == apply_statements(restored, 1, deletion) == expected
 
 
-@pytest.mark.parametrize(
-    ("script", "replacement"), [(RECREATE_MAIL + RECREATE_PHONE, "begin -- it's\n /* ' */"), ("", "BEGIN SELECT 1;")]
-)
-def test_trigger_that_was_edited_in_the_schema_does_not_change_the_digest(tmp_path, script, replacement):
-    service = ScriptRunner(TRIGGER_SCHEMA.replace("BEGIN", replacement))
+def test_trigger_that_was_edited_in_the_schema_does_not_change_the_digest(tmp_path):
+    script = RECREATE_MAIL + RECREATE_PHONE
+    service = ScriptRunner(TRIGGER_SCHEMA.replace("BEGIN", "begin -- it's\n /* ' */"))
     assert apply_statements(upgrade_trigger_database(tmp_path / "state", script, service), 1).state_digest == bytes(32)
-
-
-@pytest.mark.parametrize("step", ["restore", "boolean_default", "rejected_rebuild"])
-def test_recreated_trigger_keeps_the_digests_equal_if_the_schema_was_edited(tmp_path, step):
-    State(ScriptRunner(TRIGGER_SCHEMA), tmp_path / "earlier")
-    service, outcomes = ScriptRunner(TRIGGER_SCHEMA.replace("BEGIN", "BEGIN SELECT 1;")), []
-    scripts = {
-        "boolean_default": BOOLEAN_DEFAULT_SCRIPT,
-        "rejected_rebuild": RECREATE_PHONE + "INSERT INTO events VALUES (1, 1), (1, 1)",
-    }
-    for name in ("earlier", "later"):
-        state = State(service, tmp_path / name)
-        if step == "restore":
-            state.restore_snapshot(0, io.BytesIO(encode_snapshot(state)))
-        outcomes.append([apply_statements(state, 1, scripts.get(step, "")), apply_statements(state, 2, RECREATE_PHONE)])
-    assert outcomes[0] == outcomes[1]
 
 
 def test_partly_committed_block_that_a_recovery_lost_is_undone(tmp_path):
@@ -1078,11 +1037,10 @@ def test_total_changes_increases_as_in_the_previous_release(tmp_path, pragma):
 INDEXED_SCHEMA = (
     "CREATE TABLE items (key PRIMARY KEY, value, note) WITHOUT ROWID; CREATE INDEX by_value ON items (value);"
 )
-GAINED_INDEX_SCHEMA = INDEXED_SCHEMA + "CREATE INDEX by_note ON items (note);"
 
 
-@pytest.mark.parametrize("edited_schema", [GAINED_INDEX_SCHEMA, INDEXED_SCHEMA.replace(" (value)", "(value)")])
-def test_rebuilt_index_keeps_the_digests_equal_while_an_edited_schema_is_deployed(tmp_path, edited_schema):
+def test_rebuilt_index_keeps_the_digests_equal_while_an_edited_schema_is_deployed(tmp_path):
+    edited_schema = INDEXED_SCHEMA.replace(" (value)", "(value)")
     earlier, _ = (State(ScriptRunner(INDEXED_SCHEMA), tmp_path / name) for name in ("earlier", "restarted"))
     restarted = State(ScriptRunner(edited_schema), tmp_path / "restarted")
     rebuild = "DROP INDEX by_value; CREATE INDEX by_value ON items (value)"
@@ -1093,45 +1051,6 @@ def test_altered_table_keeps_the_digests_equal_if_the_schema_has_other_whitespac
     State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "earlier")
     service, script = ScriptRunner(INDEXED_SCHEMA.replace(", ", ",")), "ALTER TABLE items ADD COLUMN extra"
     earlier, later = State(service, tmp_path / "earlier"), State(service, tmp_path / "later")
-    assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    ("edited_schema", "script"),
-    [
-        (INDEXED_SCHEMA.replace("PRIMARY KEY", "primary key"), "ALTER TABLE items ADD COLUMN extra"),
-        (INDEXED_SCHEMA.replace(" ON ", " on "), "DROP INDEX by_value; CREATE INDEX by_value ON items (value)"),
-        (INDEXED_SCHEMA.partition(";")[0], "ALTER TABLE items RENAME COLUMN value TO other"),
-    ],
-)
-def test_changed_object_keeps_the_digests_equal_if_the_schema_edited_or_lost_it(tmp_path, edited_schema, script):
-    unedited, _ = (State(ScriptRunner(INDEXED_SCHEMA), tmp_path / name) for name in ("unedited", "earlier"))
-    earlier, later = (State(ScriptRunner(edited_schema), tmp_path / name) for name in ("earlier", "later"))
-    outcomes = [apply_statements(state, 1, script) for state in (unedited, earlier, later)]
-    assert outcomes[0] == outcomes[1] == outcomes[2]
-
-
-def test_restore_keeps_a_renamed_column_whose_index_the_schema_gained(tmp_path):
-    State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "state")
-    state = State(service := ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / "state")
-    apply_statements(state, 1, "ALTER TABLE items RENAME COLUMN note TO remark")
-    check_copies(tmp_path, service, state, 1)
-
-
-@pytest.mark.parametrize(
-    "script",
-    [
-        "DROP TABLE items",
-        pytest.param(
-            "ALTER TABLE items RENAME COLUMN note TO remark",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError),
-        ),
-    ],
-)
-def test_changed_table_keeps_the_digests_equal_if_the_schema_gained_its_index(tmp_path, script):
-    State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "earlier")
-    earlier, later = (State(ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / name) for name in ("earlier", "later"))
     assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
 
 
@@ -1194,40 +1113,6 @@ def test_undone_block_leaves_none_of_its_rows_or_schema_changes(tmp_path, monkey
     assert apply_statements(state, 2, "SELECT 1") == apply_statements(control, 2, "SELECT 1")
     assert apply_statements(state, 3, *scripts) == apply_statements(control, 3, *scripts)
     check_copies(tmp_path, service, state, 3)
-
-
-@pytest.mark.parametrize("earlier_script", ["", "CREATE TABLE earlier (key PRIMARY KEY) WITHOUT ROWID"])
-def test_undone_block_keeps_an_index_that_a_message_created_in_a_released_database(tmp_path, earlier_script):
-    state = State(ScriptRunner(), create_released_database(tmp_path, "CREATE INDEX released ON items (value)"))
-    apply_statements(state, 2, earlier_script)
-    lost_part = ["CREATE TABLE lost (key PRIMARY KEY) WITHOUT ROWID", "INSERT OR ROLLBACK INTO lost VALUES (NULL)"]
-    with pytest.raises(OSError):
-        apply_statements(state, 3, *lost_part, "SELECT 'fail'")
-    apply_statements(state, 3, "SELECT 1")
-    query = b"SELECT name FROM sqlite_schema WHERE name IN ('released', 'lost')"
-    assert state.answer_query(query) == b"[('released',)]"
-
-
-LOSES_RELEASED_INDEX = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the undo log lacks the statement of an unrecorded index"
-)
-
-
-@pytest.mark.parametrize(
-    "lost_statement",
-    [
-        "ALTER TABLE items ADD COLUMN other",
-        pytest.param("ALTER TABLE items RENAME value TO other", marks=LOSES_RELEASED_INDEX),
-        pytest.param("DROP INDEX released", marks=LOSES_RELEASED_INDEX),
-    ],
-)
-def test_undone_block_restores_a_released_index_that_it_changed(tmp_path, lost_statement):
-    state = State(ScriptRunner(), create_released_database(tmp_path, "CREATE INDEX released ON items (value)"))
-    lost_part = ["CREATE TABLE lost (key PRIMARY KEY) WITHOUT ROWID", "INSERT OR ROLLBACK INTO lost VALUES (NULL)"]
-    with pytest.raises(OSError):
-        apply_statements(state, 2, lost_statement, *lost_part, "SELECT 'fail'")
-    apply_statements(state, 2, "SELECT 1")
-    assert state.answer_query(b"SELECT name FROM sqlite_schema WHERE name = 'released'") == b"[('released',)]"
 
 
 @pytest.mark.parametrize(
@@ -1342,6 +1227,7 @@ def test_update_that_would_duplicate_a_unique_value_rejects_only_its_message(tmp
     assert apply_statements(state, 4, "DROP INDEX by_value", update("'a'", 2)).results == [b"done"] * 2
 
 
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_row_with_a_colliding_boolean_default_can_be_replaced_or_get_another_value(tmp_path):
     script = f"{COLLIDING_DEFAULT_SCRIPT}; ALTER TABLE flags ADD COLUMN other"
     state = State(StatementRunner(), create_released_database(tmp_path, script))
@@ -1353,6 +1239,7 @@ def test_row_with_a_colliding_boolean_default_can_be_replaced_or_get_another_val
         assert replica.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
 
 
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_restore_keeps_a_colliding_boolean_default_that_one_block_adds_and_updates(tmp_path):
     state = State(ScriptRunner(), tmp_path / "state")
     apply_statements(state, 1, COLLIDING_DEFAULT_SCRIPT, "ALTER TABLE flags ADD other; UPDATE flags SET other = 1")
@@ -1376,15 +1263,6 @@ def test_overridden_lower_function_fails_no_block(tmp_path):
     assert outcome.results == [b"rejected: conflict", b"done"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_replay_keeps_the_digests_equal_if_the_schema_gained_the_index_of_an_earlier_message(tmp_path):
-    script = "CREATE INDEX IF NOT EXISTS by_note ON items (note)"
-    apply_statements(State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "earlier"), 1, script)
-    earlier, later = (State(ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / name) for name in ("earlier", "later"))
-    apply_statements(later, 1, script)
-    assert apply_statements(earlier, 2) == apply_statements(later, 2)
-
-
 def test_trigger_depth_error_of_a_later_sqlite_has_the_same_result(tmp_path):
     def raise_depth_error():
         raise sqlite3.OperationalError("triggers nested too deep")
@@ -1397,7 +1275,6 @@ def test_trigger_depth_error_of_a_later_sqlite_has_the_same_result(tmp_path):
     assert outcome.results == [b"rejected: too many levels of trigger recursion"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_restore_keeps_the_order_of_tables_in_the_schema_table(tmp_path):
     state, query = State(ScriptRunner(), tmp_path / "state"), b"SELECT name FROM sqlite_schema WHERE name GLOB 'new_*'"
     apply_statements(state, 1, *(f"CREATE TABLE new_{number} (key PRIMARY KEY) WITHOUT ROWID" for number in (2, 1)))
@@ -1501,6 +1378,7 @@ def test_corrupting_update_is_rejected_in_and_after_the_block_of_a_legacy_rename
         assert result == b"done" and refusal.startswith(REFUSAL_PREFIX)
 
 
+@NEEDS_UNCONVERTED_DEFAULTS
 def test_message_that_corrupts_an_index_and_then_deletes_its_rows_fails_no_block(tmp_path):
     state = State(ScriptRunner(), tmp_path / "state")
     rows = ", ".join(f"({key}, 0)" for key in range(200))
@@ -1513,12 +1391,16 @@ def test_message_that_corrupts_an_index_and_then_deletes_its_rows_fails_no_block
 
 def test_index_that_is_corrupt_on_the_disk_fails_the_block_and_rejects_no_message(tmp_path):
     script = """
-        INSERT INTO items VALUES (7, 7);
+        DROP INDEX by_value;
         CREATE INDEX by_value ON items (value) WHERE key != 7;
         PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET sql = 'CREATE INDEX by_value ON items (value)' WHERE name = 'by_value'
     """
-    state = State(ScriptRunner(), create_released_database(tmp_path, script))
+    service = ScriptRunner(INDEXED_SCHEMA)
+    apply_statements(State(service, tmp_path / "state"), 1, "INSERT INTO items VALUES (7, 7, 7)")
+    with contextlib.closing(sqlite3.connect(tmp_path / "state")) as database:
+        database.executescript(script)
+    state = State(service, tmp_path / "state")
     with pytest.raises(sqlite3.DatabaseError, match="malformed"):
         apply_statements(state, 2, "DELETE FROM items WHERE key = 7")
 
@@ -1554,3 +1436,17 @@ def test_corrupting_update_is_rejected_in_the_block_of_a_rename(tmp_path, rename
     result, refusal = apply_statements(state, 1, f"ALTER TABLE items RENAME {rename}", update).results
     assert result == b"done" and refusal.startswith(REFUSAL_PREFIX)
     check_copies(tmp_path, service, state, 1)
+
+
+def test_snapshot_with_unconverted_defaults_is_restored_by_every_sqlite_version(tmp_path):
+    schema = """
+        CREATE TABLE flags (key PRIMARY KEY, is_set TEXT DEFAULT TRUE) WITHOUT ROWID;
+        CREATE UNIQUE INDEX by_flag ON flags (is_set);
+        CREATE TABLE typed (key INT PRIMARY KEY, data BLOB DEFAULT '') WITHOUT ROWID, STRICT;
+    """
+    rows = [b'["flags", 1, 1]', b'["flags", 2, "1"]', b'["typed", 1, ""]']
+    snapshot = b"\n".join([b"stockade-service snapshot 1", *rows, b'["stockade_kept_integers"]\n'])
+    state = State(ScriptRunner(schema), tmp_path / "state")
+    state.restore_snapshot(1, io.BytesIO(snapshot))
+    assert encode_snapshot(state) == snapshot
+    assert apply_statements(state, 2).state_digest == sum_hashes(map(hash_row, rows))

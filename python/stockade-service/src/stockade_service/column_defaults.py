@@ -17,7 +17,7 @@ from .tokens import find_column_type
 # `sqlite3` has no name for this extended result code.
 SQLITE_CONSTRAINT_DATATYPE = 3091
 TEXT_TYPE_PATTERN = re.compile("CHAR|CLOB|TEXT", re.IGNORECASE)
-# A row without values, which ends a snapshot with remaining integers. Those of an earlier release are converted.
+# A row without values, which ends a snapshot with remaining integers. Without it they are converted.
 KEPT_INTEGERS_ROW = b'["stockade_kept_integers"]\n'
 
 

@@ -18,7 +18,10 @@ PROGRESS_TABLE = "stockade_progress"
 SCHEMA_TABLE = "stockade_schema"
 PARTIAL_BLOCK_TABLE = "stockade_partial_block"
 UNDO_TABLE = "stockade_undo"
-SENTINEL_VIEW = "stockade_sentinel"
+METADATA_TABLE = "stockade_metadata"
+OUTCOME_TABLE = "stockade_outcomes"
+# The stored tables that snapshots and the digest omit.
+LOCAL_TABLES = (PROGRESS_TABLE, PARTIAL_BLOCK_TABLE, UNDO_TABLE, METADATA_TABLE, OUTCOME_TABLE)
 DIGEST_TABLE = "stockade_digest"
 WRITTEN_KEYS_TABLE = "stockade_written_keys"
 QUERY_SAVEPOINT = "stockade_query"
@@ -32,16 +35,7 @@ TRIGGER_DEPTH_ERROR = "too many levels of trigger recursion"
 # The text of the same error in SQLite 3.54.
 NEWER_TRIGGER_DEPTH_ERROR = "triggers nested too deep"
 
-RESERVED_NAMES = {
-    PROGRESS_TABLE,
-    SCHEMA_TABLE,
-    PARTIAL_BLOCK_TABLE,
-    UNDO_TABLE,
-    SENTINEL_VIEW,
-    DIGEST_TABLE,
-    WRITTEN_KEYS_TABLE,
-    MESSAGE_SAVEPOINT,
-}
+RESERVED_NAMES = {*LOCAL_TABLES, SCHEMA_TABLE, DIGEST_TABLE, WRITTEN_KEYS_TABLE, MESSAGE_SAVEPOINT}
 READ_ACTIONS = {
     sqlite3.SQLITE_FUNCTION,
     sqlite3.SQLITE_PRAGMA,

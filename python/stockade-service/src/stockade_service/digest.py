@@ -5,7 +5,7 @@ their committed rows are subtracted and their current rows added. A trigger's OL
 So a block costs time only for the rows that it writes and the tables that it creates or alters. The sums and the
 triggers roll back with the rows. The key of an unchanged row has no effect.
 
-A service can read `total_changes`, which counts the writes of triggers. Like those of release 66b9789, these write once
+A service can read `total_changes`, which counts the writes of triggers. As in database format 1, these write once
 per inserted or deleted row and twice per updated row. BEFORE triggers also run for ignored rows, so they log in memory.
 """
 
@@ -102,7 +102,7 @@ def install_digest(database: Connection) -> None:
 
 
 def reset_last_row_id(database: Connection) -> None:
-    """Set `last_insert_rowid()` to 1, its value in release 66b9789. The inserted row names no table."""
+    """Set `last_insert_rowid()` to 1, its value in database format 1. The inserted row names no table."""
     database.run_statement(f"INSERT INTO {WRITTEN_KEYS_TABLE} (rowid) VALUES (1)")
 
 

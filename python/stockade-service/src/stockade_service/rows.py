@@ -3,7 +3,7 @@
 import json
 from collections.abc import Iterator
 
-from .connection import PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, UNDO_TABLE, Connection, quote_name
+from .connection import LOCAL_TABLES, SCHEMA_TABLE, Connection, quote_name
 
 Value = int | float | str | bytes | None
 
@@ -13,7 +13,7 @@ def read_columns(database: Connection) -> dict[str, list[str]]:
     query = "SELECT name, wr FROM pragma_table_list WHERE schema = 'main' AND type != 'view' ORDER BY name != ?, name"
     columns = {}
     for table, is_without_rowid in database.run_statement(query, SCHEMA_TABLE).fetchall():
-        if table in (PROGRESS_TABLE, PARTIAL_BLOCK_TABLE, UNDO_TABLE) or table.startswith("sqlite_"):
+        if table in LOCAL_TABLES or table.startswith("sqlite_"):
             continue
         if not is_without_rowid:
             raise ValueError(f"table {table!r} must be WITHOUT ROWID, because snapshots do not keep row ids")

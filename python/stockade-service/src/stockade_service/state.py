@@ -16,6 +16,7 @@ import sqlite3
 import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -23,6 +24,7 @@ from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import (
     MESSAGE_SAVEPOINT,
+    OUTCOME_TABLE,
     PARTIAL_BLOCK_TABLE,
     PROGRESS_TABLE,
     SCHEMA_TABLE,
@@ -30,7 +32,16 @@ from .connection import (
     UNDO_TABLE,
     Connection,
 )
-from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, reset_last_row_id, update_digest
+from .database_format import bind_sqlite_version, prepare_database, write_metadata
+from .digest import (
+    RowLogger,
+    drop_digest_triggers,
+    get_digest,
+    install_digest,
+    refresh_digest,
+    reset_last_row_id,
+    update_digest,
+)
 from .guards import (
     GUARD_ERROR_PREFIX,
     CorruptIndexError,
@@ -39,7 +50,10 @@ from .guards import (
     list_corruptible_tables,
     list_unguarded_tables,
 )
+from .outcomes import BlockOutcome, count_outcomes, find_outcome, store_outcome
+from .pragmas import configure_connection, read_pragmas
 from .rows import decode_row, encode_row, encode_table, read_columns
+from .schema_checks import check_schema
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
 SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
@@ -50,16 +64,22 @@ MAX_SPILL_THRESHOLD_PAGES = (1 << 31) - 1
 CANCELLATION_INTERVAL_INSTRUCTIONS = 100_000
 
 
-class BlockOutcome(NamedTuple):
-    results: list[bytes]
-    state_digest: bytes
-    reported_replicas: set[int]
-
-
 class MessageOutcome(NamedTuple):
     position: int
     result: bytes
     is_reported: bool
+
+
+@dataclass
+class Block:
+    height: int
+    messages: Sequence[Message]
+    message_hashes: list[bytes]
+    # Those of the committed parts.
+    outcomes: list[MessageOutcome] = field(default_factory=list)
+
+    def compute_hash(self) -> bytes:
+        return hashlib.sha256(b"".join(self.message_hashes)).digest()
 
 
 def hash_message(message: Message) -> bytes:
@@ -83,27 +103,15 @@ def check_complete_block(database: Connection) -> None:
 
 class State:
     def __init__(self, service: Service, path: Path) -> None:
-        self._service, self._path, self._pragmas = service, path, schema.read_pragmas(service)
+        self._service, self._path, self._pragmas = service, path, read_pragmas(service)
         self._lock = threading.RLock()
-        # The objects at a committed `PRAGMA schema_version`.
-        self._listed_objects: tuple[object, schema.SchemaRows] = None, {}
-        self._database = database = self._open_connection(is_read_only=False, stores_pragmas=True)
-        self._committed = self._open_connection(is_read_only=True)
-        # A restore turns the pragma off while it creates the digest's triggers.
-        self._has_foreign_keys = bool(database.read_pragma("foreign_keys"))
-        install_digest(database)
-        database.create_sequence_table()
-        with database:
-            database.run_statement("BEGIN IMMEDIATE")
-            self._create_tables()
-            columns = "position INTEGER PRIMARY KEY, result, is_reported, message_hash"
-            database.run_statement(f"CREATE TABLE IF NOT EXISTS {PARTIAL_BLOCK_TABLE} ({columns})")
-            database.run_statement(f"CREATE TABLE IF NOT EXISTS {UNDO_TABLE} (encoded_row, sign)")
-            schema.check_schema(database, self._pragmas)
-            schema.recreate_sentinel(database)
-            refresh_digest(database, self._has_foreign_keys)
-            update_digest(database, self._committed)
-            self._data_version = database.read_pragma("data_version")
+        with contextlib.ExitStack() as connections:
+            self._database = connections.enter_context(contextlib.closing(self._open_connection(is_read_only=False)))
+            self._committed = connections.enter_context(contextlib.closing(self._open_connection(is_read_only=True)))
+            # A restore turns the pragma off while it creates the digest's triggers.
+            self._has_foreign_keys = bool(self._database.read_pragma("foreign_keys"))
+            self._open_database()
+            connections.pop_all()
         # Only some replicas run a query, so even one that writes must not use the connection of the messages.
         self._query_writer = self._open_connection(is_read_only=False)
         # A cache spill can restart the WAL, which changes `data_version` like the write of another process.
@@ -112,46 +120,30 @@ class State:
         for _ in range(MAX_QUERY_COUNT):
             self._readers.put(self._open_connection(is_read_only=True))
 
-    def _open_connection(self, is_read_only: bool, stores_pragmas: bool = False) -> Connection:
+    def _open_connection(self, is_read_only: bool) -> Connection:
         database = Connection(self._path, is_read_only)
-        names = self._pragmas if stores_pragmas else self._pragmas.keys() - schema.STORED_PRAGMAS
-        schema.apply_pragmas(database, {name: value for name, value in self._pragmas.items() if name in names})
+        configure_connection(database, self._pragmas)
         if database.read_pragma("journal_mode") != "wal":
             raise ValueError(f"database_path {self._path} must be a file, because snapshots read it beside the writer")
         return database
 
-    def _create_tables(self) -> None:
+    def _open_database(self) -> None:
+        """It is one transaction, so a refused database is unchanged."""
         database = self._database
-        tables = {name for (name,) in database.run_statement("SELECT name FROM main.sqlite_schema")}
-        if SCHEMA_TABLE in tables:
-            return
-        if is_new := PROGRESS_TABLE not in tables:
-            schema.initialize_database(database, self._service)
-            database.run_statement(f"CREATE TABLE {PROGRESS_TABLE} AS SELECT 0 AS height, x'' AS group_id")
-        elif database.read_pragma("foreign_keys"):
-            raise ValueError(
-                f"{self._path} was written by a version that ignored PRAGMA foreign_keys. Remove the pragma from "
-                "`schema` on every replica, because it would change the results of the stored messages"
-            )
-        database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (id PRIMARY KEY, type, name, sql) WITHOUT ROWID")
-        if is_new:
-            schema.normalize_schema(database, schema.list_objects(database))
-        else:
-            with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
-                changed_keys = schema.list_released_changes(database, initial)
-                schema.record_changes(
-                    database, schema.list_objects(initial), schema.list_objects(database), changed_keys
-                )
-        store_boolean_defaults(database, read_columns(database))
-
-    @functools.cached_property
-    def _initial_objects(self) -> schema.Objects:
-        with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
-            return schema.list_objects(initial)
+        install_digest(database)
+        database.create_sequence_table()
+        with database:
+            database.run_statement("BEGIN IMMEDIATE")
+            self._initial_objects = prepare_database(database, self._path, self._service, self._pragmas)
+            check_schema(database, self._pragmas)
+            refresh_digest(database, self._has_foreign_keys)
+            update_digest(database, self._committed)
+            bind_sqlite_version(database, self._path, get_digest(database))
+            self._data_version = database.read_pragma("data_version")
 
     @contextlib.contextmanager
-    def _open_transaction(self, is_undoable: bool = False) -> Iterator[Connection]:
-        """The caller holds the lock."""
+    def _open_transaction(self) -> Iterator[Connection]:
+        """The caller holds the lock, and ends a transaction that SQLite has not rolled back with `_update_digest`."""
         database = self._database
         with database:
             database.run_statement("BEGIN IMMEDIATE")
@@ -161,10 +153,14 @@ class State:
                 drop_digest_triggers(database)
                 refresh_digest(database, self._has_foreign_keys)
             yield database
-            if is_committed := database.in_transaction:
-                update_digest(database, self._committed, self._log_row if is_undoable else None)
+            is_committed = database.in_transaction
         if is_committed:
             self._data_version = data_version
+
+    def _update_digest(self, log_row: RowLogger | None = None) -> bytes:
+        update_digest(self._database, self._committed, log_row)
+        write_metadata(self._database, "state_digest", state_digest := get_digest(self._database))
+        return state_digest
 
     def _log_row(self, encoded_row: bytes, sign: int) -> None:
         self._database.run_statement(f"INSERT INTO {UNDO_TABLE} VALUES (?, ?)", encoded_row, sign)
@@ -192,72 +188,71 @@ class State:
                 database.rollback()
             snapshot.write(KEPT_INTEGERS_ROW)
             snapshot.seek(0)
-            self.restore_snapshot(height - 1, snapshot, schema.list_local_objects(database, self._initial_objects))
+            self.restore_snapshot(height - 1, snapshot)
 
     def bind_group(self, group_id: bytes) -> tuple[int, bytes]:
         """Store `group_id` unless the state has a group, and return the applied height and the state's group."""
         with self._lock, self._open_transaction() as database:
             database.run_statement(f"UPDATE {PROGRESS_TABLE} SET group_id = ? WHERE group_id = x''", group_id)
             height, stored_id = database.run_statement(f"SELECT height, group_id FROM {PROGRESS_TABLE}").fetchone()
+            self._update_digest()
             return height, stored_id
 
-    def apply_block(self, height: int, messages: Sequence[Message]) -> BlockOutcome:
-        rejections: dict[int, RejectionError] = {}
+    def count_repeatable_blocks(self) -> int:
+        """Return for how many of the newest blocks `apply_block` returns the stored outcome."""
         with self._lock:
+            return count_outcomes(self._database)
+
+    def apply_block(self, height: int, messages: Sequence[Message]) -> BlockOutcome:
+        block = Block(height, messages, list(map(hash_message, messages)))
+        with self._lock:
+            if outcome := find_outcome(self._database, height, block.compute_hash()):
+                return outcome
             rows = self._database.run_statement(f"SELECT * FROM {PARTIAL_BLOCK_TABLE} ORDER BY position").fetchall()
-            if [row[-1] for row in rows] != list(map(hash_message, messages[: len(rows)])):
+            if [row[-1] for row in rows] != block.message_hashes[: len(rows)]:
                 self._undo_partial_block(height)
                 rows = []
-            outcomes = [MessageOutcome._make(row[:-1]) for row in rows]
-            end_position = len(messages)
+            block.outcomes += (MessageOutcome._make(row[:-1]) for row in rows)
+            end_position, rejections = len(messages), dict[int, RejectionError]()
             while True:
-                positions, earlier_rejections = range(len(outcomes), end_position), set(rejections)
+                earlier_rejections = dict(rejections)
                 try:
-                    part = self._apply_part(height, messages, positions, rejections, checks_each_message=False)
+                    part = self._apply_part(block, end_position, rejections, checks_each_message=False)
                 except sqlite3.DatabaseError as error:
                     if not is_corrupt_index_error(error):
                         raise
-                    rejections = {position: rejections[position] for position in earlier_rejections}
-                    part = self._apply_part(height, messages, positions, rejections, checks_each_message=True)
+                    rejections = earlier_rejections
+                    part = self._apply_part(block, end_position, rejections, checks_each_message=True)
+                if isinstance(part, BlockOutcome):
+                    return part
                 if isinstance(part, int):
                     end_position = part + 1
-                    continue
-                outcomes += part
-                if end_position == len(messages):
-                    break
-                end_position, rejections = len(messages), {}
-            reported_replicas = {messages[item.position].entry_replica for item in outcomes if item.is_reported}
-            return BlockOutcome([item.result for item in outcomes], get_digest(self._database), reported_replicas)
+                else:
+                    block.outcomes += part
+                    end_position, rejections = len(messages), {}
 
     def _apply_part(
-        self,
-        height: int,
-        messages: Sequence[Message],
-        positions: range,
-        rejections: dict[int, RejectionError],
-        checks_each_message: bool,
-    ) -> list[MessageOutcome] | int:
-        """Commit the messages at `positions`, or return the position of one that rolled the others back.
+        self, block: Block, end_position: int, rejections: dict[int, RejectionError], checks_each_message: bool
+    ) -> BlockOutcome | list[MessageOutcome] | int:
+        """Commit the messages before `end_position` that have no outcome, and return the block's outcome or theirs.
 
-        Skips the messages in `rejections`, and adds to it.
+        If a message rolls the others back, it returns that position. It skips those in `rejections`, and adds to it.
         """
-        is_last = positions.stop == len(messages)
-        with self._open_transaction(is_undoable=not is_last) as database:
+        is_last = end_position == len(block.messages)
+        with self._open_transaction() as database:
             # A call from a replica that has since restarted may still be running.
-            statement = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?"
+            statement, height = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?", block.height
             if not database.run_statement(statement, height if is_last else height - 1, height - 1).rowcount:
                 raise ValueError(f"height {height} does not follow the applied height")
-            schema_version, trigger_version = versions = read_schema_versions(database)
+            versions = read_schema_versions(database)
             apply_checked_message = functools.partial(self._apply_checked_message, versions)
             apply_message = apply_checked_message if checks_each_message else self._apply_message
-            if schema_version != self._listed_objects[0]:
-                self._listed_objects = schema_version, schema.read_schema_rows(database)
             reset_last_row_id(database)
             database.unguarded_tables.clear()
             database.redefined_names.clear()
             outcomes = []
-            for position in positions:
-                result = rejections.get(position) or apply_message(messages[position])
+            for position in range(len(block.outcomes), end_position):
+                result = rejections.get(position) or apply_message(block.messages[position])
                 is_reported = isinstance(result, InadmissibleError)
                 if isinstance(result, RejectionError):
                     rejections[position] = result
@@ -265,23 +260,34 @@ class State:
                 if not database.in_transaction:
                     return position
                 outcomes.append(MessageOutcome(position, result, is_reported))
-            if database.read_pragma("schema_version") != schema_version:
-                schema.check_schema(database, self._pragmas)
-                schema.record_block_changes(database, self._initial_objects, self._listed_objects[1])
-                store_boolean_defaults(database, refresh_digest(database, self._has_foreign_keys))
-                schema.recreate_sentinel(database)
-            elif database.read_pragma("temp.schema_version") != trigger_version:
-                refresh_digest(database, self._has_foreign_keys)
+            self._record_schema_changes(*versions)
             unchecked_tables = () if checks_each_message else list_unguarded_tables(database, self._committed)
             if (table := find_corrupted_table(database, self._committed, unchecked_tables)) is not None:
                 raise CorruptIndexError(f"block {height} corrupts an index of table {table!r}")
-            if not is_last:
-                for outcome in outcomes:
-                    row = *outcome, hash_message(messages[outcome.position])
-                    database.run_statement(f"INSERT INTO {PARTIAL_BLOCK_TABLE} VALUES (?, ?, ?, ?)", *row)
-            elif positions.start > 0:
-                clear_partial_block(database)
+            if is_last:
+                return self._finish_block(block, block.outcomes + outcomes)
+            for outcome in outcomes:
+                row = *outcome, block.message_hashes[outcome.position]
+                database.run_statement(f"INSERT INTO {PARTIAL_BLOCK_TABLE} VALUES (?, ?, ?, ?)", *row)
+            self._update_digest(self._log_row)
             return outcomes
+
+    def _record_schema_changes(self, schema_version: object, temporary_schema_version: object) -> None:
+        database = self._database
+        if database.read_pragma("schema_version") != schema_version:
+            check_schema(database, self._pragmas)
+            schema.record_block_changes(database, self._initial_objects)
+            store_boolean_defaults(database, refresh_digest(database, self._has_foreign_keys))
+        elif database.read_pragma("temp.schema_version") != temporary_schema_version:
+            refresh_digest(database, self._has_foreign_keys)
+
+    def _finish_block(self, block: Block, outcomes: list[MessageOutcome]) -> BlockOutcome:
+        if block.outcomes:
+            clear_partial_block(self._database)
+        reported_replicas = {block.messages[item.position].entry_replica for item in outcomes if item.is_reported}
+        outcome = BlockOutcome([item.result for item in outcomes], self._update_digest(), reported_replicas)
+        store_outcome(self._database, block.height, block.compute_hash(), outcome)
+        return outcome
 
     def _apply_checked_message(self, versions: tuple[object, object], message: Message) -> bytes | RejectionError:
         """Roll the transaction back if `message` corrupts an index, since SQLite may then refuse every write in it."""
@@ -374,8 +380,7 @@ class State:
             if has_kept_integers(database, columns):
                 yield KEPT_INTEGERS_ROW
 
-    def restore_snapshot(self, height: int, snapshot: IO[bytes], initial_objects: schema.Objects | None = None) -> None:
-        """`initial_objects` overrides the objects to which the snapshot's schema changes apply."""
+    def restore_snapshot(self, height: int, snapshot: IO[bytes]) -> None:
         if (header := snapshot.readline(len(SNAPSHOT_HEADER))) != SNAPSHOT_HEADER:
             raise ValueError(f"the snapshot starts with {header!r} instead of {SNAPSHOT_HEADER!r}")
         with self._lock:
@@ -383,13 +388,15 @@ class State:
             self._database.run_statement("PRAGMA foreign_keys = OFF")
             try:
                 with self._open_transaction() as database:
-                    self._restore_rows(snapshot, initial_objects)
+                    self._restore_rows(snapshot)
                     clear_partial_block(database)
+                    database.run_statement(f"DELETE FROM {OUTCOME_TABLE}")
                     database.run_statement(f"UPDATE {PROGRESS_TABLE} SET height = ?", height)
+                    self._update_digest()
             finally:
                 self._database.run_statement(f"PRAGMA foreign_keys = {int(self._has_foreign_keys)}")
 
-    def _restore_rows(self, snapshot: IO[bytes], initial_objects: schema.Objects | None) -> None:
+    def _restore_rows(self, snapshot: IO[bytes]) -> None:
         database, rows = self._database, map(decode_row, snapshot)
         leading_rows = []
         for table, values in rows:
@@ -398,9 +405,7 @@ class State:
                 break
         record = sorted(row for table, row in leading_rows if table == SCHEMA_TABLE)
         changes = {(str(kind), str(name)): str(statement) for _, kind, name, statement in record}
-        is_changed = database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone()
-        initial_objects = (initial_objects or self._initial_objects) if is_changed else schema.list_objects(database)
-        objects = [(kind, sql) for (kind, _), sql in schema.apply_changes(initial_objects, changes).items()]
+        objects = [(kind, sql) for (kind, _), sql in schema.apply_changes(self._initial_objects, changes).items()]
         drop_digest_triggers(database)
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
         # The snapshot already has the rows that the service's own triggers wrote.
@@ -409,5 +414,5 @@ class State:
         for kind, statement in objects:
             if kind == "trigger":
                 database.run_statement(statement)
-        schema.recreate_sentinel(database)
+        schema.normalize_schema(database, self._initial_objects)
         refresh_digest(database, self._has_foreign_keys)

@@ -1,0 +1,45 @@
+"""The pragmas of a service's `schema`, and those that the library needs."""
+
+import contextlib
+import sqlite3
+
+from .connection import READ_PRAGMAS, Connection, quote_name
+from .service import Service
+
+# They write to the database file, unlike the settings of a connection.
+STORED_PRAGMAS = {"application_id", "auto_vacuum", "default_cache_size", "user_version"}
+
+
+def read_pragmas(service: Service) -> dict[str, str]:
+    """Return the values that `service.schema` assigns. They belong to a connection, so each one needs them."""
+    pragmas = {}
+
+    def record_pragma(action: int, name: str | None, value: str | None, *_: str | None) -> int:
+        if action == sqlite3.SQLITE_PRAGMA and name and value is not None and name.lower() not in READ_PRAGMAS:
+            pragmas[name.lower()] = value
+            return sqlite3.SQLITE_IGNORE
+        return sqlite3.SQLITE_OK
+
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        database.set_authorizer(record_pragma)
+        database.executescript(service.schema)
+    return pragmas
+
+
+def set_pragmas(database: Connection, pragmas: dict[str, str]) -> None:
+    for name, value in pragmas.items():
+        database.run_statement(f"PRAGMA {quote_name(name)} = {quote_name(value)}").fetchall()
+
+
+def configure_connection(database: Connection, pragmas: dict[str, str]) -> None:
+    # A power loss may undo the newest transactions; the replica then replays their blocks. Without recursive
+    # triggers, a row that REPLACE deletes would stay in the digest. Queries and snapshots need other connections.
+    required = {"journal_mode": "WAL", "synchronous": "NORMAL", "recursive_triggers": "ON", "locking_mode": "NORMAL"}
+    set_pragmas(database, required | {name: value for name, value in pragmas.items() if name not in STORED_PRAGMAS})
+    for name, expected in [("journal_mode", "wal"), ("recursive_triggers", 1), ("locking_mode", "normal")]:
+        if name in pragmas and database.read_pragma(name) != expected:
+            raise ValueError(f"`schema` sets PRAGMA {name} = {pragmas[name]}, but the library needs {required[name]}")
+
+
+def store_pragmas(database: Connection, pragmas: dict[str, str]) -> None:
+    set_pragmas(database, {name: value for name, value in pragmas.items() if name in STORED_PRAGMAS})
