@@ -149,11 +149,11 @@ def test_asks_quorum_for_common_height_without_waiting_for_epoch_check(create_mo
     assert answer.result == b"%d" % answer.height and all(wait_results)
 
 
-@pytest.mark.parametrize(("code", "expected"), [("invalid", False), ("unavailable", True)])
-def test_query_is_supported_unless_the_slowest_member_rejects_it(create_mocked_client, code, expected):
+@pytest.mark.parametrize(("code", "expected"), [("invalid", False), ("unavailable", False), (None, True)])
+def test_query_is_supported_only_if_the_slowest_member_accepts_it(create_mocked_client, code, expected):
     def refuse_query(forward, request, context):
         time.sleep(0.5)
-        abort_call(context, code, "refused")
+        return abort_call(context, code, "refused") if code else pb.QueryResponse()
 
     services = {replica: create_service() for replica in range(3)} | {3: {"Query": refuse_query}}
     assert create_mocked_client(services, range(4), stall_timeout_s=30).is_query_supported(b"key") is expected

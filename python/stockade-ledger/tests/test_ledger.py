@@ -93,11 +93,14 @@ def test_double_spend_is_rejected_while_one_service_has_diverged(group):
         group.wait_for_status(replica, is_ready=True)
 
     transfer = f"transfer --group group.toml --key-file alice.key --to {bob} --amount 30"
+    # The diverged ledger does not answer, so it could be one that knows only version 1.
+    assert group.run_ledger(transfer).returncode == 2
+    assert group.run_ledger("activate --group group.toml --key-file alice.key").stdout == "activated\n"
     accepted, repeated = group.run_ledger(transfer), group.run_ledger(f"{transfer} --sequence 0")
-    assert (accepted.returncode, accepted.stdout) == (0, "sequence 0 at index 0: accepted\n")
+    assert (accepted.returncode, accepted.stdout) == (0, "sequence 0 at index 1: accepted\n")
     assert (repeated.returncode, repeated.stdout) == (
         1,
-        "sequence 0 at index 1: rejected: sequence 0 is already spent\n",
+        "sequence 0 at index 2: rejected: sequence 0 is already spent\n",
     )
 
     with Client(group.directory / "group.toml", ClientOptions(timeout_s=TIMEOUT_S)) as client:

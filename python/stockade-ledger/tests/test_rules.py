@@ -74,6 +74,10 @@ def fund_sender(group):
     group.submit_message(create_transfer(group, ISSUER, bytes(SENDER.verify_key), 1000, 0))
 
 
+def activate_version_2(group):
+    group.submit_message(create_transfer(group, ISSUER, ACTIVATION_RECIPIENT, 0, 0))
+
+
 def run_transfer():
     with pytest.raises(SystemExit) as exit_info:
         cli.main()
@@ -82,9 +86,10 @@ def run_transfer():
 
 @pytest.mark.parametrize("change", [{"nonce": b"x" * 16}, {"expires_at_ms": 1001}])
 def test_copy_of_a_rejected_transfer_moves_no_money(group, change):
+    activate_version_2(group)
     assert run_transfer() == 1
     fund_sender(group)
-    group.submit_message(dataclasses.replace(group.log[0], **change))
+    group.submit_message(dataclasses.replace(group.log[1], **change))
     assert group.get_balance(RECIPIENT) == 0
 
 
@@ -114,11 +119,12 @@ def test_transfer_is_not_reported_as_rejected_by_outdated_ledgers(group, capsys)
     def refuse_query(query):
         raise stockade_client.InvalidQueryError(f"an account has 32 bytes, but the query has {len(query)}")
 
+    activate_version_2(group)
     group.wait_for_result = lambda _: b"rejected: a transfer has 144 bytes, but the payload has 176"
-    assert (run_transfer(), len(group.log)) == (2, 1)
+    assert (run_transfer(), len(group.log)) == (2, 2)
     assert "may have been made" in capsys.readouterr().err
     group.query_service = refuse_query
-    assert (run_transfer(), len(group.log)) == (2, 1)
+    assert (run_transfer(), len(group.log)) == (2, 2)
     assert "nothing was submitted" in capsys.readouterr().err
 
 
@@ -142,7 +148,7 @@ def test_upgraded_ledger_keeps_the_state_of_an_outdated_one_until_the_issuer_act
 
 
 def create_released_database(path):
-    """The database of a `66b9789` ledger without a transfer."""
+    """The database of a ledger of version 1 without a transfer, in database format 1."""
     with contextlib.closing(sqlite3.connect(path)) as database:
         database.executescript(f"""
             CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID;
@@ -209,9 +215,7 @@ def test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2(group, t
 
 
 # A replica that has pruned or lost block 1 reports first_header_version=0.
-@pytest.mark.parametrize(
-    "first_header_version", [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
+@pytest.mark.parametrize("first_header_version", [0, 1])
 def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer(
     group, monkeypatch, tmp_path, first_header_version
 ):
@@ -234,12 +238,12 @@ def test_new_group_needs_no_activation_before_or_after_pruning(group, tmp_path, 
     path = tmp_path / "new.db"
     group.state = State(ledger := Ledger(bytes(ISSUER.verify_key), path), path)
     ledger.record_first_header_version(first_header_version)
-    ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
+    ledger.admit_payload(GROUP_ID, create_transfer(group, ISSUER, RECIPIENT, 1, 0).payload)
     fund_sender(group)
+    ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
     assert (run_transfer(), group.get_balance(RECIPIENT)) == (0, 500)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_reset_ledger_on_a_pruned_log_does_not_admit_version_2(group, tmp_path):
     create_released_database(path := tmp_path / "released.db")
     snapshot = b"".join(State(Ledger(bytes(ISSUER.verify_key)), path).stream_snapshot())

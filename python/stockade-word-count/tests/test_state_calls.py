@@ -7,9 +7,11 @@ import time
 import pytest
 from stockade_client import Client, PrunedError
 from stockade_service import service_pb2 as proto
+from stockade_service.conformance.checks import check_service
 from test_group import TIMEOUT_S, group, wait_until  # noqa: F401
 
 from stockade_word_count.application import Application, start_server
+from stockade_word_count.state import WordCounts
 
 
 class Counter(Application):
@@ -38,8 +40,8 @@ class Counter(Application):
         return proto.ApplyBlockResponse(results=results)
 
 
-def start_group(group):  # noqa: F811
-    counters = [Counter() for _ in range(4)]
+def start_group(group, counter_type=Counter):  # noqa: F811
+    counters = [counter_type() for _ in range(4)]
     servers = [start_server(counters[replica], group.get_path(replica, "service.sock")) for replica in range(4)]
     for replica in range(4):
         config_path = group.get_path(replica, "config.toml")
@@ -79,25 +81,44 @@ def test_restarted_replica_waits_for_the_block_call_of_the_killed_one(group):  #
     assert counter.message_count == 1
 
 
-class DuplicateBlockError(Exception):
-    pass
+class CheckingCounter(Counter):
+    """Follows the contract: it checks the height in the step that changes the state."""
+
+    def __init__(self):
+        super().__init__()
+        self.lock, self.call_counts = threading.Lock(), collections.Counter()
+
+    def apply_block(self, block, context):
+        self.call_counts[block.height] += bool(block.messages)
+        with self.lock:
+            if block.height != self.height + 1:
+                raise ValueError(f"height {block.height} does not follow {self.height}")
+            return super().apply_block(block, context)
 
 
-@pytest.mark.xfail(strict=True, raises=DuplicateBlockError, reason="the new process waits for only 5 s")
-def test_killed_replica_does_not_repeat_the_running_block_call(group):  # noqa: F811
-    (counter, *_), _servers = start_group(group)
+def test_service_that_checks_the_height_applies_the_repeated_block_of_a_killed_replica_once(group):  # noqa: F811
+    (counter, *_), _servers = start_group(group, CheckingCounter)
     counter.may_finish.clear()
-    group.submit_text(1, "message")
+    height = group.submit_text(1, "message")["height"]
     assert counter.has_started.wait(TIMEOUT_S)
-    counter.has_started.clear()
     process = group.processes["replica", 0]
     process.kill()
     process.wait(TIMEOUT_S)
     group.start_process("replica", 0)
-    is_repeated = counter.has_started.wait(TIMEOUT_S)
+    # The new process cannot tell a running call from a cancelled one, and waits for only 5 s.
+    wait_until("it repeats the block", lambda: counter.call_counts[height] > 1)
     counter.may_finish.set()
-    if is_repeated:
-        raise DuplicateBlockError("ApplyBlock was repeated while its first call was running")
+    later_height = group.submit_text(1, "later")["height"]
+    wait_until("it continues", lambda: counter.height >= later_height)
+    assert counter.message_count == 2
+
+
+def test_conformance_check_passes_the_word_count_and_finds_the_unchecked_height(group):  # noqa: F811
+    paths = [group.get_path(replica, "service.sock") for replica in range(3)]
+    applications = [Application(WordCounts(path.with_suffix(".db")), None) for path in paths[:2]]
+    _servers = list(map(start_server, [*applications, Counter()], paths))
+    assert {report.status for report in check_service(paths[0], paths[1], [b"two words"])} <= {"passed", "skipped"}
+    assert ("repeated_block", "failed") in {report[:2] for report in check_service(paths[2], None, [b"text"])}
 
 
 def test_oversized_response_drops_only_its_results(group):  # noqa: F811

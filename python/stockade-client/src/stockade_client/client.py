@@ -210,9 +210,9 @@ class Client:
         return self._run_query(StateQuery(query, min_height, is_default_height))
 
     def is_query_supported(self, query: bytes) -> bool:
-        """Return whether no member's service rejects `query`, as one of an earlier release would during an upgrade.
+        """Return whether every member's service accepts `query`, which one of an earlier release would reject.
 
-        It waits for every member, and needs the answers of all but f. One hostile member can make it false.
+        One silent or hostile member makes it false. It fails without the answers of all but f.
         """
         check_query(query)
         return self._run_query(SupportQuery(query))

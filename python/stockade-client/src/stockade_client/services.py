@@ -109,7 +109,7 @@ class StateQuery(ServiceQuery):
 
 
 class SupportQuery(Query[bool, bool]):
-    """Whether no member's service rejects a query. All are asked, and at most f may give no answer."""
+    """Whether every member's service accepts a query. It fails if more than f give no answer."""
 
     HAS_PROOFS = False
     REFUSAL_ERRORS = ServiceQuery.REFUSAL_ERRORS
@@ -129,7 +129,8 @@ class SupportQuery(Query[bool, bool]):
 
     def evaluate_claims(self, claims: list[bool], epoch: Epoch) -> Established[bool] | None:
         required_count = len(epoch.members) - (epoch.get_max_faulty() if self._has_enough_answers else 0)
-        return Established(all(claims)) if len(claims) >= required_count or not all(claims) else None
+        is_supported = all(claims) and len(claims) == len(epoch.members)
+        return Established(is_supported) if len(claims) >= required_count or not all(claims) else None
 
     def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
         return len(epoch.members)

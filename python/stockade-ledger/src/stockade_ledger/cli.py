@@ -81,6 +81,9 @@ def submit_transfer(arguments: argparse.Namespace) -> None:
             account = json.loads(client.query_service(bytes(key.verify_key) + VERSION_2_QUERY_SUFFIX).result)
         except InvalidQueryError:
             raise ValueError(f"nothing was submitted: {INACTIVE_VERSION}") from None
+        # Before the activation, only the issuer has money and is admitted.
+        if not account["is_activated"] and account["balance"] == 0:
+            raise ValueError(f"nothing was submitted: the balance is 0, and {INACTIVE_VERSION}")
         if sequence is None:
             sequence = account["next_sequence"]
         message = create_transfer(client, key, arguments.to, arguments.amount, sequence)

@@ -5,7 +5,8 @@ message's result is final. Stored logs also have version 1, which anyone can sub
 
 A ledger that knows only version 1 rejects version 2, so the two would diverge during an upgrade. A ledger whose first
 accepted transfer had version 1 therefore rejects version 2 as well, until the issuer activates it through the log.
-The earlier ledger also reports the entry replica, so an upgraded one does not admit version 2 before the activation.
+The earlier ledger also reports the entry replica, so before the activation only the issuer's version 2 is admitted.
+The issuer's first transfer activates it too, and `create_transfer` signs that only if every member knows version 2.
 """
 
 import contextlib
@@ -38,8 +39,6 @@ INACTIVE_VERSION = (
     "transfers of version 2 are not active; once every member runs the new `stockade-ledger serve`, "
     "the issuer runs `stockade-ledger activate`"
 )
-# The version of the block headers of the releases whose ledger knows only version 1.
-EARLIER_HEADER_VERSION = 1
 SIGNATURE_BYTES = 64
 SUPPLY = 1_000_000_000
 
@@ -69,7 +68,7 @@ def sign_transfer(
 
 
 def check_implicit_activation(client: stockade_client.Client, sender: bytes) -> None:
-    """The issuer's first transfer activates version 2. Without block 1, a reset ledger looks like a new one."""
+    """The issuer's first transfer activates version 2, so it needs the answer of every member's ledger."""
     query = sender + VERSION_2_QUERY_SUFFIX
     is_first_transfer = json.loads(client.query_service(sender).result) == {"balance": SUPPLY, "next_sequence": 0}
     if not is_first_transfer:
@@ -113,7 +112,7 @@ def read_account(database: sqlite3.Connection, account: bytes) -> tuple[int, int
 
 
 class Ledger(Service):
-    # An upgraded database lacks the view. It is outside the digest, so `apply_message` must not depend on it.
+    # Nothing reads the view. It stays because databases have it, and the objects of `schema` are fixed.
     schema = """
         CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID;
         CREATE VIEW created_by_version_2 AS SELECT 1;
@@ -122,30 +121,17 @@ class Ledger(Service):
     def __init__(self, issuer: bytes, database_path: Path | None = None) -> None:
         """Admission reads the activation from `database_path`, and without it admits version 2 at any time."""
         self._issuer, self._database_path = issuer, database_path
-        self._is_activated = self._is_log_upgraded = False
-
-    def record_first_header_version(self, version: int) -> None:
-        """A reset creates the view too, so only the log shows that the group has run an earlier release."""
-        if version == EARLIER_HEADER_VERSION:
-            self._is_log_upgraded = True
+        self._is_activated = False
 
     def initialize_state(self, database: sqlite3.Connection) -> None:
         database.execute("INSERT INTO accounts VALUES (?, ?, 0)", (self._issuer, SUPPLY))
 
-    def _check_version_2(self, database: sqlite3.Connection) -> None:
-        """The first accepted transfer is the issuer's."""
-        if read_account(database, self._issuer)[1] > 0 and read_account(database, ACTIVATION_ACCOUNT)[1] == 0:
+    def _check_version_2(self, database: sqlite3.Connection) -> bool:
+        """Return whether version 2 is activated. If not, refuse it after the first accepted transfer, the issuer's."""
+        is_activated = read_account(database, ACTIVATION_ACCOUNT)[1] > 0
+        if not is_activated and read_account(database, self._issuer)[1] > 0:
             raise RejectionError(INACTIVE_VERSION)
-
-    def _check_version_2_request(self, database: sqlite3.Connection) -> bool:
-        """Refuse a client's request while other members may know only version 1. Return whether it is activated."""
-        if read_account(database, ACTIVATION_ACCOUNT)[1] > 0:
-            return True
-        has_view = database.execute("SELECT 1 FROM sqlite_schema WHERE name = 'created_by_version_2'").fetchone()
-        if self._is_log_upgraded or not has_view:
-            raise RejectionError(INACTIVE_VERSION)
-        self._check_version_2(database)
-        return False
+        return is_activated
 
     def admit_payload(self, group_id: bytes, payload: bytes) -> None:
         # Balances are not checked here, because only the order of the log decides between two transfers.
@@ -156,7 +142,9 @@ class Ledger(Service):
             uri = f"{self._database_path.resolve().as_uri()}?mode=ro"
             with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
                 database.execute("BEGIN")
-                self._is_activated = self._check_version_2_request(database)
+                self._is_activated = self._check_version_2(database)
+            if not self._is_activated and transfer.sender != self._issuer:
+                raise RejectionError(INACTIVE_VERSION)
 
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
         # A hostile member bypasses admission, and is then reported. A double spend is not its entry replica's fault.
@@ -191,7 +179,7 @@ class Ledger(Service):
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
         version_2_fields = {}
         if query[ACCOUNT_BYTES:] == VERSION_2_QUERY_SUFFIX:
-            version_2_fields["is_activated"] = self._check_version_2_request(database)
+            version_2_fields["is_activated"] = self._check_version_2(database)
             query = query[:ACCOUNT_BYTES]
         if len(query) != ACCOUNT_BYTES:
             raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the query has {len(query)}")

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import itertools
 import logging
+import sqlite3
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -43,6 +44,7 @@ def lock_path(path: Path) -> Iterator[None]:
 class Application:
     def __init__(self, service: Service, database_path: Path) -> None:
         self._service = service
+        self.has_queries = type(service).answer_query is not Service.answer_query
         self._state = State(service, database_path)
         # A restored snapshot is staged beside the database, because the default temporary directory may be in memory.
         self._directory = database_path.parent
@@ -51,7 +53,13 @@ class Application:
 
     def get_applied_height(self, request: proto.AppliedHeightRequest, _context: object) -> proto.AppliedHeightResponse:
         height, self._group_id = self._state.bind_group(request.group_id)
-        return proto.AppliedHeightResponse(height=height, group_id=self._group_id)
+        return proto.AppliedHeightResponse(
+            height=height,
+            group_id=self._group_id,
+            repeatable_block_count=self._state.count_repeatable_blocks(),
+            # Equal rows give other answers in another version, for example from round() and sum().
+            runtime_version=f"SQLite {sqlite3.sqlite_version}",
+        )
 
     def admit_messages(self, request: proto.AdmitMessagesRequest, _context: object) -> proto.AdmitMessagesResponse:
         self._service.record_first_header_version(request.first_header_version)
@@ -120,7 +128,7 @@ def run_service(service: Service, socket_path: Path, database_path: Path) -> Non
 
     The database is created if it does not exist. Deleting it resets the service, which the replica then refills.
     It lowers `sys.getswitchinterval()`, so that a CPU-bound query does not starve the blocks.
-    Raises `OSError` if another service process uses either path.
+    Raises `OSError` if another service process uses either path, and `SchemaMismatchError` if `schema` was edited.
     """
     with lock_path(socket_path), lock_path(database_path):
         serve_replica(service, socket_path, database_path)
@@ -128,8 +136,14 @@ def run_service(service: Service, socket_path: Path, database_path: Path) -> Non
 
 def serve_replica(service: Service, socket_path: Path, database_path: Path) -> None:
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
-    application, encode = Application(service, database_path), methodcaller("SerializeToString")
-    unary = grpc.unary_unary_rpc_method_handler
+    server = start_server(Application(service, database_path), socket_path)
+    with contextlib.suppress(KeyboardInterrupt):
+        server.wait_for_termination()
+    server.stop(grace=None)
+
+
+def start_server(application: Application, socket_path: Path) -> grpc.Server:
+    encode, unary = methodcaller("SerializeToString"), grpc.unary_unary_rpc_method_handler
     handlers: dict[str, grpc.RpcMethodHandler[Any, Any]] = {
         "GetAppliedHeight": unary(application.get_applied_height, proto.AppliedHeightRequest.FromString, encode),
         "AdmitMessages": unary(application.admit_messages, proto.AdmitMessagesRequest.FromString, encode),
@@ -141,13 +155,11 @@ def serve_replica(service: Service, socket_path: Path, database_path: Path) -> N
             application.restore_snapshot, proto.RestoreSnapshotRequest.FromString, encode
         ),
     }
-    if type(service).answer_query is not Service.answer_query:
+    if application.has_queries:
         handlers["QueryState"] = unary(application.query_state, proto.QueryStateRequest.FromString, encode)
     # A block is one request, and can exceed the default limit of 4 MiB.
     server = grpc.server(ThreadPoolExecutor(THREAD_COUNT), options=[("grpc.max_receive_message_length", -1)])
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("stockade.v1.Application", handlers)])
     server.add_insecure_port(f"unix:{socket_path}")
     server.start()
-    with contextlib.suppress(KeyboardInterrupt):
-        server.wait_for_termination()
-    server.stop(grace=None)
+    return server

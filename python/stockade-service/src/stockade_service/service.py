@@ -39,10 +39,13 @@ class Service(ABC):
     """A deterministic state machine. It keeps all state in the database, and reads no clock, file or random number."""
 
     schema: str
-    """The statements that create an empty database. Tables are `WITHOUT ROWID`, since snapshots omit row ids."""
+    """The statements that create an empty database. Tables are `WITHOUT ROWID`, since snapshots omit row ids.
+
+    Its objects are fixed once a database exists. Only messages change them.
+    """
 
     def initialize_state(self, database: sqlite3.Connection) -> None:  # noqa: B027
-        """Insert the rows that exist before the first block."""
+        """Insert the rows that exist before the first block. Each later start runs it on a temporary database."""
 
     @abstractmethod
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
@@ -55,8 +58,7 @@ class Service(ABC):
     def record_first_header_version(self, version: int) -> None:  # noqa: B027
         """Receive the header version of block 1 before each admission and query.
 
-        It is 1 in a log that release 66b9789 or an earlier one began, and 0 if this replica lacks that block.
-        So `apply_message` must not depend on it.
+        It is 0 if this replica lacks that block, so `apply_message` must not depend on it.
         """
 
     def admit_payload(self, group_id: bytes, payload: bytes) -> None:  # noqa: B027

@@ -14,12 +14,16 @@ class AppliedHeightRequest(_message.Message):
     def __init__(self, group_id: _Optional[bytes] = ...) -> None: ...
 
 class AppliedHeightResponse(_message.Message):
-    __slots__ = ("height", "group_id")
+    __slots__ = ("height", "group_id", "repeatable_block_count", "runtime_version")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    REPEATABLE_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
+    RUNTIME_VERSION_FIELD_NUMBER: _ClassVar[int]
     height: int
     group_id: bytes
-    def __init__(self, height: _Optional[int] = ..., group_id: _Optional[bytes] = ...) -> None: ...
+    repeatable_block_count: int
+    runtime_version: str
+    def __init__(self, height: _Optional[int] = ..., group_id: _Optional[bytes] = ..., repeatable_block_count: _Optional[int] = ..., runtime_version: _Optional[str] = ...) -> None: ...
 
 class ServiceMessage(_message.Message):
     __slots__ = ("message_id", "payload", "nonce", "expires_at_ms", "entry_replica")
@@ -121,16 +125,18 @@ class AdmitMessagesResponse(_message.Message):
     def __init__(self, rejections: _Optional[_Mapping[int, str]] = ...) -> None: ...
 
 class Artifact(_message.Message):
-    __slots__ = ("kind", "origin", "slot", "body")
+    __slots__ = ("kind", "origin", "slot", "body", "padding")
     KIND_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     SLOT_FIELD_NUMBER: _ClassVar[int]
     BODY_FIELD_NUMBER: _ClassVar[int]
+    PADDING_FIELD_NUMBER: _ClassVar[int]
     kind: int
     origin: int
     slot: int
     body: bytes
-    def __init__(self, kind: _Optional[int] = ..., origin: _Optional[int] = ..., slot: _Optional[int] = ..., body: _Optional[bytes] = ...) -> None: ...
+    padding: bytes
+    def __init__(self, kind: _Optional[int] = ..., origin: _Optional[int] = ..., slot: _Optional[int] = ..., body: _Optional[bytes] = ..., padding: _Optional[bytes] = ...) -> None: ...
 
 class ValidateArtifactResponse(_message.Message):
     __slots__ = ("verdict",)
