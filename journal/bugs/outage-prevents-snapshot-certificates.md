@@ -12,8 +12,10 @@ On real processes, the group then resumed by itself in one of two runs. In the o
 
 **Tests.** `keeps_two_uncertified_snapshots_if_f_plus_one_members_take_none`, `lagging_replica_takes_a_scheduled_snapshot_that_a_peer_offers_without_a_certificate`.
 
-**Open.** Nothing is pruned during the outage (`prunes_while_one_of_f_plus_one_members_that_take_snapshots_is_down`). The stall persists if the returning member fills its disk before the second snapshot, as it does after losing that disk,
+**Open at first.** Nothing is pruned during the outage (`prunes_while_one_of_f_plus_one_members_that_take_snapshots_is_down`). The stall persists if the returning member fills its disk before the second snapshot, as it does after losing that disk,
 or skips that snapshot because it is still writing the first.
 
 - Pruning behind one snapshot was not built, since it breaks the promise of two.
 - Snapshots on demand at the archives were not built: if only the pruning members run a service, the `f + 1` other digests would dispute theirs.
+
+**Fixed later.** An archive inherits the interval of `f + 1` members without a service. If those run a service, pruning still needs `2f + 1` of them. See `journal/snapshot-pin.md`.

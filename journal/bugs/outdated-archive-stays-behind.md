@@ -8,3 +8,5 @@ After an outage longer than the others' `retention_s`, the archive does not vote
 **Fix.** None was attempted. A restore would delete the only copy, and keeping both needs a log with a gap, which the storage format lacks.
 
 **Test.** `only_archive_catches_up_after_the_others_have_pruned_its_next_block` is an expected failure on real processes.
+
+**Fixed later.** The archive restores a snapshot, which leaves a gap, and votes. The test is an ordinary one. See `journal/catch-up-modes.md`.

@@ -10,5 +10,7 @@ Found by a model tester of the operator's tools, on real processes, also in `66b
 
 **Test.** `asks_a_paused_archive_during_the_download_and_resumes_the_replay_with_its_next_block`.
 
-**Open.** If the download ends first, the only member with a service restores a snapshot without its state (`keeps_the_replay_from_a_paused_archive_if_the_snapshot_lacks_the_state_of_the_service`).
+**Open at first.** If the download ends first, the only member with a service restores a snapshot without its state (`keeps_the_replay_from_a_paused_archive_if_the_snapshot_lacks_the_state_of_the_service`).
 Waiting for the holder was not built, since one false claim of the block would then keep a correct member from voting.
+
+**Fixed later.** The member restores the snapshot and votes. It then fetches the blocks that its service needs, and prunes none of them. See `journal/catch-up-modes.md`.

@@ -16,5 +16,7 @@ The simulator does not retract a report of damage after the repair. The server d
 
 **Test.** `restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote`.
 
-**Open.** While the members with an intact record are down, no peer claims it. The archive then still waits, and a group that needs its vote halts.
+**Open at first.** While the members with an intact record are down, no peer claims it. The archive then still waits, and a group that needs its vote halts.
 Expected failure: `empty_archive_restores_a_snapshot_below_reported_damage_while_the_intact_holder_is_down`.
+
+**Fixed later.** A restore deletes no block, so an archive restores any snapshot that includes an unavailable block, and later another. See `journal/catch-up-modes.md`.

@@ -36,5 +36,7 @@ A model that reviewed the tests noted that such a holder could prolong a replay 
 **Tests.** `downloads_a_snapshot_if_the_only_holder_serves_just_above_the_block_rate`, `keeps_a_replay_whose_lag_shrinks_after_a_failed_download`.
 On real processes, with a load of 1.7 MB/s and an archive at 2.3 MB/s, the member is ready after 7 s. Before, it still lagged after 40 s.
 
-**Open.** A model's review noted that one failed download, such as 5 s without a chunk, ends this rule for the whole replay. Repeating the download at growing intervals was not attempted.
+**Open at first.** A model's review noted that one failed download, such as 5 s without a chunk, ends this rule for the whole replay. Repeating the download at growing intervals was not attempted.
 Expected failure: `repeats_a_failed_download_if_the_only_holder_serves_just_above_the_block_rate`.
+
+**Fixed later.** The rate of the replay is no longer measured. The download always runs beside it, and is repeated after a failure. See `journal/catch-up-modes.md`.

@@ -13,7 +13,9 @@ A recovery's snapshots are never omitted, and nothing is omitted once a window h
 
 A replica without a service still takes the next checkpoint. Its snapshot is bounded by the deduplication table, and was not seen to take that long.
 
-**Open.** A model tester of snapshots showed that the fix covers only services of similar speed. With durations of 0.5, 0.5, 4 and 4 s at an interval of 2.56 s, all members create the shared snapshots, but none after the first two is confirmed.
+**Open at first.** A model tester of snapshots showed that the fix covers only services of similar speed. With durations of 0.5, 0.5, 4 and 4 s at an interval of 2.56 s, all members create the shared snapshots, but none after the first two is confirmed.
 Two confirmed snapshots leave one of the `MAX_HELD_SNAPSHOTS` slots, which the newest takes, so the fast members delete a shared snapshot before a slow one finishes it. The schedule's test does not model that deletion.
 No fix was attempted. One could keep a certified snapshot for a window that doubles after each unconfirmed deletion, or state the running height in the inventory.
 `prunes_if_the_quorum_needs_a_member_whose_snapshots_finish_an_interval_later` is expected to fail.
+
+**Fixed later.** A writer states its height, and the other members pin that snapshot. See `journal/snapshot-pin.md`.

@@ -4,6 +4,8 @@ Found by a simulator sweep: seed 28276 is the only liveness failure of seeds 20,
 
 **Cause.** A parameter change shortens the snapshot interval to 0.35 s, at round trips of 300 ms. The holders delete each snapshot of 600 kB before the member has downloaded it.
 
-**Open.** No fix was attempted. Holders would have to retain a snapshot during its download, with a bound that a hostile requester cannot exceed.
+**Open at first.** No fix was attempted. Holders would have to retain a snapshot during its download, with a bound that a hostile requester cannot exceed.
 
 **Test.** `new_member_catches_up_if_a_download_exceeds_the_snapshot_interval` is an expected failure. It runs that seed, so a change of the protocol's timing or of the scenario generator can make it pass without a fix.
+
+**Fixed later.** The holders pin the snapshot and the blocks after it. See `journal/snapshot-pin.md`.
