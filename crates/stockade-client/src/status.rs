@@ -1,7 +1,7 @@
 //! The typed form of `GET /v1/status`.
 
 use serde::Deserialize;
-use stockade_types::{Digest, ReplicaId};
+use stockade_types::{Digest, HeightRanges, ReplicaId};
 
 /// A replica's own claim about its state. Nothing in it is verified.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -29,8 +29,14 @@ pub struct ReplicaStatus {
     pub block_timestamp_ms: u64,
     /// The index that the next message gets.
     pub message_count: u64,
-    /// The first index that it has not pruned.
+    /// The index from which its log has no gap.
     pub first_index: u64,
+    /// The heights that it stores, including the damaged ones.
+    #[serde(default)]
+    pub held_ranges: HeightRanges,
+    /// The stored heights that it knows to be unreadable.
+    #[serde(default)]
+    pub damaged_ranges: HeightRanges,
     /// Every member, with its sanction.
     pub members: Vec<MemberStatus>,
     /// The replica's release.

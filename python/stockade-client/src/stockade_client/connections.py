@@ -16,6 +16,7 @@ from queue import Queue
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import grpc
+from google.protobuf.json_format import ParseDict
 from google.protobuf.message import Message as ProtobufMessage
 
 from . import stockade_pb2 as pb
@@ -289,7 +290,8 @@ class Connections:
     def _encode_request(self, request: ProtobufMessage) -> bytes:
         if self.options.allow_stale and "allow_stale" in request.DESCRIPTOR.fields_by_name:
             # Concatenated encodings decode as one message, and threads share `request`.
-            return request.SerializeToString() + type(request)(allow_stale=True).SerializeToString()
+            option = ParseDict({"allow_stale": True}, type(request)())
+            return request.SerializeToString() + option.SerializeToString()
         return request.SerializeToString()
 
     def call_method(

@@ -24,17 +24,17 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1estockade_client/stockade.proto\x12\x0bstockade.v1\"v\n\nSubmission\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\x12\n\x05nonce\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x1a\n\rexpires_at_ms\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x0b\n\x03tag\x18\x04 \x01(\x04\x42\x08\n\x06_nonceB\x10\n\x0e_expires_at_ms\"z\n\x0eSubmitResponse\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\r\n\x05nonce\x18\x05 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x06 \x01(\x04\"?\n\x0fSubmissionBatch\x12,\n\x0bsubmissions\x18\x01 \x03(\x0b\x32\x17.stockade.v1.Submission\"]\n\x0bResultBatch\x12&\n\x05saved\x18\x01 \x03(\x0b\x32\x17.stockade.v1.SavedGroup\x12&\n\x08refusals\x18\x02 \x03(\x0b\x32\x14.stockade.v1.Refusal\"g\n\nSavedGroup\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\x12\x0c\n\x04tags\x18\x03 \x03(\x04\x12\x14\n\x0cleaf_indexes\x18\x04 \x03(\r\x12\x10\n\x08siblings\x18\x05 \x01(\x0c\"f\n\x07Refusal\x12\x0c\n\x04tags\x18\x01 \x03(\x04\x12$\n\x04\x63ode\x18\x02 \x01(\x0e\x32\x16.stockade.v1.ErrorCode\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x04 \x01(\r\"E\n\x0bReadRequest\x12\x12\n\nfrom_index\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\"F\n\rStoredMessage\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\r\n\x05nonce\x18\x02 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x03 \x01(\x04\"]\n\x0bPageSection\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12,\n\x08messages\x18\x02 \x03(\x0b\x32\x1a.stockade.v1.StoredMessage\x12\x10\n\x08siblings\x18\x03 \x01(\x0c\"\\\n\x04Page\x12\x13\n\x0b\x66irst_index\x18\x01 \x01(\x04\x12*\n\x08sections\x18\x02 \x03(\x0b\x32\x18.stockade.v1.PageSection\x12\x13\n\x0b\x62lock_proof\x18\x03 \x01(\x0c\"\x1d\n\x06IdPage\x12\x13\n\x0bmessage_ids\x18\x01 \x01(\x0c\"f\n\rLookupRequest\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\x1a\n\rexpires_at_ms\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\x42\x10\n\x0e_expires_at_ms\"j\n\x0eLookupResponse\x12(\n\x05state\x18\x01 \x01(\x0e\x32\x19.stockade.v1.MessageState\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\"\x0f\n\rStatusRequest\"\xa7\x01\n\x0eStatusResponse\x12\x0f\n\x07replica\x18\x01 \x01(\r\x12\x10\n\x08group_id\x18\x02 \x01(\x0c\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0c\n\x04view\x18\x04 \x01(\x04\x12\x0e\n\x06leader\x18\x05 \x01(\r\x12\x0e\n\x06height\x18\x06 \x01(\x04\x12\x15\n\rmessage_count\x18\x07 \x01(\x04\x12\x10\n\x08is_ready\x18\x08 \x01(\x08\x12\x0c\n\x04json\x18\t \x01(\t\"3\n\x0c\x42lockRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x13\n\x0b\x61llow_stale\x18\x02 \x01(\x08\"R\n\x11\x42lockRangeRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x18\n\x10\x64\x65scendant_count\x18\x02 \x01(\r\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\"4\n\rBlockResponse\x12\x0e\n\x06header\x18\x01 \x01(\x0c\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\"E\n\rEpochsRequest\x12\x12\n\nfrom_epoch\x18\x01 \x01(\x04\x12 \n\x18is_confirmation_required\x18\x02 \x01(\x08\"[\n\x0e\x45pochsResponse\x12\x0f\n\x07genesis\x18\x01 \x01(\x0c\x12\x0e\n\x06proofs\x18\x02 \x03(\x0c\x12\x14\n\x0cnewest_epoch\x18\x03 \x01(\x04\x12\x12\n\nsigning_id\x18\x04 \x01(\x0c\"\x11\n\x0f\x45videnceRequest\" \n\x10\x45videnceResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x12\n\x10ProposalsRequest\"!\n\x11ProposalsResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x1f\n\rRecordRequest\x12\x0e\n\x06record\x18\x01 \x01(\x0c\"\x10\n\x0eRecordResponse\"3\n\rResultRequest\x12\r\n\x05index\x18\x01 \x01(\x04\x12\x13\n\x0b\x61llow_stale\x18\x02 \x01(\x08\"Z\n\x0eResultResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c\x12\x14\n\x0cnewest_epoch\x18\x03 \x01(\x04\x12\x12\n\nsigning_id\x18\x04 \x01(\x0c\"F\n\x0cQueryRequest\x12\r\n\x05query\x18\x01 \x01(\x0c\x12\x12\n\nmin_height\x18\x02 \x01(\x04\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\"/\n\rQueryResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c*\xac\x02\n\tErrorCode\x12\x1a\n\x16\x45RROR_CODE_UNSPECIFIED\x10\x00\x12\x13\n\x0f\x45RROR_CODE_BUSY\x10\x01\x12\x1a\n\x16\x45RROR_CODE_UNAVAILABLE\x10\x02\x12\x16\n\x12\x45RROR_CODE_INVALID\x10\x03\x12\x18\n\x14\x45RROR_CODE_TOO_LARGE\x10\x04\x12\x16\n\x12\x45RROR_CODE_EXPIRED\x10\x05\x12\x15\n\x11\x45RROR_CODE_PRUNED\x10\x06\x12\x1e\n\x1a\x45RROR_CODE_OUTCOME_UNKNOWN\x10\x07\x12\x18\n\x14\x45RROR_CODE_NOT_FOUND\x10\x08\x12\x1d\n\x19\x45RROR_CODE_GROUP_MISMATCH\x10\t\x12\x18\n\x14\x45RROR_CODE_FORBIDDEN\x10\n*\x97\x01\n\x0cMessageState\x12\x1d\n\x19MESSAGE_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13MESSAGE_STATE_SAVED\x10\x01\x12\x19\n\x15MESSAGE_STATE_PENDING\x10\x02\x12\x19\n\x15MESSAGE_STATE_UNKNOWN\x10\x03\x12\x19\n\x15MESSAGE_STATE_EXPIRED\x10\x04\x32\x8a\x08\n\x08Stockade\x12>\n\x06Submit\x12\x17.stockade.v1.Submission\x1a\x1b.stockade.v1.SubmitResponse\x12J\n\x0cSubmitStream\x12\x1c.stockade.v1.SubmissionBatch\x1a\x18.stockade.v1.ResultBatch(\x01\x30\x01\x12\x33\n\x04Read\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page\x12:\n\tSubscribe\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page0\x01\x12\x38\n\x07ReadIds\x12\x18.stockade.v1.ReadRequest\x1a\x13.stockade.v1.IdPage\x12\x41\n\x06Lookup\x12\x1a.stockade.v1.LookupRequest\x1a\x1b.stockade.v1.LookupResponse\x12\x44\n\tGetStatus\x12\x1a.stockade.v1.StatusRequest\x1a\x1b.stockade.v1.StatusResponse\x12\x41\n\x08GetBlock\x12\x19.stockade.v1.BlockRequest\x1a\x1a.stockade.v1.BlockResponse\x12K\n\rGetBlockRange\x12\x1e.stockade.v1.BlockRangeRequest\x1a\x1a.stockade.v1.BlockResponse\x12\x44\n\tGetEpochs\x12\x1a.stockade.v1.EpochsRequest\x1a\x1b.stockade.v1.EpochsResponse\x12J\n\x0bGetEvidence\x12\x1c.stockade.v1.EvidenceRequest\x1a\x1d.stockade.v1.EvidenceResponse\x12M\n\x0cGetProposals\x12\x1d.stockade.v1.ProposalsRequest\x1a\x1e.stockade.v1.ProposalsResponse\x12G\n\x0cSubmitRecord\x12\x1a.stockade.v1.RecordRequest\x1a\x1b.stockade.v1.RecordResponse\x12\x44\n\tGetResult\x12\x1a.stockade.v1.ResultRequest\x1a\x1b.stockade.v1.ResultResponse\x12>\n\x05Query\x12\x19.stockade.v1.QueryRequest\x1a\x1a.stockade.v1.QueryResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1estockade_client/stockade.proto\x12\x0bstockade.v1\"v\n\nSubmission\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\x12\n\x05nonce\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x1a\n\rexpires_at_ms\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x0b\n\x03tag\x18\x04 \x01(\x04\x42\x08\n\x06_nonceB\x10\n\x0e_expires_at_ms\"z\n\x0eSubmitResponse\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\r\n\x05nonce\x18\x05 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x06 \x01(\x04\"?\n\x0fSubmissionBatch\x12,\n\x0bsubmissions\x18\x01 \x03(\x0b\x32\x17.stockade.v1.Submission\"]\n\x0bResultBatch\x12&\n\x05saved\x18\x01 \x03(\x0b\x32\x17.stockade.v1.SavedGroup\x12&\n\x08refusals\x18\x02 \x03(\x0b\x32\x14.stockade.v1.Refusal\"g\n\nSavedGroup\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\x12\x0c\n\x04tags\x18\x03 \x03(\x04\x12\x14\n\x0cleaf_indexes\x18\x04 \x03(\r\x12\x10\n\x08siblings\x18\x05 \x01(\x0c\"f\n\x07Refusal\x12\x0c\n\x04tags\x18\x01 \x03(\x04\x12$\n\x04\x63ode\x18\x02 \x01(\x0e\x32\x16.stockade.v1.ErrorCode\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x04 \x01(\r\"E\n\x0bReadRequest\x12\x12\n\nfrom_index\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\"F\n\rStoredMessage\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\r\n\x05nonce\x18\x02 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x03 \x01(\x04\"]\n\x0bPageSection\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12,\n\x08messages\x18\x02 \x03(\x0b\x32\x1a.stockade.v1.StoredMessage\x12\x10\n\x08siblings\x18\x03 \x01(\x0c\"\\\n\x04Page\x12\x13\n\x0b\x66irst_index\x18\x01 \x01(\x04\x12*\n\x08sections\x18\x02 \x03(\x0b\x32\x18.stockade.v1.PageSection\x12\x13\n\x0b\x62lock_proof\x18\x03 \x01(\x0c\"\x1d\n\x06IdPage\x12\x13\n\x0bmessage_ids\x18\x01 \x01(\x0c\"f\n\rLookupRequest\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\x1a\n\rexpires_at_ms\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\x42\x10\n\x0e_expires_at_ms\"j\n\x0eLookupResponse\x12(\n\x05state\x18\x01 \x01(\x0e\x32\x19.stockade.v1.MessageState\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\"\x0f\n\rStatusRequest\"\x88\x02\n\x0eStatusResponse\x12\x0f\n\x07replica\x18\x01 \x01(\r\x12\x10\n\x08group_id\x18\x02 \x01(\x0c\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0c\n\x04view\x18\x04 \x01(\x04\x12\x0e\n\x06leader\x18\x05 \x01(\r\x12\x0e\n\x06height\x18\x06 \x01(\x04\x12\x15\n\rmessage_count\x18\x07 \x01(\x04\x12\x10\n\x08is_ready\x18\x08 \x01(\x08\x12\x0c\n\x04json\x18\t \x01(\t\x12-\n\x0bheld_ranges\x18\n \x03(\x0b\x32\x18.stockade.v1.HeightRange\x12\x30\n\x0e\x64\x61maged_ranges\x18\x0b \x03(\x0b\x32\x18.stockade.v1.HeightRange\"*\n\x0bHeightRange\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0c\n\x04last\x18\x02 \x01(\x04\"3\n\x0c\x42lockRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x13\n\x0b\x61llow_stale\x18\x02 \x01(\x08\"R\n\x11\x42lockRangeRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x18\n\x10\x64\x65scendant_count\x18\x02 \x01(\r\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\"4\n\rBlockResponse\x12\x0e\n\x06header\x18\x01 \x01(\x0c\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\"E\n\rEpochsRequest\x12\x12\n\nfrom_epoch\x18\x01 \x01(\x04\x12 \n\x18is_confirmation_required\x18\x02 \x01(\x08\"[\n\x0e\x45pochsResponse\x12\x0f\n\x07genesis\x18\x01 \x01(\x0c\x12\x0e\n\x06proofs\x18\x02 \x03(\x0c\x12\x14\n\x0cnewest_epoch\x18\x03 \x01(\x04\x12\x12\n\nsigning_id\x18\x04 \x01(\x0c\"\x11\n\x0f\x45videnceRequest\" \n\x10\x45videnceResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x12\n\x10ProposalsRequest\"!\n\x11ProposalsResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x1f\n\rRecordRequest\x12\x0e\n\x06record\x18\x01 \x01(\x0c\"\x10\n\x0eRecordResponse\"3\n\rResultRequest\x12\r\n\x05index\x18\x01 \x01(\x04\x12\x13\n\x0b\x61llow_stale\x18\x02 \x01(\x08\"Z\n\x0eResultResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c\x12\x14\n\x0cnewest_epoch\x18\x03 \x01(\x04\x12\x12\n\nsigning_id\x18\x04 \x01(\x0c\"F\n\x0cQueryRequest\x12\r\n\x05query\x18\x01 \x01(\x0c\x12\x12\n\nmin_height\x18\x02 \x01(\x04\x12\x13\n\x0b\x61llow_stale\x18\x03 \x01(\x08\"/\n\rQueryResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c*\xac\x02\n\tErrorCode\x12\x1a\n\x16\x45RROR_CODE_UNSPECIFIED\x10\x00\x12\x13\n\x0f\x45RROR_CODE_BUSY\x10\x01\x12\x1a\n\x16\x45RROR_CODE_UNAVAILABLE\x10\x02\x12\x16\n\x12\x45RROR_CODE_INVALID\x10\x03\x12\x18\n\x14\x45RROR_CODE_TOO_LARGE\x10\x04\x12\x16\n\x12\x45RROR_CODE_EXPIRED\x10\x05\x12\x15\n\x11\x45RROR_CODE_PRUNED\x10\x06\x12\x1e\n\x1a\x45RROR_CODE_OUTCOME_UNKNOWN\x10\x07\x12\x18\n\x14\x45RROR_CODE_NOT_FOUND\x10\x08\x12\x1d\n\x19\x45RROR_CODE_GROUP_MISMATCH\x10\t\x12\x18\n\x14\x45RROR_CODE_FORBIDDEN\x10\n*\x97\x01\n\x0cMessageState\x12\x1d\n\x19MESSAGE_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13MESSAGE_STATE_SAVED\x10\x01\x12\x19\n\x15MESSAGE_STATE_PENDING\x10\x02\x12\x19\n\x15MESSAGE_STATE_UNKNOWN\x10\x03\x12\x19\n\x15MESSAGE_STATE_EXPIRED\x10\x04\x32\x8a\x08\n\x08Stockade\x12>\n\x06Submit\x12\x17.stockade.v1.Submission\x1a\x1b.stockade.v1.SubmitResponse\x12J\n\x0cSubmitStream\x12\x1c.stockade.v1.SubmissionBatch\x1a\x18.stockade.v1.ResultBatch(\x01\x30\x01\x12\x33\n\x04Read\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page\x12:\n\tSubscribe\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page0\x01\x12\x38\n\x07ReadIds\x12\x18.stockade.v1.ReadRequest\x1a\x13.stockade.v1.IdPage\x12\x41\n\x06Lookup\x12\x1a.stockade.v1.LookupRequest\x1a\x1b.stockade.v1.LookupResponse\x12\x44\n\tGetStatus\x12\x1a.stockade.v1.StatusRequest\x1a\x1b.stockade.v1.StatusResponse\x12\x41\n\x08GetBlock\x12\x19.stockade.v1.BlockRequest\x1a\x1a.stockade.v1.BlockResponse\x12K\n\rGetBlockRange\x12\x1e.stockade.v1.BlockRangeRequest\x1a\x1a.stockade.v1.BlockResponse\x12\x44\n\tGetEpochs\x12\x1a.stockade.v1.EpochsRequest\x1a\x1b.stockade.v1.EpochsResponse\x12J\n\x0bGetEvidence\x12\x1c.stockade.v1.EvidenceRequest\x1a\x1d.stockade.v1.EvidenceResponse\x12M\n\x0cGetProposals\x12\x1d.stockade.v1.ProposalsRequest\x1a\x1e.stockade.v1.ProposalsResponse\x12G\n\x0cSubmitRecord\x12\x1a.stockade.v1.RecordRequest\x1a\x1b.stockade.v1.RecordResponse\x12\x44\n\tGetResult\x12\x1a.stockade.v1.ResultRequest\x1a\x1b.stockade.v1.ResultResponse\x12>\n\x05Query\x12\x19.stockade.v1.QueryRequest\x1a\x1a.stockade.v1.QueryResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'stockade_client.stockade_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_ERRORCODE']._serialized_start=2203
-  _globals['_ERRORCODE']._serialized_end=2503
-  _globals['_MESSAGESTATE']._serialized_start=2506
-  _globals['_MESSAGESTATE']._serialized_end=2657
+  _globals['_ERRORCODE']._serialized_start=2344
+  _globals['_ERRORCODE']._serialized_end=2644
+  _globals['_MESSAGESTATE']._serialized_start=2647
+  _globals['_MESSAGESTATE']._serialized_end=2798
   _globals['_SUBMISSION']._serialized_start=47
   _globals['_SUBMISSION']._serialized_end=165
   _globals['_SUBMITRESPONSE']._serialized_start=167
@@ -64,37 +64,39 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_STATUSREQUEST']._serialized_start=1235
   _globals['_STATUSREQUEST']._serialized_end=1250
   _globals['_STATUSRESPONSE']._serialized_start=1253
-  _globals['_STATUSRESPONSE']._serialized_end=1420
-  _globals['_BLOCKREQUEST']._serialized_start=1422
-  _globals['_BLOCKREQUEST']._serialized_end=1473
-  _globals['_BLOCKRANGEREQUEST']._serialized_start=1475
-  _globals['_BLOCKRANGEREQUEST']._serialized_end=1557
-  _globals['_BLOCKRESPONSE']._serialized_start=1559
-  _globals['_BLOCKRESPONSE']._serialized_end=1611
-  _globals['_EPOCHSREQUEST']._serialized_start=1613
-  _globals['_EPOCHSREQUEST']._serialized_end=1682
-  _globals['_EPOCHSRESPONSE']._serialized_start=1684
-  _globals['_EPOCHSRESPONSE']._serialized_end=1775
-  _globals['_EVIDENCEREQUEST']._serialized_start=1777
-  _globals['_EVIDENCEREQUEST']._serialized_end=1794
-  _globals['_EVIDENCERESPONSE']._serialized_start=1796
-  _globals['_EVIDENCERESPONSE']._serialized_end=1828
-  _globals['_PROPOSALSREQUEST']._serialized_start=1830
-  _globals['_PROPOSALSREQUEST']._serialized_end=1848
-  _globals['_PROPOSALSRESPONSE']._serialized_start=1850
-  _globals['_PROPOSALSRESPONSE']._serialized_end=1883
-  _globals['_RECORDREQUEST']._serialized_start=1885
-  _globals['_RECORDREQUEST']._serialized_end=1916
-  _globals['_RECORDRESPONSE']._serialized_start=1918
-  _globals['_RECORDRESPONSE']._serialized_end=1934
-  _globals['_RESULTREQUEST']._serialized_start=1936
-  _globals['_RESULTREQUEST']._serialized_end=1987
-  _globals['_RESULTRESPONSE']._serialized_start=1989
-  _globals['_RESULTRESPONSE']._serialized_end=2079
-  _globals['_QUERYREQUEST']._serialized_start=2081
-  _globals['_QUERYREQUEST']._serialized_end=2151
-  _globals['_QUERYRESPONSE']._serialized_start=2153
-  _globals['_QUERYRESPONSE']._serialized_end=2200
-  _globals['_STOCKADE']._serialized_start=2660
-  _globals['_STOCKADE']._serialized_end=3694
+  _globals['_STATUSRESPONSE']._serialized_end=1517
+  _globals['_HEIGHTRANGE']._serialized_start=1519
+  _globals['_HEIGHTRANGE']._serialized_end=1561
+  _globals['_BLOCKREQUEST']._serialized_start=1563
+  _globals['_BLOCKREQUEST']._serialized_end=1614
+  _globals['_BLOCKRANGEREQUEST']._serialized_start=1616
+  _globals['_BLOCKRANGEREQUEST']._serialized_end=1698
+  _globals['_BLOCKRESPONSE']._serialized_start=1700
+  _globals['_BLOCKRESPONSE']._serialized_end=1752
+  _globals['_EPOCHSREQUEST']._serialized_start=1754
+  _globals['_EPOCHSREQUEST']._serialized_end=1823
+  _globals['_EPOCHSRESPONSE']._serialized_start=1825
+  _globals['_EPOCHSRESPONSE']._serialized_end=1916
+  _globals['_EVIDENCEREQUEST']._serialized_start=1918
+  _globals['_EVIDENCEREQUEST']._serialized_end=1935
+  _globals['_EVIDENCERESPONSE']._serialized_start=1937
+  _globals['_EVIDENCERESPONSE']._serialized_end=1969
+  _globals['_PROPOSALSREQUEST']._serialized_start=1971
+  _globals['_PROPOSALSREQUEST']._serialized_end=1989
+  _globals['_PROPOSALSRESPONSE']._serialized_start=1991
+  _globals['_PROPOSALSRESPONSE']._serialized_end=2024
+  _globals['_RECORDREQUEST']._serialized_start=2026
+  _globals['_RECORDREQUEST']._serialized_end=2057
+  _globals['_RECORDRESPONSE']._serialized_start=2059
+  _globals['_RECORDRESPONSE']._serialized_end=2075
+  _globals['_RESULTREQUEST']._serialized_start=2077
+  _globals['_RESULTREQUEST']._serialized_end=2128
+  _globals['_RESULTRESPONSE']._serialized_start=2130
+  _globals['_RESULTRESPONSE']._serialized_end=2220
+  _globals['_QUERYREQUEST']._serialized_start=2222
+  _globals['_QUERYREQUEST']._serialized_end=2292
+  _globals['_QUERYRESPONSE']._serialized_start=2294
+  _globals['_QUERYRESPONSE']._serialized_end=2341
+  _globals['_STOCKADE']._serialized_start=2801
+  _globals['_STOCKADE']._serialized_end=3835
 # @@protoc_insertion_point(module_scope)

@@ -186,7 +186,7 @@ class StatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class StatusResponse(_message.Message):
-    __slots__ = ("replica", "group_id", "epoch", "view", "leader", "height", "message_count", "is_ready", "json")
+    __slots__ = ("replica", "group_id", "epoch", "view", "leader", "height", "message_count", "is_ready", "json", "held_ranges", "damaged_ranges")
     REPLICA_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -196,6 +196,8 @@ class StatusResponse(_message.Message):
     MESSAGE_COUNT_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
     JSON_FIELD_NUMBER: _ClassVar[int]
+    HELD_RANGES_FIELD_NUMBER: _ClassVar[int]
+    DAMAGED_RANGES_FIELD_NUMBER: _ClassVar[int]
     replica: int
     group_id: bytes
     epoch: int
@@ -205,7 +207,17 @@ class StatusResponse(_message.Message):
     message_count: int
     is_ready: bool
     json: str
-    def __init__(self, replica: _Optional[int] = ..., group_id: _Optional[bytes] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., leader: _Optional[int] = ..., height: _Optional[int] = ..., message_count: _Optional[int] = ..., is_ready: _Optional[bool] = ..., json: _Optional[str] = ...) -> None: ...
+    held_ranges: _containers.RepeatedCompositeFieldContainer[HeightRange]
+    damaged_ranges: _containers.RepeatedCompositeFieldContainer[HeightRange]
+    def __init__(self, replica: _Optional[int] = ..., group_id: _Optional[bytes] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., leader: _Optional[int] = ..., height: _Optional[int] = ..., message_count: _Optional[int] = ..., is_ready: _Optional[bool] = ..., json: _Optional[str] = ..., held_ranges: _Optional[_Iterable[_Union[HeightRange, _Mapping]]] = ..., damaged_ranges: _Optional[_Iterable[_Union[HeightRange, _Mapping]]] = ...) -> None: ...
+
+class HeightRange(_message.Message):
+    __slots__ = ("first", "last")
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    first: int
+    last: int
+    def __init__(self, first: _Optional[int] = ..., last: _Optional[int] = ...) -> None: ...
 
 class BlockRequest(_message.Message):
     __slots__ = ("height", "allow_stale")

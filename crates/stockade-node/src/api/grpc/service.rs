@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use futures_util::{StreamExt, stream};
 use prost::Message as _;
 use stockade_proto::{self as proto, MessageState, stockade_server::Stockade};
-use stockade_types::{Digest, encode};
+use stockade_types::{Digest, HeightRanges, encode};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{
@@ -20,6 +20,13 @@ use crate::api::{
 
 type GrpcResult<T> = Result<Response<T>, Status>;
 
+fn encode_ranges(ranges: &HeightRanges) -> Vec<proto::HeightRange> {
+    ranges
+        .iter_ranges()
+        .map(|heights| proto::HeightRange { first: *heights.start(), last: *heights.end() })
+        .collect()
+}
+
 pub struct GrpcService(pub Arc<Api>);
 
 impl GrpcService {
@@ -31,10 +38,7 @@ impl GrpcService {
         let proto::BlockRangeRequest { height, descendant_count, allow_stale } = request;
         let mode = ReadMode::from_allow_stale(allow_stale);
         let (header, proof) = self.0.reads.read_block(&caller.client, mode, height, descendant_count).await?;
-        let header = match header {
-            Err(_) if descendant_count > 0 => Vec::new(),
-            header => encode(&header?),
-        };
+        let header = header.map(|header| encode(&header)).unwrap_or_default();
         Ok(Response::new(proto::BlockResponse { header: header.into(), block_proof: encode(&proof).into() }))
     }
 }
@@ -150,6 +154,8 @@ impl Stockade for GrpcService {
             height: status.height,
             message_count: status.message_count,
             is_ready: status.is_ready,
+            held_ranges: encode_ranges(&document.held_ranges),
+            damaged_ranges: encode_ranges(&document.damaged_ranges),
             json: encode_json(&document),
         }))
     }

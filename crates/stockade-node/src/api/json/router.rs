@@ -130,7 +130,6 @@ async fn handle_route(
         Route::Block(height) => {
             let height: u64 = parse_value("height", height)?;
             let (header, proof) = api.reads.read_block(client, query.get_read_mode()?, height, 0).await?;
-            let header = header?;
             json!({
                 "height": height,
                 "digest": proof.summaries[0].block,

@@ -3,6 +3,7 @@
 mod access;
 mod evidence;
 mod exhaustion;
+mod gaps;
 mod lease;
 mod limits;
 mod protocols;

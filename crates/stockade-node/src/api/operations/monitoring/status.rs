@@ -8,7 +8,7 @@ use stockade_proto::ErrorCode;
 use stockade_replica::ReplicaStatus;
 use stockade_storage::Reader;
 use stockade_transport::PeerStats;
-use stockade_types::{Digest, ReplicaId, Thresholds};
+use stockade_types::{Digest, HeightRanges, ReplicaId, Thresholds};
 use tokio::sync::watch;
 
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
         operations::log_progress::LogProgress,
     },
     health::Health,
+    snapshot::get_boot_time,
 };
 
 /// The transport's counters of one peer, in `GET /v1/status`.
@@ -76,6 +77,7 @@ pub struct StatusDocument {
     pub health: Health,
     /// Whether the replica has fresh evidence that its log is complete.
     pub is_caught_up: bool,
+    has_read_lease: bool,
     #[serde(flatten)]
     pub service: crate::ServiceStatus,
     has_service: bool,
@@ -88,8 +90,11 @@ pub struct StatusDocument {
     pub signing_id: Digest,
     pub members: Vec<MemberStatus>,
     pub thresholds: Thresholds,
-    /// The first index that is not pruned.
+    /// The first index of the held range that contains the newest block.
     pub first_index: u64,
+    /// The stored heights, including the damaged ones.
+    pub held_ranges: HeightRanges,
+    pub damaged_ranges: HeightRanges,
     pub disk_used_bytes: u64,
     pub disk_free_bytes: u64,
     pub is_space_low: bool,
@@ -148,6 +153,9 @@ impl StatusSource {
             members: snapshot.governance.get_member_states(),
             thresholds: membership.thresholds,
             first_index: reader.get_first_index(),
+            held_ranges: reader.get_held_ranges(),
+            damaged_ranges: reader.get_damaged_ranges(),
+            has_read_lease: snapshot.read_lease_expiry > get_boot_time(),
             disk_used_bytes: disk.used_bytes,
             disk_free_bytes: disk.free_bytes,
             is_space_low: snapshot.is_space_low,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: pages and receipts cover only certified blocks. A message is called expired only if an intact,
 //! indexed range of blocks covers its whole lifetime and does not contain it. It is called absent only if no
-//! pruned block can contain it.
+//! missing block can contain it. A page ends before a gap, and a read in the gap fails as pruned with the next held index.
 //! Memory: one page per running read, `MAX_CACHED_TREES` Merkle trees and `MAX_REMEMBERED_EXPIRIES` ids.
 
 use std::{
@@ -154,6 +154,7 @@ impl History {
                 self.reader.read_block(height).is_ok_and(|block| expiry_ms < block.header.timestamp_ms)
             })
         };
+        let searched_ranges = self.reader.get_held_ranges();
         let (first_height, final_height) =
             match self.reader.find_recent_message(message_id, &is_later, &is_expired) {
                 IdLookup::Found { height, index } => return Ok(Location::Saved { height, index }),
@@ -177,6 +178,17 @@ impl History {
             if expiry_ms.zip(timestamps_ms).is_none_or(|(expiry_ms, (first_ms, final_ms))| {
                 self.may_be_pruned(expiry_ms, first_ms, final_ms)
             }) {
+                // The lifetime may lie within one earlier range that was held throughout the search.
+                let mut ranges = searched_ranges.compute_intersection(&self.reader.get_held_ranges());
+                ranges.remove_range(first_height..=u64::MAX);
+                let range =
+                    ranges.iter_ranges().rfind(|heights| *heights.start() == 1 || is_later(*heights.start()));
+                if let Some(last_height) =
+                    range.map(|heights| *heights.end()).filter(|&height| is_expired(height))
+                {
+                    let timestamp_ms = self.reader.read_block(last_height)?.header.timestamp_ms;
+                    return Ok(Location::Expired { timestamp_ms });
+                }
                 let first_index = self.reader.get_first_index();
                 return Err(ReadError::Pruned { first_height, first_index }.into());
             }
@@ -187,7 +199,7 @@ impl History {
         })
     }
 
-    /// Returns whether a block before the first stored one can have delivered a message with `expiry_ms`.
+    /// Returns whether a block before the range with the head can have delivered a message with `expiry_ms`.
     /// Retention deletes only expired messages, but a restored snapshot also stands for live ones.
     fn may_be_pruned(&self, expiry_ms: u64, first_timestamp_ms: u64, final_timestamp_ms: u64) -> bool {
         let snapshot = self.progress.get_snapshot();
@@ -237,7 +249,7 @@ impl History {
         for height in (first_height..=certified_height).take(MAX_PAGE_BLOCKS) {
             let section = match self.read_section(height, next_index..end_index, remaining_bytes) {
                 Ok(section) => section,
-                // The next page reports the damage.
+                // The next page reports the damage or the gap.
                 Err(_) if !sections.is_empty() => break,
                 Err(error) => return Err(error.into()),
             };
@@ -251,8 +263,14 @@ impl History {
                 break;
             }
         }
-        let last_height = sections.last().map_or(first_height, |section| section.block.summary.height);
-        let mut proof = self.reader.read_block_proof(last_height)?;
+        let (last_height, mut proof) = loop {
+            let last_height = sections.last().map_or(first_height, |section| section.block.summary.height);
+            match self.reader.read_block_proof(last_height) {
+                // The last blocks before a gap may have no certificate.
+                Err(_) if sections.len() > 1 => sections.truncate(sections.len() / 2),
+                proof => break (last_height, proof?),
+            }
+        };
         summaries.truncate((last_height - first_height) as usize);
         proof.summaries.splice(..0, summaries);
         Ok(Page { sections, proof: Some(proof) })
@@ -281,11 +299,15 @@ impl History {
             (clamp_limit(limit, MAX_PAGE_IDS), self.reader.get_final_height(), Vec::new());
         for _ in 0..MAX_PAGE_BLOCKS {
             let next_index = from_index + ids.len() as u64;
-            let Some(height) = self.find_height(next_index, final_height)?.filter(|_| ids.len() < limit)
-            else {
-                break;
+            let read_block = |height| self.reader.read_block(height).map_err(ApiError::from);
+            let height =
+                if ids.len() < limit { self.find_height(next_index, final_height) } else { Ok(None) };
+            let block = match height.and_then(|height| height.map(read_block).transpose()) {
+                Ok(Some(block)) => block,
+                Err(error) if ids.is_empty() => return Err(error),
+                // The next page reports the damage or the gap.
+                _ => break,
             };
-            let block = self.reader.read_block(height)?;
             let messages = block.messages.iter().skip((next_index - block.summary.first_index) as usize);
             ids.extend(messages.take(limit - ids.len()).map(|message| message.id));
         }

@@ -197,15 +197,15 @@ impl Reads {
         self.read_history(client, mode, read).await
     }
 
-    /// The proof includes the summaries of up to `descendant_count` further blocks. A damaged block can have a
-    /// proof, but has no header.
+    /// The proof includes the summaries of up to `descendant_count` further blocks. Only such a request accepts a damaged
+    /// or missing block, which can have a proof but has no header.
     pub async fn read_block(
         &self,
         client: &Arc<ClientQuota>,
         mode: ReadMode,
         height: u64,
         descendant_count: u32,
-    ) -> Result<(Result<BlockHeader, ApiError>, BlockProof), ApiError> {
+    ) -> Result<(Option<BlockHeader>, BlockProof), ApiError> {
         if height == 0 {
             return Err(ApiError::new(
                 ErrorCode::NotFound,
@@ -217,6 +217,7 @@ impl Reads {
             if height > newest_height {
                 evidence?;
                 if height <= history.reader.get_final_height() {
+                    history.reader.read_block(height)?;
                     return Err(ApiError::from_uncertified_height(height));
                 }
                 let message = format!("height {height} is above the newest certified height {newest_height}");
@@ -224,9 +225,11 @@ impl Reads {
             }
             let last_height =
                 newest_height.min(height + u64::from(descendant_count.min(MAX_DESCENDANT_COUNT)));
-            let proof = history.reader.read_range_proof(height..=last_height)?;
-            let header = history.reader.read_block(height).map(|block| block.header.clone());
-            Ok((header.map_err(ApiError::from), proof))
+            let header = match history.reader.read_block(height) {
+                Err(_) if descendant_count > 0 => None,
+                block => Some(block?.header.clone()),
+            };
+            Ok((header, history.reader.read_range_proof(height..=last_height)?))
         };
         self.read_large(client, mode, read).await
     }
