@@ -16,73 +16,51 @@ import signal
 import subprocess
 import threading
 import time
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 import pytest
 from selenium import webdriver
-from stockade_test_support import reserve_base_port
+from stockade_test_support import Launcher, send_request, wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parent
-BINARY = os.environ.get(
-    "STOCKADE_TEST_BINARY", DEPLOY_DIRECTORY.parent / "target/debug/stockade"
-)
+TIMEOUT_S = 150
 TIME_DIVISOR = 5
 PHONE_WIDTH = 375
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def send_request(port, path, body=None):
-    """Returns the HTTP status, or 0 without a reply, and the JSON document."""
-    try:
-        with OPENER.open(
-            f"http://127.0.0.1:{port}{path}", body and json.dumps(body).encode(), 30
-        ) as response:
-            return response.status, json.load(response)
-    except urllib.error.HTTPError as error:
-        return error.code, json.load(error) if path.startswith("/v1/") else None
-    except OSError:
-        return 0, None
+def wait_for_value(get_value, is_expected):
+    """Polls five times per second, since each call loads the browser or Prometheus."""
+    values = [None]
 
-
-def wait_until(get_value, is_expected, timeout_s=150):
-    deadline = time.monotonic() + timeout_s
-    while not is_expected(value := get_value()):
-        assert time.monotonic() < deadline, f"the last value is {value}"
+    def check_value():
         time.sleep(0.2)
+        values[0] = get_value()
+        return is_expected(values[0])
+
+    try:
+        wait_until("the value is as expected", check_value, TIMEOUT_S)
+    finally:
+        print(f"the last value is {values[0]}")
 
 
 @pytest.fixture
-def base_port():
-    with reserve_base_port() as base_port:
-        yield base_port
+def group():
+    with Launcher("--name", "g") as group:
+        for replica in range(4):
+            config = group.get_config_path(replica)
+            config.write_text(f"max_disk_bytes = {32 << 20}\n{config.read_text()}")
+            group.start_replica(replica)
+        yield group
 
 
 @pytest.fixture
-def replicas(tmp_path, base_port):
-    directory = tmp_path / "group"
-    options = [
-        "--replicas",
-        "4",
-        "--name",
-        "g",
-        "--base-port",
-        str(base_port),
-        "--output-directory",
-        directory,
-    ]
-    subprocess.run([BINARY, "init", *options], check=True)
-    processes = []
-    for replica in range(4):
-        config = directory / f"replica-{replica}/config.toml"
-        config.write_text(f"max_disk_bytes = {32 << 20}\n{config.read_text()}")
-        processes.append(subprocess.Popen([BINARY, "run", "--config", config]))
-    yield processes
-    for process in processes:
-        process.kill()
-        process.wait()
-    shutil.rmtree(directory)
+def base_port(group):
+    return group.base_port
+
+
+@pytest.fixture
+def replicas(group):
+    return list(group.processes.values())
 
 
 @pytest.fixture
@@ -100,14 +78,14 @@ def wait_for_verdict(replicas, tmp_path, base_port):
     browser = webdriver.Chrome(
         options, webdriver.ChromeService(shutil.which("chromedriver"))
     )
-    wait_until(
+    wait_for_value(
         lambda: send_request(base_port, "/readyz")[0], lambda status: status == 200
     )
     browser.get(f"http://127.0.0.1:{base_port}/")
 
     def wait_for_text(state, detail):
         verdict = browser.find_element("id", "verdict")
-        wait_until(
+        wait_for_value(
             lambda: verdict.text,
             lambda text: text.startswith(f"{state} since") and detail in text,
         )
@@ -220,14 +198,14 @@ def test_lost_member_stall_and_dead_replicas(
     replicas[2].kill()
     wait_for_verdict("Stalled", "no votes from members 2, 3")
     outage = {("StockadeGroupStalled", None), ("StockadeGroupUnavailable", None)}
-    wait_until(
+    wait_for_value(
         list_group_alerts,
         lambda alerts: alerts == outage | {("StockadeGroupNotReady", "no_quorum")},
     )
     for process in replicas:
         process.kill()
     wait_for_verdict("Unreachable", "does not answer")
-    wait_until(list_group_alerts, lambda alerts: alerts == outage)
+    wait_for_value(list_group_alerts, lambda alerts: alerts == outage)
 
 
 def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):
@@ -238,7 +216,7 @@ def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):
             break
     assert status == 429
     wait_for_verdict("Unavailable", "the disk is full")
-    wait_until(
+    wait_for_value(
         list_group_alerts,
         lambda alerts: ("StockadeGroupNotReady", "disk_full") in alerts,
     )

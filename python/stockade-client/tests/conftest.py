@@ -3,20 +3,17 @@
 import json
 import socket
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from pathlib import Path
 
 import grpc
 import pytest
-from stockade_test_support import reserve_base_port
+from stockade_test_support import BINARY, REPOSITORY, Launcher, run_command, wait_until
 
 from stockade_client import Client, ClientOptions
 from stockade_client import stockade_pb2 as pb
 
-REPOSITORY = Path(__file__).parents[3]
-BINARY = REPOSITORY / "target/debug/stockade"
+READY_TIMEOUT_S = 60
 SERVICE = "stockade.v1.Stockade"
 # Name: (gRPC call type, request type, response type).
 METHODS = {
@@ -33,39 +30,19 @@ METHODS = {
 }
 
 
-def run_command(*arguments):
-    process = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120)
-    assert process.returncode == 0, process.stderr
-    return process.stdout
-
-
-class LocalGroup:
-    def __init__(self, directory, base_port, *init_options, replica_count=4):
-        self.directory = directory / "group"
-        self.group_file = self.directory / "group.toml"
-        self.base_port = base_port
-        self.processes = {}
-        self.run_command = run_command
-        options = ["--replicas", replica_count, "--output-directory", self.directory, "--base-port", self.base_port]
-        run_command("init", *options, *init_options)
-
-    def get_config_path(self, replica):
-        return self.directory / f"replica-{replica}/config.toml"
+class LocalGroup(Launcher):
+    run_command = staticmethod(run_command)
 
     def start_replicas(self, replicas=range(4)):
         for replica in replicas:
-            command = [BINARY, "run", "--config", self.get_config_path(replica)]
-            self.processes[replica] = subprocess.Popen(command)
-        deadline = time.monotonic() + 60
-        while not all(self.is_listening(replica) for replica in replicas):
-            assert time.monotonic() < deadline, f"replicas {replicas} do not listen"
-            time.sleep(0.05)
+            self.start_replica(replica)
+        wait_until(f"replicas {replicas} listen", lambda: all(map(self.is_listening, replicas)), READY_TIMEOUT_S)
 
     def wait_until_ready(self):
-        deadline = time.monotonic() + 60
-        while subprocess.run([BINARY, "status", "--group", self.group_file], capture_output=True).returncode:
-            assert time.monotonic() < deadline, "no quorum is ready"
-            time.sleep(0.05)
+        command = [BINARY, "status", "--group", self.group_file]
+        wait_until(
+            "a quorum is ready", lambda: subprocess.run(command, capture_output=True).returncode == 0, READY_TIMEOUT_S
+        )
 
     def start_next_epoch(self, parameter="block_interval_ms=20"):
         self.wait_until_ready()
@@ -79,13 +56,10 @@ class LocalGroup:
             return connection.connect_ex(("127.0.0.1", self.base_port + replica)) == 0
 
     def kill_replica(self, replica):
-        process = self.processes.pop(replica)
-        process.kill()
-        process.wait()
+        self.kill_process("replica", replica)
 
     def kill_replicas(self):
-        for replica in list(self.processes):
-            self.kill_replica(replica)
+        self.kill_processes()
 
 
 @pytest.fixture(scope="session")
@@ -99,31 +73,19 @@ def rank_replicas_by_id(monkeypatch):
 
 
 @pytest.fixture
-def create_group(tmp_path):
+def create_group():
     with ExitStack() as stack:
-
-        def create_group(*init_options, replica_count=4):
-            group = LocalGroup(
-                tmp_path, stack.enter_context(reserve_base_port()), *init_options, replica_count=replica_count
-            )
-            stack.callback(group.kill_replicas)
-            return group
-
-        yield create_group
+        yield lambda *init_options, **options: stack.enter_context(LocalGroup(*init_options, **options))
 
 
 @pytest.fixture(scope="session")
-def shared_group(tmp_path_factory):
+def shared_group():
     """A running group whose log has at least 50 messages."""
-    with reserve_base_port() as base_port:
-        group = LocalGroup(tmp_path_factory.mktemp("shared"), base_port)
-        try:
-            group.start_replicas()
-            with Client(group.group_file) as client:
-                client.submit_messages(b"initial %d" % number for number in range(50))
-            yield group
-        finally:
-            group.kill_replicas()
+    with LocalGroup() as group:
+        group.start_replicas()
+        with Client(group.group_file) as client:
+            client.submit_messages(b"initial %d" % number for number in range(50))
+        yield group
 
 
 @pytest.fixture

@@ -2,15 +2,10 @@ import threading
 import time
 from queue import SimpleQueue
 
+from stockade_test_support import wait_until
+
 from stockade_client import workers
 from stockade_client.calls import CallSet
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.001)
 
 
 def test_jobs_run_concurrently_and_idle_threads_are_reused_and_then_end(monkeypatch):
@@ -27,13 +22,13 @@ def test_jobs_run_concurrently_and_idle_threads_are_reused_and_then_end(monkeypa
         return {threads.get(timeout=60) for _ in range(8)}
 
     run_jobs()
-    wait_until(lambda: len(workers._idle_queues) >= 8)
+    wait_until("the threads are idle", lambda: len(workers._idle_queues) >= 8, 60)
     existing = set(threading.enumerate())
     monkeypatch.setattr(workers, "IDLE_TIMEOUT_S", 0.01)
     used = run_jobs()
     assert len(used) == 8
     assert used <= existing
-    wait_until(lambda: not any(thread.is_alive() for thread in used))
+    wait_until("the threads have ended", lambda: not any(thread.is_alive() for thread in used), 60)
 
 
 def test_timeout_that_expires_before_the_wait_begins_does_not_block():

@@ -9,8 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from stockade_test_support import reserve_base_port
-from test_ledger import STOCKADE
+from stockade_test_support import BINARY, reserve_base_port
 
 TIMEOUT_S = 300
 
@@ -26,7 +25,7 @@ def test_three_groups_come_up_and_reject_a_double_spend(tmp_path, base_port):
     _installation, *blocks = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
     script = "".join(blocks).replace("base_port = 7000", f"base_port = {base_port}")
     script = re.sub(r"^prometheus .*$", "", script, flags=re.MULTILINE)
-    search_path = os.pathsep.join([str(Path(STOCKADE).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
+    search_path = os.pathsep.join([str(BINARY.parent), str(Path(sys.executable).parent), os.environ["PATH"]])
     output_path = tmp_path / "output"
     with output_path.open("w") as output:
         shell = subprocess.Popen(

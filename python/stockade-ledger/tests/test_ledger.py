@@ -3,84 +3,54 @@
 import base64
 import contextlib
 import json
-import os
 import re
 import shutil
 import socket
 import subprocess
 import sys
-import tempfile
-import time
-import urllib.error
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from stockade_client import Client, ClientOptions, InvalidMessageError, InvalidQueryError
-from stockade_test_support import reserve_base_port
+from stockade_test_support import BINARY, REPOSITORY, TIMEOUT_S, Launcher, wait_until
 
 from stockade_ledger.cli import read_key
 from stockade_ledger.ledger import SUPPLY, create_transfer, sign_transfer
 
-STOCKADE = os.environ.get("STOCKADE_BINARY", Path(__file__).parents[3] / "target/debug/stockade")
 LEDGER = [sys.executable, "-m", "stockade_ledger.cli"]
-TIMEOUT_S = 90
-RELEASED_GROUP = Path(__file__).parents[3] / "crates/stockade-key-value/tests/compatibility/66b9789-recovered.tar.gz"
+RELEASED_GROUP = REPOSITORY / "crates/stockade-key-value/tests/compatibility/66b9789-recovered.tar.gz"
 # Its epochs fix eight ports from this one. A listener on the next port reserves them.
 RELEASED_BASE_PORT = 8940
 
 
-class Group:
-    def __init__(self, directory, base_port):
-        self.directory, self.base_port, self.processes = directory, base_port, {}
-        options = (
-            f"--replicas 4 --output-directory . --base-port {self.base_port} --set service.socket_path=service.sock"
-        )
-        subprocess.run([STOCKADE, "init", *options.split()], cwd=directory, check=True)
-
+class Group(Launcher):
     def run_ledger(self, arguments):
         return subprocess.run([*LEDGER, *arguments.split()], cwd=self.directory, stdout=subprocess.PIPE, text=True)
 
-    def start_replica(self, replica):
-        command = [STOCKADE, "run", "--config", "config.toml"]
-        self.processes["replica", replica] = subprocess.Popen(command, cwd=self.directory / f"replica-{replica}")
-
     def start_service(self, replica, issuer, database="ledger.db"):
         command = [*LEDGER, "serve", "--socket", "service.sock", "--database", database, "--issuer", issuer]
-        self.processes["service", replica] = subprocess.Popen(command, cwd=self.directory / f"replica-{replica}")
-
-    def kill_process(self, role, replica):
-        process = self.processes.pop((role, replica))
-        process.kill()
-        process.wait()
+        self.launch_process("service", replica, *command)
 
     def run_stockade(self, arguments):
-        command = [STOCKADE, *arguments.split(), "--group", "group.toml"]
+        command = [BINARY, *arguments.split(), "--group", "group.toml"]
         return subprocess.run(command, cwd=self.directory, stdout=subprocess.PIPE, text=True).stdout
 
-    def read_api(self, replica, path, body=None):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://127.0.0.1:{self.base_port + replica}{path}", body) as reply:
-            return reply.read().decode()
+    def read_api(self, replica, path):
+        status, reply = self.call_api(replica, path)
+        assert status == 200, reply
+        return reply
 
     def wait_for_status(self, replica, **expected):
-        status, deadline = {}, time.monotonic() + TIMEOUT_S
-        while not expected.items() <= status.items():
-            assert time.monotonic() < deadline, f"replica {replica} has {status} instead of {expected}"
-            time.sleep(0.05)
-            with contextlib.suppress(OSError):
-                status = json.loads(self.read_api(replica, "/v1/status"))
+        wait_until(
+            f"replica {replica} has {expected}",
+            lambda: expected.items() <= (self.call_api(replica, "/v1/status")[1] or {}).items(),
+        )
 
 
 @pytest.fixture
 def group():
-    # The path of a Unix socket has at most 107 bytes, so pytest's directory can be too long.
-    with tempfile.TemporaryDirectory() as directory, reserve_base_port() as base_port:
-        group = Group(Path(directory), base_port)
+    with Group("--set", "service.socket_path=service.sock") as group:
         yield group
-        for role, replica in list(group.processes):
-            group.kill_process(role, replica)
 
 
 def test_double_spend_is_rejected_while_one_service_has_diverged(group):
@@ -120,7 +90,7 @@ def test_double_spend_is_rejected_while_one_service_has_diverged(group):
         with pytest.raises(InvalidQueryError, match="an account has 32 bytes"):
             client.query_service(b"alice")
 
-    assert json.loads(group.read_api(0, "/v1/evidence"))["complaints"] == [], "a double spend reports nobody"
+    assert group.read_api(0, "/v1/evidence")["complaints"] == [], "a double spend reports nobody"
 
     # Once it is reset, replica 3 is one of the two members whose answers are left.
     for replica in (1, 2, 3):
@@ -153,14 +123,12 @@ def test_member_that_bypasses_admission_is_limited_and_not_expelled(group):
         valid = client.submit_message(sign_transfer(group_id, key, bytes(32), 1, 0), entry=3)
         assert client.wait_for_result(valid) == b"accepted"
 
-    request = json.dumps({"payload": "A" * 20_000}).encode()
-    with pytest.raises(urllib.error.HTTPError) as refusal:
-        group.read_api(3, "/v1/messages", request)
-    assert (refusal.value.code, b"services have reported" in refusal.value.read()) == (429, True)
+    status, reply = group.call_api(3, "/v1/messages", {"payload": "A" * 20_000})
+    assert status == 429 and "services have reported" in reply["error"]["message"]
     assert "DEGRADED, limited lanes 3" in group.run_stockade("status")
     assert "replica 3 is limited to a minimal share" in group.run_stockade("doctor --interval-s 0.1")
     assert re.search(r'stockade_member_lane_limited\{.*member="3".*\} 1', group.read_api(0, "/metrics"))
-    (sanction,) = json.loads(group.read_api(0, "/v1/evidence"))["sanctions"]
+    (sanction,) = group.read_api(0, "/v1/evidence")["sanctions"]
     (group.directory / "sanction.json").write_text(json.dumps(sanction))
     verdict = json.loads(group.run_stockade("verify --json sanction.json"))
     assert (verdict["replica"], verdict["class"], verdict["reason"]) == (3, "service", "inadmissible_messages")
@@ -181,20 +149,17 @@ def test_answer_above_the_decoding_limit_is_too_large(group, monkeypatch):
 
 @pytest.fixture
 def released_group(group):
-    reservation, deadline = None, time.monotonic() + TIMEOUT_S
-    while reservation is None:
-        assert time.monotonic() < deadline, f"the ports from {RELEASED_BASE_PORT} are reserved"
-        time.sleep(0.05)
+    def reserve_ports():
         with contextlib.suppress(OSError):
-            reservation = socket.create_server(("127.0.0.1", RELEASED_BASE_PORT + 8))
-    with reservation:
+            return socket.create_server(("127.0.0.1", RELEASED_BASE_PORT + 8))
+
+    with wait_until(f"the ports from {RELEASED_BASE_PORT} are free", reserve_ports):
         shutil.unpack_archive(RELEASED_GROUP, group.directory)
         group.base_port = RELEASED_BASE_PORT
         for path in group.directory.glob("replica-*/config.toml"):
             path.write_text(path.read_text() + '\n[service]\nsocket_path = "service.sock"\n')
         yield group
-        for role, replica in list(group.processes):
-            group.kill_process(role, replica)
+        group.kill_processes()
 
 
 def test_reset_ledgers_of_an_upgraded_group_refuse_version_2_until_the_activation(released_group):
@@ -211,8 +176,7 @@ def test_reset_ledgers_of_an_upgraded_group_refuse_version_2_until_the_activatio
     assert group.run_ledger(transfer).returncode == 2
     with Client(group.directory / "group.toml", ClientOptions(timeout_s=TIMEOUT_S)) as client:
         message = create_transfer(client, read_key(group.directory / "bob.key"), bytes(32), 1, 0)
-    with pytest.raises(urllib.error.HTTPError) as refusal:
-        group.read_api(0, "/v1/messages", json.dumps({"payload": base64.b64encode(message.payload).decode()}).encode())
-    assert b"version 2 are not active" in refusal.value.read()
+    status, reply = group.call_api(0, "/v1/messages", {"payload": base64.b64encode(message.payload).decode()})
+    assert status == 400 and "version 2 are not active" in reply["error"]["message"]
     assert group.run_ledger("activate --group group.toml --key-file alice.key").stdout == "activated\n"
     assert group.run_ledger(transfer).stdout.endswith(": accepted\n")

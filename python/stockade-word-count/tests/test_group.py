@@ -3,23 +3,16 @@
 import base64
 import collections
 import contextlib
-import http.client
-import json
-import os
 import shutil
 import sqlite3
-import subprocess
 import sys
-import tempfile
 import time
-from pathlib import Path
 
 import pytest
-from stockade_test_support import TIMEOUT_S, reserve_base_port, wait_until
+from stockade_test_support import Launcher, wait_until
 
 from stockade_word_count.digests import DigestExchange
 
-STOCKADE = os.environ.get("STOCKADE_BINARY", Path(__file__).parents[3] / "target/debug/stockade")
 SETTINGS = """
 [service]
 socket_path = "service.sock"
@@ -32,38 +25,23 @@ segment_bytes = 1048576
 """
 
 
-class Group:
-    def __init__(self, directory, base_port):
-        self.directory, self.base_port, self.processes = directory, base_port, {}
+class Group(Launcher):
+    def __init__(self):
+        super().__init__("--parameter", "block_interval_ms=5")
         self.expected_counts = collections.Counter()
-        options = f"--replicas 4 --output-directory . --base-port {self.base_port} --parameter block_interval_ms=5"
-        subprocess.run([STOCKADE, "init", *options.split()], cwd=directory, check=True)
         for replica in range(4):
             with open(self.get_path(replica, "config.toml"), "a") as config:
                 config.write(SETTINGS)
 
-    def get_path(self, replica, name):
-        return self.directory / f"replica-{replica}" / name
-
     def start_process(self, role, replica):
-        service_options = "--socket service.sock --artifact-socket artifacts.sock --database counts.db"
-        command = {
-            "replica": [STOCKADE, "run", "--config", "config.toml"],
-            "service": [sys.executable, "-m", "stockade_word_count.cli", *service_options.split()],
-        }[role]
-        self.processes[role, replica] = subprocess.Popen(command, cwd=self.get_path(replica, ""))
-
-    def kill_process(self, role, replica):
-        process = self.processes.pop((role, replica))
-        process.kill()
-        process.wait()
+        if role == "replica":
+            self.start_replica(replica)
+        else:
+            options = "--socket service.sock --artifact-socket artifacts.sock --database counts.db"
+            self.launch_process(role, replica, sys.executable, "-m", "stockade_word_count.cli", *options.split())
 
     def send_request(self, replica, path, body=None):
-        connection = http.client.HTTPConnection("127.0.0.1", self.base_port + replica, timeout=TIMEOUT_S)
-        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
-            connection.request("POST" if body else "GET", path, body and json.dumps(body))
-            return json.load(connection.getresponse())
-        return {"error": {"code": "unavailable"}}
+        return self.call_api(replica, path, body)[1] or {"error": {"code": "unavailable"}}
 
     def submit_text(self, replica, text, retried_codes=("busy", "unavailable", "expired", "pruned")):
         replies = []
@@ -97,12 +75,8 @@ class Group:
 
 @pytest.fixture
 def group():
-    # The path of a Unix socket has at most 107 bytes, so pytest's directory can be too long.
-    with tempfile.TemporaryDirectory() as directory, reserve_base_port() as base_port:
-        group = Group(Path(directory), base_port)
+    with Group() as group:
         yield group
-        for role, replica in list(group.processes):
-            group.kill_process(role, replica)
 
 
 def test_service_replays_after_crashes_and_state_syncs(group):

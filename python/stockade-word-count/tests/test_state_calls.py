@@ -8,7 +8,8 @@ import pytest
 from stockade_client import Client, PrunedError
 from stockade_service import service_pb2 as proto
 from stockade_service.conformance.checks import check_service
-from test_group import TIMEOUT_S, group, wait_until  # noqa: F401
+from stockade_test_support import TIMEOUT_S, wait_until
+from test_group import group  # noqa: F401
 
 from stockade_word_count.application import Application, start_server
 from stockade_word_count.state import WordCounts
