@@ -138,8 +138,7 @@ impl ServiceHost {
         let status = ServiceStatus {
             snapshot_heights: self.store.list_ids().iter().map(|id| id.height).collect(),
             certified_snapshot_height: self.sync.certified_snapshots.iter().map(|id| id.height).max(),
-            snapshot_interval_blocks: self.sync.snapshot_interval_blocks.map(u64::from),
-            retention_s: self.retention.as_ref().map(|retention| retention.retention_s),
+            effective_interval_blocks: self.sync.snapshot_interval_blocks.map(u64::from),
             disputed_snapshot_height: self.sync.disputed_snapshot_height,
             first_height: history.first_height,
             expired_height: history.expired_height,

@@ -77,10 +77,8 @@ pub struct ServiceStatus {
     pub snapshot_heights: Vec<u64>,
     /// The newest of those that `f + 1` members have signed.
     pub certified_snapshot_height: Option<u64>,
-    /// The configured or inherited interval; `None` if the replica takes no snapshots.
-    pub snapshot_interval_blocks: Option<u64>,
-    /// `None` for an archive.
-    pub retention_s: Option<u64>,
+    /// The configured, default or inherited snapshot interval; `None` if the replica takes no snapshots.
+    pub effective_interval_blocks: Option<u64>,
     /// `f + 1` members signed another snapshot at this height than this replica, so nothing is pruned.
     pub disputed_snapshot_height: Option<u64>,
     /// The start of the held range that contains the head.

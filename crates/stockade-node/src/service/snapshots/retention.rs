@@ -28,7 +28,6 @@ const BACKFILL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping it ends the thread.
 pub struct Retention {
-    pub retention_s: u64,
     prunable_heights: mpsc::Sender<u64>,
     /// The greatest height that is known to be older than `retention_s`, or 0.
     expired_height: Arc<AtomicU64>,
@@ -39,7 +38,7 @@ impl Retention {
         let (prunable_heights, receiver) = mpsc::channel();
         let expired_height =
             Arc::new(AtomicU64::new(find_expired_height(&reader, retention_s, Duration::ZERO)));
-        let retention = Self { retention_s, prunable_heights, expired_height: expired_height.clone() };
+        let retention = Self { prunable_heights, expired_height: expired_height.clone() };
         spawn_thread("retention", move || {
             let mut prunable_height = 0;
             let (mut newest_height, mut newest_since) = (None, Instant::now());
