@@ -11,8 +11,8 @@ use stockade_simulator::{
     adversaries::{Context, LeaderBlock, Outgoing, Strategy, create_slice_frames, edit_frame},
 };
 use stockade_types::{
-    BATCH_PREFIX_BYTES, Batch, BatchContent, BlockHeader, Digest, Instant, LaneId, LaneTip, MemberSet,
-    Message, ReplicaId, Signature,
+    BATCH_PREFIX_BYTES, Batch, BatchContent, BlockHeader, Digest, FORMAT_VERSION, Instant, LaneId, LaneTip,
+    MemberSet, Message, ReplicaId, Signature,
 };
 
 use crate::script::*;
@@ -192,6 +192,21 @@ fn rejects_batches_that_the_leader_invents_in_honest_lanes() -> TestResult {
         create_child(&leader.head, 0, &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)));
     let child = create_child(&header, 0, &[]);
     assert!(!leader.propose_chain(&[(&header, &batches.each_ref()), (&child, &[])])?);
+    leader.simulation.verify_recovery()?;
+    assert!(!leader.frames.is_prepared(0, &header));
+    assert_eq!(get_epoch_number(&leader.simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn prepares_no_closing_block_whose_epoch_the_log_does_not_justify() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let header = BlockHeader {
+        format_version: FORMAT_VERSION,
+        next_epoch: Some(Digest([1; 32])),
+        ..create_child(&leader.head, 0, &[])
+    };
+    assert!(!leader.propose_chain(&[(&header, &[])])?);
     leader.simulation.verify_recovery()?;
     assert!(!leader.frames.is_prepared(0, &header));
     assert_eq!(get_epoch_number(&leader.simulation), 0);
