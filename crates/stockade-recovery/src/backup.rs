@@ -10,34 +10,36 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_results::{ResultCopyReport, copy_results};
 use stockade_storage::{
     CopyReport, LogCopy, ReadError, Reader, StorageConfig, UnreadEnds, copy_log_with_bad_sectors, open_copy,
 };
 use stockade_types::{
-    Batch, Digest, EpochChain, EpochProof, FinalBlock, HistoryReader, PrepareCertificate, RecoveredState,
+    Batch, Digest, EpochChain, EpochProof, FinalBlock, HeightRanges, HistoryReader, PrepareCertificate,
+    RecoveredState,
 };
 
 use crate::{
-    BackupReport, RecoveryError,
+    BackupPart, BackupReport, RecoveryError,
     chain_state::ChainState,
     document::{DocumentFormat, read_document, write_document},
+    error::IoContext,
+    proven_log::rank_damage,
     snapshots::{copy_snapshots, delete_snapshots_above},
 };
 
 const DESCRIPTION_FILE: &str = "backup";
 /// Read if the description is damaged. Earlier releases wrote none.
 const DESCRIPTION_COPY_FILE: &str = "backup.copy";
-const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 2);
-/// Lacks `unread_ends`.
-const EARLIER_DESCRIPTION_FORMAT: DocumentFormat = (DESCRIPTION_FORMAT.0, 1);
+const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 3);
 
 /// A final block with the batches that it orders.
 pub(crate) type WholeBlock = (Arc<FinalBlock>, Vec<Arc<Batch>>);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Description {
-    /// The copy's first and greatest height, which reveal missing segments.
-    heights: (u64, u64),
+    /// They reveal missing segments.
+    held_heights: HeightRanges,
     /// From the source's signing state.
     prepared: Option<Arc<PrepareCertificate>>,
     unread_ends: UnreadEnds,
@@ -68,7 +70,11 @@ pub struct Backup {
 }
 
 /// Copies the data directory of `source`, whose replica may be running, to the new or empty `output_directory`.
-pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<(), RecoveryError> {
+/// Returns what it has copied of the service's results, which no verification covers.
+pub fn create_backup(
+    source: &StorageConfig,
+    output_directory: &Path,
+) -> Result<ResultCopyReport, RecoveryError> {
     check_output_directory(output_directory)?;
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
     copy_snapshots(&source.directory, output_directory, true, |_| true)?;
@@ -80,13 +86,13 @@ pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<
     let is_certified =
         |&height: &u64| reader.read_block(height).is_ok_and(|block| block.certificate.is_some());
     let certified_height = (reader.get_first_height()..=reader.get_stored_height()).rfind(is_certified);
-    delete_snapshots_above(output_directory, certified_height.unwrap_or(reader.get_first_height() - 1))?;
-    write_description(
-        output_directory,
-        (reader.get_first_height(), reader.get_stored_height()),
-        prepared,
-        unread_ends,
-    )
+    let certified_height =
+        certified_height.unwrap_or(reader.get_first_height() - 1).max(reader.get_certified_height());
+    delete_snapshots_above(output_directory, certified_height)?;
+    let results = copy_results(&source.directory, output_directory, reader.get_stored_height())
+        .add_context("copy the results in", &source.directory)?;
+    write_description(output_directory, source.group_id, prepared, unread_ends)?;
+    Ok(results)
 }
 
 /// Fails unless `directory` is missing or empty. A new volume has the directory `lost+found`.
@@ -99,22 +105,31 @@ pub(crate) fn check_output_directory(directory: &Path) -> Result<(), RecoveryErr
 /// Completes the backup in `directory`.
 pub(crate) fn write_description(
     directory: &Path,
-    heights: (u64, u64),
+    group_id: Digest,
     prepared: Option<Arc<PrepareCertificate>>,
     unread_ends: UnreadEnds,
 ) -> Result<(), RecoveryError> {
-    let description = Description { heights, prepared, unread_ends };
+    let held_heights = open_copy(directory, group_id)?.reader.get_held_ranges();
+    let description = Description { held_heights, prepared, unread_ends };
     ([DESCRIPTION_COPY_FILE, DESCRIPTION_FILE].into_iter())
         .try_for_each(|name| write_document(&directory.join(name), DESCRIPTION_FORMAT, &description))
+}
+
+/// Version 2 states one range of heights, and version 1 also lacks `unread_ends`.
+fn read_earlier_description(path: &Path) -> Option<Description> {
+    let read_version_1 = |_| {
+        let (heights, prepared) = read_document(path, (DESCRIPTION_FORMAT.0, 1))?;
+        Ok::<_, RecoveryError>((heights, prepared, UnreadEnds::default()))
+    };
+    let ((first_height, last_height), prepared, unread_ends): ((u64, u64), _, _) =
+        read_document(path, (DESCRIPTION_FORMAT.0, 2)).or_else(read_version_1).ok()?;
+    Some(Description { held_heights: (first_height..=last_height).into(), prepared, unread_ends })
 }
 
 fn read_description(directory: &Path) -> Result<Description, RecoveryError> {
     let read_file = |name| {
         let path = directory.join(name);
-        read_document(&path, DESCRIPTION_FORMAT).or_else(|error| {
-            let (heights, prepared) = read_document(&path, EARLIER_DESCRIPTION_FORMAT).or(Err(error))?;
-            Ok(Description { heights, prepared, unread_ends: UnreadEnds::default() })
-        })
+        read_document(&path, DESCRIPTION_FORMAT).or_else(|error| read_earlier_description(&path).ok_or(error))
     };
     match read_file(DESCRIPTION_FILE) {
         Err(error @ RecoveryError::MalformedDocument { .. }) => {
@@ -144,12 +159,12 @@ impl Backup {
         state_error.map_or(Ok(backup), Err)
     }
 
-    /// Also returns an error beside the backup if no state of it reaches a certified block.
+    /// Also returns an error beside the backup if no state of it reaches a certified block, or a recovery has abandoned its end.
     pub(crate) fn open_with_state_error(
         directory: &Path,
         known_epochs: &EpochChain,
     ) -> Result<(Self, Option<RecoveryError>), RecoveryError> {
-        let Description { heights, prepared, unread_ends } = read_description(directory)?;
+        let Description { held_heights, prepared, unread_ends } = read_description(directory)?;
         let LogCopy { recovered, reader, epoch_proofs, .. } =
             open_copy(directory, known_epochs.get_group_id())?;
         let epochs = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())
@@ -169,21 +184,11 @@ impl Backup {
             unread_ends,
             epochs,
         };
-        let actual_heights = (backup.reader.get_first_height(), backup.reader.get_stored_height());
-        // Earlier releases described a pruned log without a usable checkpoint as starting at height 1.
-        let next_height = backup.reader.get_final_height() + 1;
-        let is_set_back = next_height < actual_heights.0
+        let (first_height, next_height) =
+            (backup.reader.get_first_height(), backup.reader.get_final_height() + 1);
+        let is_set_back = next_height < first_height
             || backup.reader.read_block(next_height).is_ok_and(|block| block.is_unconfirmed());
-        // No later record states the height of damaged last records, so the log ends below them.
-        let is_end_damaged = actual_heights.1 < heights.1 && backup.reader.find_record_bytes(heights.1)?;
-        backup.unread_ends.is_end_unread |= is_end_damaged;
-        let heights = (heights.0, if is_end_damaged { actual_heights.1 } else { heights.1 });
-        if actual_heights != heights && !(is_set_back && heights == (1, actual_heights.1)) {
-            let cause = format!(
-                "it was created with heights {heights:?}, but has {actual_heights:?}; files are missing"
-            );
-            return Err(backup.report_invalid(actual_heights.1, cause));
-        }
+        backup.check_held_heights(held_heights, is_set_back)?;
         for proof in backup.recovered.epoch_proofs.clone() {
             let height = proof.closing_header.height;
             backup.epochs.append_proof(proof).map_err(|error| backup.report_invalid(height, error))?;
@@ -193,14 +198,63 @@ impl Backup {
         }
         if is_set_back && backup.certified_height == 0 {
             let cause = "its log is pruned, and damage prevents a replay from each checkpoint and snapshot";
-            let error = backup.report_invalid(actual_heights.0, cause);
+            let error = backup.report_invalid_state(first_height, cause);
             return Ok((backup, Some(error)));
         }
-        backup.check_history()?;
+        match backup.check_history() {
+            // The group file has the later recovery, so it decides which blocks of this backup remain valid.
+            Err(error)
+                if known_epochs.get_newest().last_recovery > backup.epochs.get_newest().last_recovery =>
+            {
+                return Ok((backup, Some(error)));
+            }
+            result => result?,
+        }
         let height = backup.recovered.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.height);
         let error = (height > backup.certified_height)
             .then(|| RecoveryError::NoCertifiedBlock { directory: directory.to_owned(), height });
         Ok((backup, error))
+    }
+
+    /// Fails unless the log has the `described_heights`.
+    fn check_held_heights(
+        &mut self,
+        mut described_heights: HeightRanges,
+        is_set_back: bool,
+    ) -> Result<(), RecoveryError> {
+        let (actual_heights, stored_height) =
+            (self.reader.get_held_ranges(), self.reader.get_stored_height());
+        // No later record states the height of damaged last records, so the log ends below them.
+        if let Some(last_height) =
+            described_heights.get_last_height().filter(|&height| height > stored_height)
+            && self.reader.find_record_bytes(last_height)?
+        {
+            self.unread_ends.is_end_unread = true;
+            described_heights.remove_range(stored_height + 1..=last_height);
+        }
+        // Versions 1 and 2 described a pruned log without a usable checkpoint as starting at height 1.
+        if actual_heights == described_heights
+            || (is_set_back && described_heights == (1..=stored_height).into())
+        {
+            return Ok(());
+        }
+        let cause = format!(
+            "it was created with heights {described_heights}, but has {actual_heights}; files are missing"
+        );
+        Err(self.report_invalid(stored_height, cause))
+    }
+
+    /// Returns the backup's epochs, followed by those of the group file that continue them.
+    pub(crate) fn merge_known_epochs(&self) -> EpochChain {
+        let mut epochs = self.epochs.clone();
+        _ = self.known_epochs.get_proofs().iter().try_for_each(|proof| epochs.append_proof(proof.clone()));
+        epochs
+    }
+
+    /// Returns the certified height and the digest of its summary, unless that height is 0.
+    pub(crate) fn read_head(&self) -> Option<(u64, Digest)> {
+        let summary = self.read_block(self.certified_height).ok()?.summary;
+        Some((self.certified_height, summary.compute_digest()))
     }
 
     fn check_history(&self) -> Result<(), RecoveryError> {
@@ -212,8 +266,8 @@ impl Backup {
         })
     }
 
-    /// Compares the newest certified block of `shorter` that both backups can read. Returns `false` if there is none.
-    pub(crate) fn compare_logs(&self, shorter: &Self) -> Result<bool, RecoveryError> {
+    /// Compares the newest certified block of `shorter` that both backups can read.
+    pub(crate) fn compare_logs(&self, shorter: &Self) -> Result<(), RecoveryError> {
         let first_height = self.reader.get_first_height().max(shorter.reader.get_first_height());
         let read_summaries =
             |height| Some((self.read_block(height).ok()?.summary, shorter.read_block(height).ok()?.summary));
@@ -222,12 +276,18 @@ impl Backup {
                 let (first, second) = (self.directory.clone(), shorter.directory.clone());
                 Err(RecoveryError::ConflictingLogs { first, second, height: own.height })
             }
-            summaries => Ok(summaries.is_some()),
+            _ => Ok(()),
         }
     }
 
     pub(crate) fn report_invalid(&self, height: u64, cause: impl ToString) -> RecoveryError {
-        RecoveryError::InvalidBackup { directory: self.directory.clone(), height, cause: cause.to_string() }
+        let (directory, cause) = (self.directory.clone(), cause.to_string());
+        RecoveryError::InvalidBackup { directory, part: BackupPart::Block, height, cause }
+    }
+
+    pub(crate) fn report_invalid_state(&self, height: u64, cause: impl ToString) -> RecoveryError {
+        let (directory, cause) = (self.directory.clone(), cause.to_string());
+        RecoveryError::InvalidBackup { directory, part: BackupPart::State, height, cause }
     }
 
     /// Returns the path that was opened.
@@ -245,28 +305,45 @@ impl Backup {
         self.certified_height
     }
 
-    /// After a verification, a record that no certificate covers counts as damaged.
-    pub(crate) fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
-        if self.report.get().is_some_and(|report| report.unproven_heights.contains(&height)) {
-            return Err(ReadError::Damaged { height });
-        }
-        let rebuilt = self.rebuilt_blocks.get(&height);
-        rebuilt.map_or_else(|| self.reader.read_block(height), |(block, _)| Ok(block.clone()))
+    /// Returns whether a verification has found the block at `height` whole and proven.
+    pub(crate) fn has_verified_block(&self, height: u64) -> bool {
+        self.report.get().is_some_and(|report| report.verified_ranges.contains_height(height))
     }
 
-    /// Returns the block at `height` with those of its batches that are intact. After a verification, the result of
-    /// its execution replaces an unconfirmed repair.
-    pub(crate) fn read_intact_parts(&self, height: u64) -> Result<WholeBlock, ReadError> {
+    /// Returns the record at `height`, whether or not a certificate covers it. The result of its execution replaces a
+    /// damaged record, and after a verification also an unconfirmed one.
+    pub(crate) fn read_unproven_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
+        let executed = || self.report.get()?.executed_blocks.get(&height);
+        let replacement = self.rebuilt_blocks.get(&height).map(|(block, _)| block).or_else(executed);
+        replacement.map_or_else(|| self.reader.read_block(height), |block| Ok(block.clone()))
+    }
+
+    /// Returns the result of [`Self::read_unproven_block`] with those of its batches that are intact.
+    pub(crate) fn read_unproven_parts(&self, height: u64) -> Result<WholeBlock, ReadError> {
         if let Some(rebuilt) = self.rebuilt_blocks.get(&height) {
             return Ok(rebuilt.clone());
         }
-        let block = self.read_block(height)?;
-        let mut batches = read_intact_batches(&self.reader, &block);
-        if let Some(executed) = self.report.get().and_then(|report| report.executed_blocks.get(&height)) {
-            batches.retain(|batch| executed.batches.contains(&batch.to_tip()));
-            return Ok((executed.clone(), batches));
+        let (block, stored) = (self.read_unproven_block(height)?, self.reader.read_block(height)?);
+        let mut batches = read_intact_batches(&self.reader, &stored);
+        if block.batches != stored.batches {
+            batches.retain(|batch| block.batches.contains(&batch.to_tip()));
         }
         Ok((block, batches))
+    }
+
+    /// After a verification, a record that no certificate covers counts as damaged.
+    fn check_proof(&self, height: u64) -> Result<(), ReadError> {
+        let is_unproven =
+            self.report.get().is_some_and(|report| report.unproven_heights.contains_height(height));
+        (!is_unproven).then_some(()).ok_or(ReadError::Damaged { height })
+    }
+
+    pub(crate) fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
+        self.check_proof(height).and_then(|()| self.read_unproven_block(height))
+    }
+
+    pub(crate) fn read_intact_parts(&self, height: u64) -> Result<WholeBlock, ReadError> {
+        self.check_proof(height).and_then(|()| self.read_unproven_parts(height))
     }
 
     pub(crate) fn read_whole_block(&self, height: u64) -> Result<WholeBlock, ReadError> {
@@ -276,13 +353,25 @@ impl Backup {
             .ok_or(ReadError::Damaged { height })
     }
 
+    /// Returns the heights whose blocks are intact here, and that a recovery from `kept` lacks. Those above `kept_height` follow a
+    /// block that no backup has. Those below it have no proof.
+    pub fn list_omitted_heights(&self, kept: &Self, kept_height: u64) -> Result<HeightRanges, RecoveryError> {
+        let mut heights = self.reader.get_held_ranges().compute_difference(&kept.verify()?.verified_ranges);
+        heights.remove_range(kept.certified_height + 1..=kept_height);
+        let is_intact = |&height: &u64| {
+            rank_damage(self.read_unproven_parts(height).ok().as_ref()) == 0
+                && (height > kept_height || kept.read_whole_block(height).is_err())
+        };
+        Ok(heights.iter_ranges().flatten().filter(is_intact).collect())
+    }
+
     /// Returns the state that the checkpoint and the readable blocks up to `height` yield.
     pub(crate) fn replay_from_checkpoint(&self, height: u64) -> Result<ChainState, RecoveryError> {
         let first_height =
             self.recovered.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height.max(1));
         let blocks = (first_height..=height).map_while(|height| self.read_block(height).ok());
         ChainState::replay(self.epochs.get_genesis(), &self.recovered, blocks)
-            .map_err(|cause| self.report_invalid(height, cause))
+            .map_err(|cause| self.report_invalid_state(height, cause))
     }
 
     /// Returns the state after the newest certified block.
@@ -299,7 +388,9 @@ impl Backup {
                 .compute_digest(),
         };
         if state.ledger.get_head().summary != expected_summary {
-            return Err(self.report_invalid(height, "its checkpoint is not a state of its certified log"));
+            return Err(
+                self.report_invalid_state(height, "its checkpoint is not a state of its certified log")
+            );
         }
         Ok(state)
     }

@@ -10,6 +10,21 @@ use stockade_accountability::ChangeError;
 use stockade_storage::{ReadError, StorageError};
 use stockade_types::{Digest, EpochChainError, MAX_RECORD_BYTES, ReceiptError, ReplicaId};
 
+use crate::UnverifiedPart;
+
+fn join_items(items: impl IntoIterator<Item: ToString>, separator: &str) -> String {
+    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(separator)
+}
+
+/// The part of a backup that has false data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupPart {
+    /// A block, or the structure of the log.
+    Block,
+    /// The checkpoint, or a snapshot without signatures.
+    State,
+}
+
 /// Why a backup or a recovery step failed.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message documents its variant")]
@@ -31,24 +46,36 @@ pub enum RecoveryError {
     #[error("{path} is not an intact {kind} of format version {version}")]
     MalformedDocument { path: PathBuf, kind: &'static str, version: u16 },
     #[error("backup {directory} is invalid at height {height}: {cause}")]
-    InvalidBackup { directory: PathBuf, height: u64, cause: String },
+    InvalidBackup { directory: PathBuf, part: BackupPart, height: u64, cause: String },
+    #[error(
+        "the other backups refute backup {} at height {height}: {cause}; plan without it",
+        join_items(directories.iter().map(|directory| directory.display()), " or ")
+    )]
+    RefutedBackup { directories: Vec<PathBuf>, height: u64, cause: String },
     #[error(
         "backup {directory} has no certified block at or above its checkpoint at height {height}, as when its replica \
          has just restored a snapshot; use another member's backup, or create it again once that replica is ready"
     )]
     NoCertifiedBlock { directory: PathBuf, height: u64 },
     #[error(
-        "the checkpoint of backup {directory} cannot be verified, because no signed snapshot follows its damaged or \
-         pruned blocks; restore another backup, or start the replica on an empty directory. If you trust the backup's \
-         member, pass --allow-unverified-state"
+        "backup {directory} has data that its member could have edited: {}. Use the backups of other members, or pass \
+         --allow-unverified-state if you trust that member",
+        join_items(parts, "; ")
     )]
-    UnverifiedState { directory: PathBuf },
+    Unverified { directory: PathBuf, parts: Vec<UnverifiedPart> },
     #[error(
-        "block {height} of backup {directory} lacks a batch, so the entry replicas that a service would get for its \
-         messages cannot be verified; restore another backup, or start the replica on an empty directory. If you trust \
-         the backup's member, pass --allow-unverified-state"
+        "backup {directory} is not the one that `recovery plan` named: {cause}. Copy that backup again, or repeat \
+         `recovery plan` with another --plan to write it again"
     )]
-    UnverifiedBlock { directory: PathBuf, height: u64 },
+    UnplannedBackup { directory: PathBuf, cause: String },
+    #[error(
+        "backup {directory} has a certified block at height {height} that differs from the log that continues"
+    )]
+    ConflictingBlock { directory: PathBuf, height: u64 },
+    #[error(
+        "another process has changed the log in data directory {directory}; stop it, and repeat the command"
+    )]
+    ConcurrentChange { directory: PathBuf },
     #[error("the logs in {first} and {second} have different blocks at height {height}")]
     ConflictingLogs { first: PathBuf, second: PathBuf, height: u64 },
     #[error("a recovery needs at least one backup whose checkpoint or snapshot reaches a certified block")]
@@ -121,12 +148,6 @@ pub enum RecoveryError {
          has printed `Omitted` for that backup"
     )]
     UncoveredBlock { directory: PathBuf, height: u64 },
-    #[error(
-        "the backup cannot extend the log in data directory {directory} and lacks its blocks at heights {heights:?}, \
-         which a member without retention_s keeps; set snapshots.retention_s and repeat the command, which then moves \
-         that log to a subdirectory"
-    )]
-    OmittedHistory { directory: PathBuf, heights: RangeInclusive<u64> },
     #[error(
         "the backup's log has {log_bytes} bytes, but this member has space for {headroom_bytes}, and an embedded service \
          would need the blocks below height {prunable_height}, since no snapshot has service state; pass \

@@ -1,187 +1,221 @@
-//! Makes a backup's certified log the log of a data directory.
+//! Writes proven blocks to a data directory: as a new log, or into the gaps and the damage of its present log.
 //!
-//! Invariant: the directory gets every intact block and selected snapshot up to the certified height, and nothing above it.
-//! The log is written from the records that verification has read. A copy of the segments would also have unverified ones,
+//! Invariant: the directory keeps each of its own proven blocks that is within its retention period, and gets nothing above
+//! the certified height. The log is written from checked records. A copy of the segments would also have unchecked ones,
 //! such as older checkpoints, which a start uses after damage.
+//! Memory: that of a [`ProvenLog`].
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{ops::RangeInclusive, sync::Arc};
 
-use stockade_storage::{LogImport, StorageConfig, StorageError};
+use stockade_storage::{LogImport, Reader, StorageConfig};
 use stockade_types::{
-    Checkpoint, DeliverySummary, EpochChain, LogRecord, RECOVERY_VIEW, RecoveredState, SigningState,
+    BlockProof, Checkpoint, EpochChain, HeightRanges, HistoryItem, LogRecord, SigningState, is_bug_planted,
 };
 
 use crate::{
     Backup, RecoveryError,
-    backup::read_intact_batches,
-    combined_log::CombinedLog,
+    backup::{WholeBlock, read_intact_batches},
     locked_disk::{LockedDisk, list_block_records},
-    snapshots::verify_snapshots,
-    verification::UsableSnapshot,
+    proven_log::{LogSource, ProvenLog, rank_damage},
+    report::UsableSnapshot,
 };
 
-/// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
-/// A repetition succeeds, and leaves the log unchanged.
-/// Fails unless [`crate::BackupReport::is_state_verified`], or if a service could apply an unverified block.
-pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
-    let report = backup.verify()?;
-    if !report.is_state_verified {
-        return Err(RecoveryError::UnverifiedState { directory: backup.directory.clone() });
-    }
-    let mut damaged_heights = report.damaged_heights.into_iter().flatten();
-    if let Some(height) = damaged_heights
-        .find(|&height| height <= report.certified_height && has_unverified_lanes(backup, height))
-    {
-        return Err(RecoveryError::UnverifiedBlock { directory: backup.directory.clone(), height });
-    }
-    restore_trusted_backup(backup, target)
-}
-
-/// Returns whether every message at `height` is readable, so that a service would not wait for the block's repair,
-/// although a lost batch separates the batch of one of them from the header.
-fn has_unverified_lanes(backup: &Backup, height: u64) -> bool {
-    let Ok((block, batches)) = backup.read_intact_parts(height) else { return false };
-    let intact_tips: BTreeSet<_> = batches.iter().map(|batch| batch.to_tip()).collect();
-    let lost_tips = (0..).zip(&block.batches).filter(|(_, tip)| !intact_tips.contains(tip));
-    let last_lost_indexes: BTreeMap<_, u32> = lost_tips.map(|(index, tip)| (tip.lane, index)).collect();
-    let has_unlinked_batch = block.messages.iter().any(|message| {
-        block.get_message_lane(message).and_then(|lane| last_lost_indexes.get(&lane))
-            >= Some(&message.batch_index)
-    });
-    has_unlinked_batch
-        && !block.is_unconfirmed()
-        && backup.reader.read_messages(height, 0..usize::MAX, usize::MAX).is_ok()
-}
-
-/// Like [`restore_backup`], but accepts a state that cannot be verified.
-pub fn restore_trusted_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
-    let disk = LockedDisk::open(target)?;
-    // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
-    let recovery_vote = (disk.storage.recovered.signing_state.clone())
-        .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
-    let is_repeated =
-        disk.storage.recovered.signing_state == recovery_vote && has_restored_content(&disk, backup)?;
-    drop(disk);
-    if is_repeated {
-        // This deletes the staging directory of a killed import, and syncs the data directory.
-        return Ok(LogImport::start(target).map(drop)?);
-    }
-    // The running members supply a certified snapshot in place of one without signatures.
-    import_backup(backup, target, recovery_vote, false, None, |snapshot| snapshot.is_certified)
-}
-
-/// Returns whether `disk` has exactly the certified blocks of `backup`, and each of its certified snapshots.
-fn has_restored_content(disk: &LockedDisk, backup: &Backup) -> Result<bool, RecoveryError> {
-    let (reader, report) = (&disk.storage.reader, backup.verify()?);
-    let mut heights = reader.get_first_height()..=reader.get_stored_height();
-    if heights.is_empty() || heights != (report.first_height..=report.certified_height) {
-        return Ok(false);
-    }
-    let snapshots = verify_snapshots(&disk.directory)?.into_iter().filter_map(|(_, snapshot)| snapshot);
-    let stored_ids: Vec<_> = snapshots.map(|snapshot| snapshot.manifest.compute_id()).collect();
-    let has_snapshots = (report.usable_snapshots.iter())
-        .filter(|snapshot| snapshot.is_certified && snapshot.id.height <= report.certified_height)
-        .all(|snapshot| stored_ids.contains(&snapshot.id));
-    let is_block_equal = |height| {
-        let stored =
-            reader.read_block(height).ok().map(|block| (block.clone(), read_intact_batches(reader, &block)));
-        stored == backup.read_intact_parts(height).ok()
+/// Returns the heights of a new log whose head range is `head_heights`: those, and each lower range of `log` from its
+/// first readable block to its last.
+pub(crate) fn select_staged_heights(log: &ProvenLog, head_heights: RangeInclusive<u64>) -> HeightRanges {
+    let mut lower_heights = log.list_held_heights();
+    lower_heights.remove_range(*head_heights.start()..=u64::MAX);
+    let is_readable = |&height: &u64| log.read_block(height).is_some();
+    let trim_range = |heights: RangeInclusive<u64>| {
+        Some(heights.clone().find(is_readable)?..=heights.rev().find(is_readable)?)
     };
-    let is_equal = has_snapshots && heights.all(is_block_equal);
-    // A failed read would otherwise pass for damage.
-    backup.reader.check_reads()?;
-    Ok(is_equal && !disk.has_bad_sector)
+    lower_heights.iter_ranges().filter_map(trim_range).chain([head_heights]).collect()
 }
 
-/// Returns whether the log has an unreplayed checkpoint, epoch proof or block above `height`. The first two outlast a
-/// damaged block, and a start would apply them to the block that a recovery stores at their height.
-pub(crate) fn has_records_above(recovered: &RecoveredState, height: u64) -> bool {
-    recovered.unreplayed_checkpoints.iter().any(|checkpoint| checkpoint.height > height)
-        || recovered.unreplayed_headers.iter().any(|header| header.height > height)
-}
-
-/// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
-/// With `first_summary`, the blocks below it are omitted.
+/// Stages the blocks of `log` at `heights`. One that `log` cannot supply is stored as damaged.
 pub(crate) fn stage_blocks(
     import: &LogImport,
-    sources: &[&Backup],
+    log: &ProvenLog,
+    heights: &HeightRanges,
     epochs: &EpochChain,
     checkpoint: Option<Arc<Checkpoint>>,
-    first_summary: Option<DeliverySummary>,
-    last_height: u64,
 ) -> Result<(), RecoveryError> {
-    let log = CombinedLog::new(sources);
-    let first_height = (first_summary.map(|summary| summary.height))
-        .or(sources.iter().map(|source| source.reader.get_first_height()).min())
-        .expect("the caller passes a source");
+    let (first_height, last_height) =
+        (heights.get_first_height().unwrap_or(1), heights.get_last_height().unwrap_or(0));
     // Without its first record, a source's `first_index` is unverified, and must not hide the messages of another.
-    let lowest_index = sources.iter().map(|source| source.reader.get_first_index()).fold(u64::MAX, u64::min);
-    let first_index =
-        log.read_block(first_height).map_or(lowest_index, |(block, _)| block.summary.first_index);
-    let read_block = |height| Some(list_block_records(log.read_block(height)?).collect());
+    let lowest_index = log.list_sources().map(|source| source.get_reader().get_lowest_index()).min();
+    let first_index = log.read_block(first_height).map(|(block, _)| block.summary.first_index);
     let read_records = |height| {
-        let block = (height >= first_height).then(|| read_block(height));
+        let block = (heights.contains_height(height))
+            .then(|| log.read_block(height).map(|block| list_block_records(block).collect()));
         let checkpoint = checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
         let checkpoint = checkpoint.map(|checkpoint| Some(vec![LogRecord::Checkpoint(checkpoint)]));
         block.into_iter().chain(checkpoint).map(move |records| (height, records))
     };
-    let records = (first_height - 1..=last_height).flat_map(read_records);
+    // A checkpoint can directly precede its range.
+    let records =
+        heights.iter_ranges().flat_map(|range| range.start() - 1..=*range.end()).flat_map(read_records);
     let proofs = epochs.get_proofs();
     let proofs = &proofs[..proofs.partition_point(|proof| proof.closing_header.height <= last_height)];
-    import.write_log((first_height, first_index), proofs, records)?;
-    sources
-        .iter()
-        .try_for_each(|source| import.copy_summaries(&source.reader, first_height..=last_height))?;
-    // A failed read would otherwise pass for damage.
-    Ok(sources.iter().try_for_each(|source| source.reader.check_reads())?)
+    import.write_log((first_height, first_index.or(lowest_index).unwrap_or(0)), proofs, records)?;
+    for source in log.list_sources() {
+        heights.iter_ranges().try_for_each(|range| import.copy_summaries(source.get_reader(), range))?;
+    }
+    log.check_reads()
 }
 
-/// Returns the summary of the newest block that is older than `retention_s`, and below which neither the snapshots nor
-/// the checkpoint need a block. `None` if no block can be omitted.
-pub(crate) fn find_first_retained_summary(
-    backup: &Backup,
-    retention_s: u64,
-) -> Result<Option<DeliverySummary>, RecoveryError> {
-    let report = backup.verify()?;
-    let replay_height =
-        backup.recovered.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height);
-    let max_height = report.find_prunable_height().min(replay_height).min(report.certified_height);
-    let oldest_ms = report.timestamp_ms.saturating_sub(retention_s.saturating_mul(1_000));
-    let blocks =
-        (report.first_height + 1..=max_height).rev().filter_map(|height| backup.read_block(height).ok());
-    Ok(blocks.map(|block| block.summary).find(|summary| summary.timestamp_ms < oldest_ms))
+/// Adds the end proofs of `heights` to the staged log, which must have its snapshots, and installs it.
+pub(crate) fn install_log(
+    import: LogImport,
+    log: &ProvenLog,
+    heights: &HeightRanges,
+) -> Result<(), RecoveryError> {
+    let proofs = log.list_end_proofs(heights);
+    if !proofs.is_empty() {
+        LockedDisk::open(&import.staging)?.store_proofs(proofs)?;
+    }
+    Ok(import.install_log()?)
 }
 
-/// The new log gets `signing_state`. With `replaces_blocks`, a log that has blocks is moved to a subdirectory of the
-/// data directory. With `retention_s`, the blocks that the replica would prune at its start are omitted.
+impl Backup {
+    /// Returns the union of `disk` and the blocks of this verified backup.
+    pub(crate) fn combine_with_disk<'a>(
+        &'a self,
+        disk: Option<&'a Reader>,
+    ) -> Result<ProvenLog<'a>, RecoveryError> {
+        let sources = disk.map(LogSource::Disk).into_iter().chain([LogSource::Backup(self)]);
+        ProvenLog::new(sources, &self.epochs, self.read_head())
+    }
+
+    fn get_expiry_ms(&self, retention_s: u64) -> Result<u64, RecoveryError> {
+        Ok(self.verify()?.timestamp_ms.saturating_sub(retention_s.saturating_mul(1_000)))
+    }
+
+    /// Returns the newest height of the head range that is older than `retention_s`, and below which neither the snapshots
+    /// nor the checkpoint need a block. `None` if no block of that range can be omitted.
+    pub(crate) fn find_pruning_height(&self, retention_s: u64) -> Result<Option<u64>, RecoveryError> {
+        let (report, expiry_ms) = (self.verify()?, self.get_expiry_ms(retention_s)?);
+        let replay_height =
+            self.recovered.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height);
+        let max_height = report.find_prunable_height().min(replay_height).min(report.certified_height);
+        Ok((report.first_height + 1..=max_height).rfind(|&height| {
+            self.read_block(height).is_ok_and(|block| block.summary.timestamp_ms < expiry_ms)
+        }))
+    }
+
+    /// Returns the height after the newest block of `log` below `end_height` that is older than `retention_s`, or else 1.
+    pub(crate) fn find_first_unexpired_height(
+        &self,
+        log: &ProvenLog,
+        end_height: u64,
+        retention_s: Option<u64>,
+    ) -> Result<u64, RecoveryError> {
+        let Some(retention_s) = retention_s else { return Ok(1) };
+        let (expiry_ms, mut heights) = (self.get_expiry_ms(retention_s)?, log.list_proven_heights());
+        heights.remove_range(end_height..=u64::MAX);
+        let is_expired = |&height: &u64| {
+            log.read_block(height).is_some_and(|(block, _)| block.summary.timestamp_ms < expiry_ms)
+        };
+        Ok(heights.iter_ranges().flatten().rfind(is_expired).unwrap_or(0) + 1)
+    }
+}
+
+/// What a new log gets besides the blocks of a backup.
+pub(crate) struct ImportOptions<'a> {
+    /// The directory's present log, whose files are moved to a subdirectory.
+    pub replaced_log: Option<&'a Reader>,
+    pub signing_state: Option<SigningState>,
+    /// With it, the blocks that the replica would prune at its start are omitted.
+    pub retention_s: Option<u64>,
+    pub is_snapshot_selected: &'a dyn Fn(&UsableSnapshot) -> bool,
+}
+
+/// Makes the certified log of `backup`, with the proven blocks of the present log, the log of `target`.
 pub(crate) fn import_backup(
     backup: &Backup,
     target: &StorageConfig,
-    signing_state: Option<SigningState>,
-    replaces_blocks: bool,
-    retention_s: Option<u64>,
-    is_snapshot_selected: impl Fn(&UsableSnapshot) -> bool,
+    options: ImportOptions,
 ) -> Result<(), RecoveryError> {
-    let import = LogImport::start(target)?;
-    if import.stored_height > 0 && !replaces_blocks {
-        let (directory, stored_height) = (target.directory.clone(), import.stored_height);
-        return Err(StorageError::NotEmpty { directory, stored_height }.into());
+    let ImportOptions { replaced_log, signing_state, retention_s, is_snapshot_selected } = options;
+    let (import, report) = (LogImport::start(target)?, backup.verify()?);
+    if import.stored_height != replaced_log.map_or(0, Reader::get_stored_height) {
+        return Err(RecoveryError::ConcurrentChange { directory: target.directory.clone() });
     }
-    let last_height = backup.get_certified_height().max(backup.reader.get_first_height() - 1);
-    let first_summary =
-        retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
-    let checkpoint = match backup.verify()?.replacement_snapshot {
+    let log =
+        backup.combine_with_disk(replaced_log.filter(|_| !is_bug_planted("import_drops_own_blocks")))?;
+    let pruning_height = retention_s.map_or(Ok(None), |seconds| backup.find_pruning_height(seconds))?;
+    let first_height = match pruning_height {
+        Some(height) => height,
+        None => backup.find_first_unexpired_height(&log, report.first_height, retention_s)?,
+    };
+    let mut heights = select_staged_heights(&log, report.first_height..=report.certified_height);
+    heights.remove_range(0..=first_height - 1);
+    let checkpoint = match report.replacement_snapshot {
         Some(snapshot) => Some(snapshot.read_checkpoint()?.into()),
         None => backup.recovered.checkpoint.clone(),
     };
-    stage_blocks(&import, &[backup], &backup.epochs, checkpoint, first_summary, last_height)?;
-    backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
+    stage_blocks(&import, &log, &heights, &backup.epochs, checkpoint)?;
+    backup.copy_usable_snapshots(&import.staging.directory, report.certified_height, is_snapshot_selected)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;
     }
-    import.install_log()?;
-    Ok(())
+    install_log(import, &log, &heights)
+}
+
+/// Returns the copy of `log` at `height` if it adds a batch, a certificate or a confirmation to that of `disk`. A record that
+/// the verification of its backup does not cover is marked as unconfirmed.
+fn read_better_copy(log: &ProvenLog, disk: &Reader, height: u64) -> Option<WholeBlock> {
+    let own = disk.read_block(height).ok().map(|block| (block.clone(), read_intact_batches(disk, &block)));
+    if own.as_ref().is_some_and(|own @ (block, _)| {
+        rank_damage(Some(own)) == 0 && !block.is_unconfirmed() && block.certificate.is_some()
+    }) {
+        return None;
+    }
+    let (source, (mut block, batches)) = log.read_block_with_source(height)?;
+    if let LogSource::Backup(backup) = source
+        && !backup.has_verified_block(height)
+    {
+        block = Arc::new(block.to_unconfirmed());
+    }
+    let is_better = own.is_none_or(|(own_block, own_batches)| {
+        batches.len() > own_batches.len()
+            || (own_block.is_unconfirmed() && !block.is_unconfirmed())
+            || (own_block.certificate.is_none() && block.certificate.is_some())
+    });
+    is_better.then_some((block, batches))
+}
+
+impl LockedDisk {
+    /// Returns those of `heights` at which `log` has something that this disk lacks, up to its stored height.
+    pub(crate) fn list_improvable_heights(&self, log: &ProvenLog, heights: &HeightRanges) -> HeightRanges {
+        let reader = &self.storage.reader;
+        let heights = heights.compute_intersection(&(1..=reader.get_stored_height()).into());
+        heights
+            .iter_ranges()
+            .flatten()
+            .filter(|&height| read_better_copy(log, reader, height).is_some())
+            .collect()
+    }
+
+    /// Durably stores the blocks of `log` at `heights`. It changes neither the head nor the signing state.
+    pub(crate) fn store_blocks(&self, log: &ProvenLog, heights: &HeightRanges) -> Result<(), RecoveryError> {
+        for height in heights.iter_ranges().flatten().rev() {
+            let Some((block, batches)) = read_better_copy(log, &self.storage.reader, height) else {
+                continue;
+            };
+            log.check_reads()?;
+            self.storage.writer.store_items(HistoryItem::list_block_items(block, batches));
+        }
+        self.store_proofs(log.list_end_proofs(heights))
+    }
+
+    /// Makes `proofs` and all earlier items durable.
+    fn store_proofs(&self, proofs: Vec<BlockProof>) -> Result<(), RecoveryError> {
+        self.storage
+            .writer
+            .store_items(proofs.into_iter().map(|proof| HistoryItem::Proof(proof.into())).collect());
+        self.storage.writer.flush_items();
+        // This returns the error of a failed write.
+        self.sync_state(None)
+    }
 }

@@ -97,7 +97,8 @@ impl LockedDisk {
                 .then_some(())
                 .ok_or(self.report_uncovered(height));
         }
-        if !heights.is_empty() {
+        // A log that ends within the backup adds no block, and an import keeps only its proven ones.
+        if !heights.is_empty() && last_height > base_height {
             return Err(RecoveryError::IncomparableLog { directory: self.directory.clone(), heights });
         }
         // A log that holds only a restored snapshot has no block to compare.
@@ -111,7 +112,7 @@ impl LockedDisk {
         let kept_height = backup.get_certified_height() + tail_digests.len() as u64;
         for height in (kept_height + 1..=reader.get_stored_height()).rev() {
             let is_unusable = match (reader.read_block(height), backup.reader.read_block(height)) {
-                (Ok(own), Ok(copied)) if own == copied => true,
+                (Ok(own), Ok(copied)) if own.summary == copied.summary => true,
                 (Ok(own), _) => own.certificate.is_none(),
                 (Err(_), _) => height <= backup.reader.get_stored_height(),
             };

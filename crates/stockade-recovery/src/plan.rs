@@ -3,16 +3,16 @@
 use std::{cmp::Reverse, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Change, Digest, EpochChain, RecoveryId, ReplicaId, Signature};
+use stockade_types::{Change, Digest, EpochChain, HeightRanges, RecoveryId, ReplicaId, Signature};
 
 use crate::{
-    Backup, RecoveryError,
-    combined_log::rank_damage,
+    Backup, RecoveryError, UnverifiedPart, UnverifiedPolicy,
     document::{DocumentFormat, read_document, write_document},
+    proven_log::rank_damage,
     tail::{Candidates, StoredTail},
 };
 
-const PLAN_FORMAT: DocumentFormat = ("Stockade recovery plan", 2);
+const PLAN_FORMAT: DocumentFormat = ("Stockade recovery plan", 3);
 
 /// The part of a plan that signing does not change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,12 +46,72 @@ pub struct Plan {
     pub(crate) content: PlanContent,
     /// In the order of adding, which determines the rounds.
     pub(crate) signatures: Vec<PlanSignature>,
+    /// `None` in a plan of format version 2.
+    pub(crate) backup: Option<PlannedBackup>,
+}
+
+/// What the planner has seen in the backup. Other backups can have the same head.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PlannedBackup {
+    verified_heights: HeightRanges,
+    /// Those that the operator has allowed.
+    unverified_parts: Vec<UnverifiedPart>,
+    /// The snapshots without signatures that `f + 1` backups have.
+    confirmed_parts: Vec<UnverifiedPart>,
+}
+
+/// The inputs of [`create_plan`] besides the backups.
+#[derive(Clone, Copy)]
+pub struct PlanOptions<'a> {
+    /// The epochs of the planner's group file.
+    pub known_epochs: &'a EpochChain,
+    /// Whether `known_epochs` may go beyond the epochs of the selected backup.
+    pub discards_later_epochs: bool,
+    /// Whether the plan may keep an [`UnverifiedPart`].
+    pub unverified_policy: UnverifiedPolicy,
+    /// One backup per member, without merged or truncated ones. `f + 1` of them confirm a snapshot without signatures.
+    pub member_backups: &'a [Backup],
+    /// The planner's time, in milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
 }
 
 impl Plan {
     /// Reads a plan. [`crate::Recovery::resume`] verifies it.
     pub fn read_from(path: &Path) -> Result<Self, RecoveryError> {
-        read_document(path, PLAN_FORMAT)
+        read_document(path, PLAN_FORMAT).or_else(|error| {
+            let (content, signatures) = read_document(path, (PLAN_FORMAT.0, 2)).or(Err(error))?;
+            Ok(Self { content, signatures, backup: None })
+        })
+    }
+
+    /// Returns the unverified data that the planner has allowed.
+    pub fn get_unverified_parts(&self) -> &[UnverifiedPart] {
+        self.backup.as_ref().map_or(&[], |backup| &backup.unverified_parts)
+    }
+
+    /// Fails if `backup` lacks a block of the planned backup, or has unverified data that the planner has not allowed.
+    pub(crate) fn check_backup(&self, backup: &Backup) -> Result<(), RecoveryError> {
+        let Some(planned) = &self.backup else { return Ok(()) };
+        let missing_heights = planned.verified_heights.compute_difference(&backup.verify()?.verified_ranges);
+        let is_planned =
+            |part: &_| planned.unverified_parts.contains(part) || planned.confirmed_parts.contains(part);
+        // A group file with later epochs retires more keys, so the verified heights stand for the unanchored ones.
+        let is_allowed = |part: &UnverifiedPart| match part {
+            UnverifiedPart::Blocks { heights } => {
+                is_planned(part) || heights.compute_difference(&planned.verified_heights).is_empty()
+            }
+            _ => is_planned(part),
+        };
+        let cause = if !missing_heights.is_empty() {
+            format!("it lacks the blocks at heights {missing_heights}")
+        } else if let Some(part) =
+            backup.list_unverified_plan_parts(&[])?.iter().find(|part| !is_allowed(part))
+        {
+            format!("nothing verifies {part}")
+        } else {
+            return Ok(());
+        };
+        Err(RecoveryError::UnplannedBackup { directory: backup.directory.clone(), cause })
     }
 
     /// Fails if `epochs` have a later recovery than the planner knew. Epoch numbers do not show that, since a recovery
@@ -73,23 +133,24 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
     let mut ranked_backups = Vec::new();
     for backup in backups {
         let report = backup.verify()?;
-        let missing_count = report.list_missing_heights().count();
-        let damage_rank: u64 =
-            (report.list_missing_heights().filter(|&height| height >= report.first_height))
-                .map(|height| rank_damage(backup.read_intact_parts(height).ok().as_ref()))
-                .sum();
+        let missing_heights = report.list_missing_heights();
+        let damaged_heights = missing_heights.compute_intersection(&report.held_ranges);
+        let damage_rank: u64 = (damaged_heights.iter_ranges().flatten())
+            .map(|height| rank_damage(backup.read_intact_parts(height).ok().as_ref()))
+            .sum();
+        let absent_count = missing_heights.count_heights() - damaged_heights.count_heights();
         ranked_backups.push((
             (
                 Reverse(report.certified_height),
                 !report.is_state_replayed,
                 report.lacks_snapshot,
-                (missing_count, damage_rank + (report.first_height - 1) * rank_damage(None)),
+                (missing_heights.count_heights(), damage_rank + absent_count * rank_damage(None)),
                 report.unsyncable_block_count,
                 backup.find_unappliable_height()?.is_some(),
-                backup.keeps_unconfirmed_snapshot(backups)?,
+                !backup.list_unconfirmed_snapshots(backups)?.is_empty(),
                 Reverse(report.find_service_snapshot_height()),
                 Reverse(report.find_prunable_height()),
-                report.unconfirmed_heights.len(),
+                report.unconfirmed_heights.count_heights(),
                 // A signer's disk is compared with those blocks. They are unverified, so they rank no member's backup.
                 !backup.adds_unusable_blocks,
             ),
@@ -98,21 +159,21 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
     }
     let (_, selected) =
         ranked_backups.into_iter().min_by_key(|&(rank, _)| rank).ok_or(RecoveryError::NoBackup)?;
-    backups.iter().try_for_each(|backup| selected.compare_logs(backup).map(drop))?;
+    backups.iter().try_for_each(|backup| selected.compare_logs(backup))?;
     Ok(selected)
 }
 
 /// Returns an unsigned plan, and the backup that it continues. `backups` includes the result of
 /// [`crate::merge_backups`].
 ///
-/// `create_changes` gets that backup's epochs. `known_epochs` may go beyond them only with `discards_later_epochs`.
+/// `create_changes` gets that backup's epochs.
 pub fn create_plan<'a, E: From<RecoveryError>>(
     backups: &'a [Backup],
-    known_epochs: &EpochChain,
-    discards_later_epochs: bool,
-    timestamp_ms: u64,
+    options: PlanOptions,
     create_changes: impl FnOnce(&EpochChain) -> Result<Vec<Change>, E>,
 ) -> Result<(Plan, &'a Backup), E> {
+    let PlanOptions { known_epochs, discards_later_epochs, unverified_policy, member_backups, timestamp_ms } =
+        options;
     let selected = select_backup(backups)?;
     let known_epochs = selected.source_epochs.as_ref().unwrap_or(known_epochs);
     let state = selected.replay_certified_blocks()?;
@@ -125,6 +186,15 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
     if !is_known(known_epoch) && !discards_later_epochs {
         return Err(RecoveryError::LaterEpochs { known_epoch, backup_epoch }.into());
     }
+    let unverified_parts = selected.list_unverified_plan_parts(member_backups)?;
+    unverified_policy.check_parts(selected, &unverified_parts)?;
+    let mut confirmed_parts = selected.list_unverified_plan_parts(&[])?;
+    confirmed_parts.retain(|part| !unverified_parts.contains(part));
+    let backup = PlannedBackup {
+        verified_heights: selected.verify()?.verified_ranges,
+        unverified_parts,
+        confirmed_parts,
+    };
     let mut candidates = Candidates::default();
     backups.iter().for_each(|backup| candidates.add_disk(&backup.recovered, backup.prepared.clone()));
     let tail = candidates.select_tail(state.ledger.get_state(), membership);
@@ -138,5 +208,5 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
         timestamp_ms,
         changes: create_changes(&state.epochs)?,
     };
-    Ok((Plan { content, signatures: Vec::new() }, selected))
+    Ok((Plan { content, signatures: Vec::new(), backup: Some(backup) }, selected))
 }

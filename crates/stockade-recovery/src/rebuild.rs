@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{BlockHeader, BlockProof, Certificate, Digest, Epoch, EpochProof, RecoveredState};
+use stockade_types::{BlockHeader, Certificate, Digest, Epoch, EpochProof, RecoveredState};
 
 use crate::{
     Backup, RecoveryError, backup::WholeBlock, chain_state::ChainState, snapshots::verify_snapshots,
@@ -82,7 +82,13 @@ impl Backup {
             else {
                 continue;
             };
-            let previous_height = self.certified_height;
+            let (previous_height, head) = (self.certified_height, state.ledger.get_head());
+            let proof = self.reader.read_block_proof(height).ok();
+            if proof.is_some_and(|proof| {
+                proof.verify(&state.epochs).is_ok_and(|summary| summary.compute_digest() == head.summary)
+            }) {
+                (self.certified_height, self.epochs) = (height, state.epochs.clone());
+            }
             self.rebuild_damaged_blocks(state, stored_proofs);
             if self.certified_height > previous_height {
                 (self.recovered.checkpoint, self.recovered.epoch_proofs) =
@@ -130,10 +136,17 @@ impl Backup {
             (block.summary.previous == previous_summary).then_some(())?;
             state.apply_governance(&block).ok()?;
             // The proof of the newest certified block is read from the log.
-            if let Some(certificate) = block.certificate.as_deref().cloned()
-                && has_record
+            let is_last = || self.reader.read_block(height + 1).is_err();
+            if has_record
+                && (block.certificate.is_some() || is_last())
+                && let Ok(proof) = self.reader.read_block_proof(height)
             {
-                BlockProof { summaries: vec![block.summary], certificate }.verify(&state.epochs).ok()?;
+                let is_valid = proof.verify(&state.epochs).is_ok_and(|summary| *summary == block.summary);
+                if !is_valid {
+                    // The certificate of a later block can be of an epoch that this replay has not reached.
+                    block.certificate.is_none().then_some(())?;
+                    continue;
+                }
                 self.rebuilt_blocks.append(&mut unproven_blocks);
                 (self.certified_height, self.epochs) = (height, state.epochs.clone());
             }

@@ -24,7 +24,7 @@ use stockade_types::{
 };
 
 use crate::{
-    Backup, Plan, RecoveryError,
+    Backup, Plan, RecoveryError, UnverifiedPart,
     backup::WholeBlock,
     chain_state::ChainState,
     plan::PlanSignature,
@@ -79,6 +79,8 @@ pub struct RecoveryReport {
     pub discarded_epoch: Option<u64>,
     /// The changes besides the new incarnations.
     pub changes: Vec<Change>,
+    /// The unverified data that the planner has allowed.
+    pub unverified_parts: Vec<UnverifiedPart>,
     /// `None` once the plan is complete.
     pub round: Option<Round>,
 }
@@ -114,7 +116,7 @@ pub struct Recovery {
 impl Recovery {
     /// Replays `backup`, and verifies the plan's blocks and signatures.
     pub fn resume(backup: &Backup, plan: Plan) -> Result<Self, RecoveryError> {
-        let Plan { content, signatures } = plan;
+        let Plan { content, signatures, backup: planned_backup } = plan;
         let (actual, expected) = (content.group_id, backup.epochs.get_group_id());
         if actual != expected {
             return Err(RecoveryError::OtherGroup { actual, expected });
@@ -131,7 +133,7 @@ impl Recovery {
             return Err(RecoveryError::InvalidPlan("its unfinalized blocks are not a prepared chain"));
         }
         let mut recovery = Self {
-            plan: Plan { content, signatures: Vec::new() },
+            plan: Plan { content, signatures: Vec::new(), backup: planned_backup },
             base: (Box::new(state.ledger.get_state().clone()), membership),
             state,
             unexecuted_blocks: tail.blocks.iter().cloned().collect(),
@@ -491,6 +493,7 @@ impl Recovery {
             is_provisional: self.first_commit_round.is_none(),
             discarded_epoch,
             changes: content.changes.clone(),
+            unverified_parts: self.plan.get_unverified_parts().to_vec(),
             round: self.get_round(),
         }
     }

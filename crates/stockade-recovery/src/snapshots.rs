@@ -35,6 +35,12 @@ fn is_manifest(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "manifest")
 }
 
+/// Under storage format version 2, a kill can leave an empty manifest. That snapshot has no signatures.
+fn is_unfinished(manifest_path: &Path) -> bool {
+    fs::metadata(manifest_path).is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0)
+        && !manifest_path.with_extension("standing").exists()
+}
+
 /// Copies the files that the target lacks of each complete snapshot whose manifest path `is_selected` accepts. All files
 /// are opened before the first is copied, so a replica that deletes a snapshot meanwhile does not affect its copy.
 /// With `allows_read_errors`, the copy of an unreadable file is empty, which verification treats like any other damage.
@@ -54,6 +60,7 @@ pub fn copy_snapshots(
             (path.with_extension("manifest"), directory.join(path.file_name().unwrap_or_default()));
         if is_selected(&manifest_path)
             && manifest_path.try_exists().add_context("inspect", &path)?
+            && !is_unfinished(&manifest_path)
             && !target_path.exists()
         {
             match File::open(&path) {

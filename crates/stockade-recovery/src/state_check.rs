@@ -67,9 +67,10 @@ impl Backup {
         if self.recovered.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.height == height)
             && !expected.is_equal_to(&self.replay_from_checkpoint(height)?)
         {
-            return Err(
-                self.report_invalid(height, "its checkpoint differs from the state that its blocks yield")
-            );
+            return Err(self.report_invalid_state(
+                height,
+                "its checkpoint differs from the state that its blocks yield",
+            ));
         }
         Ok(())
     }
@@ -88,7 +89,7 @@ impl Backup {
             epoch_proofs: self.epochs.get_proofs().to_vec(),
             ..RecoveredState::default()
         };
-        let report_invalid = |cause| self.report_invalid(start_height, cause);
+        let report_invalid = |cause| self.report_invalid_state(start_height, cause);
         let mut expected = ChainState::replay(self.epochs.get_genesis(), &recovered, std::iter::empty())
             .map_err(report_invalid)?;
         for block in (start_height + 1..=height).map_while(|height| self.read_block(height).ok()) {
@@ -122,6 +123,6 @@ impl Backup {
         }
         let cause =
             format!("its checkpoint differs from the state that its blocks yield from height {start_height}");
-        Err(self.report_invalid(height, cause))
+        Err(self.report_invalid_state(height, cause))
     }
 }

@@ -1,13 +1,14 @@
-//! A pruned backup whose checkpoints and snapshots reach no certified block of its own log.
+//! A backup from which no log can continue: its checkpoints and snapshots reach no certified block of its own log, or a
+//! recovery has abandoned its end.
 //!
-//! Invariant: it is never verified, restored or selected for a plan. Its blocks count only in a merged backup, which is
-//! verified like any other.
+//! Invariant: it is never verified as a whole or selected for a plan. Only those of its blocks that a
+//! [`crate::proven_log::ProvenLog`] proves are used.
 
 use std::path::Path;
 
-use stockade_types::EpochChain;
+use stockade_types::{EpochChain, HeightRanges};
 
-use crate::{Backup, BackupReport, RecoveryError};
+use crate::{Backup, RecoveryError};
 
 /// A backup that only supplies blocks and certified snapshots to [`crate::merge_with_stateless_backups`].
 pub struct StatelessBackup {
@@ -22,14 +23,13 @@ impl StatelessBackup {
         self.backup.get_directory()
     }
 
-    /// Returns the number of blocks that are pruned or damaged in the backup of `report`, and intact in this one.
-    pub fn count_omitted_blocks(&self, report: &BackupReport) -> usize {
-        report.list_missing_heights().filter(|&height| self.backup.read_whole_block(height).is_ok()).count()
-    }
-
-    /// See [`Backup::count_intact_blocks_above`].
-    pub fn count_intact_blocks_above(&self, height: u64) -> usize {
-        self.backup.count_intact_blocks_above(height)
+    /// See [`Backup::list_omitted_heights`].
+    pub fn list_omitted_heights(
+        &self,
+        kept: &Backup,
+        kept_height: u64,
+    ) -> Result<HeightRanges, RecoveryError> {
+        self.backup.list_omitted_heights(kept, kept_height)
     }
 }
 

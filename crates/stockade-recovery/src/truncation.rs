@@ -12,7 +12,7 @@ use stockade_types::{EpochChain, PublicKey};
 use crate::{
     Backup, BackupReport, RecoveryError,
     backup::{check_output_directory, write_description},
-    import::stage_blocks,
+    import::{install_log, select_staged_heights, stage_blocks},
     snapshots::{read_manifests, verify_snapshots},
 };
 
@@ -30,14 +30,14 @@ impl Backup {
     pub fn find_unappliable_height(&self) -> Result<Option<u64>, RecoveryError> {
         let report = self.verify()?;
         let unconfirmed_height =
-            report.unconfirmed_heights.range(find_first_applied_height(&report)..).next();
-        Ok(self.find_unappliable_height_up_to(self.certified_height)?.or(unconfirmed_height.copied()))
+            report.unconfirmed_heights.find_next_height(find_first_applied_height(&report));
+        Ok(self.find_unappliable_height_up_to(self.certified_height)?.or(unconfirmed_height))
     }
 
     /// Like [`Self::find_unappliable_height`], for the damaged blocks and the snapshots up to `certified_height`.
     fn find_unappliable_height_up_to(&self, certified_height: u64) -> Result<Option<u64>, RecoveryError> {
         let report = BackupReport { certified_height, ..self.verify()? };
-        let first_height = find_first_applied_height(&report);
+        let first_height = find_first_applied_height(&report).max(report.first_height);
         Ok(report.damaged_heights.into_iter().flatten().find(|&height| {
             (first_height..=certified_height).contains(&height)
                 && !self.rebuilt_blocks.contains_key(&height)
@@ -98,11 +98,13 @@ impl Backup {
         check_output_directory(output_directory)?;
         let target = StorageConfig::new(output_directory, self.epochs.get_group_id(), PublicKey([0; 32]));
         let import = LogImport::start(&target)?;
-        stage_blocks(&import, &[self], &self.epochs, checkpoint, None, last_height)?;
+        let log = self.combine_with_disk(None)?;
+        let heights = select_staged_heights(&log, first_height..=last_height);
+        stage_blocks(&import, &log, &heights, &self.epochs, checkpoint)?;
         self.copy_usable_snapshots(&import.staging.directory, last_height, |_| true)?;
-        import.install_log()?;
+        install_log(import, &log, &heights)?;
         let unread_ends = UnreadEnds { is_end_unread: false, ..self.unread_ends };
-        write_description(output_directory, (first_height, last_height), None, unread_ends)?;
+        write_description(output_directory, target.group_id, None, unread_ends)?;
         let get_rank =
             |epochs: &EpochChain| (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number);
         let source_epochs =

@@ -10,7 +10,8 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_node::{NodeConfig, read_key_file};
 use stockade_recovery::{
-    Backup, BackupReport, LocalMember, create_backup, restore_backup, restore_trusted_backup,
+    Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, UnverifiedPolicy, create_backup,
+    restore_backup, restore_stateless_backup, restore_trusted_backup,
 };
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
@@ -52,7 +53,7 @@ enum BackupCommand {
         #[command(flatten)]
         format: OutputFormat,
     },
-    /// Fill an empty data directory from any member's backup; the replica then catches up and rejoins
+    /// Fill an empty data directory from any member's backup, or add the backup's blocks to the gaps and the damage of a stopped replica's log
     #[command(after_help = "Example:\n  stockade backup restore --config config.toml --backup backup-1")]
     Restore {
         /// The configuration file of the replica to restore
@@ -61,10 +62,10 @@ enum BackupCommand {
         /// The backup's directory
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
-        /// Accept a pruned backup although the replica has no snapshots.retention_s
+        /// Fill an empty directory from a backup that lacks earlier blocks, although the replica has no snapshots.retention_s
         #[arg(long)]
         allow_pruned: bool,
-        /// Accept a checkpoint that cannot be verified; use it only for a trusted member's backup
+        /// Accept a checkpoint, blocks and results that cannot be verified; use it only for a trusted member's backup
         #[arg(long)]
         allow_unverified_state: bool,
         #[command(flatten)]
@@ -123,6 +124,10 @@ pub fn open_backup(directory: &Path, epochs: &EpochChain) -> anyhow::Result<Back
     Backup::open(directory, epochs).with_context(|| format!("--backup {}", directory.display()))
 }
 
+pub fn select_unverified_policy(allow_unverified_state: bool) -> UnverifiedPolicy {
+    if allow_unverified_state { UnverifiedPolicy::Allow } else { UnverifiedPolicy::Refuse }
+}
+
 pub fn format_time(timestamp_ms: u64) -> String {
     time::UtcDateTime::from_unix_timestamp((timestamp_ms / 1_000) as i64)
         .map_or(format!("{timestamp_ms} ms"), |time| {
@@ -174,10 +179,8 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
     .filter(|text| !text.is_empty())
 }
 
-/// Prints the report, and fails if the backup is damaged or no replay yields its state.
-fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) -> anyhow::Result<()> {
-    let report = open_backup(directory, epochs)?.verify()?;
-    let mut text = format!(
+fn describe_content(directory: &Path, report: &BackupReport) -> String {
+    let mut lines = vec![format!(
         "Backup {} holds {} messages from index {}, in blocks {} to {}, and {} snapshots. It ends in epoch {} at {}",
         directory.display(),
         report.end_index - report.first_index,
@@ -187,19 +190,102 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
         report.snapshot_heights.len(),
         report.epoch,
         format_time(report.timestamp_ms),
+    )];
+    let mut earlier_heights = report.verified_ranges.clone();
+    earlier_heights.remove_range(report.first_height..=u64::MAX);
+    lines.extend(
+        (!earlier_heights.is_empty()).then(|| format!("Below a gap, it also holds blocks {earlier_heights}")),
     );
-    if report.is_state_replayed && !report.is_state_verified {
-        text += "\nUnverified: its checkpoint, because an earlier release took its snapshots without signatures; \
-                 `restore` needs --allow-unverified-state";
-    }
-    format.print_result(&report, text)?;
+    lines.extend((!report.uncertified_ranges.is_empty()).then(|| {
+        format!(
+            "Uncertified: blocks {}, with {} messages. They are stored, but are used only together with a log that has \
+             the next certificate",
+            report.uncertified_ranges, report.uncertified_message_count
+        )
+    }));
+    lines.join("\n")
+}
+
+/// Prints the report, and fails if the backup is damaged, cannot prove one of its messages, or no replay yields its state.
+fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) -> anyhow::Result<()> {
+    let backup = open_backup(directory, epochs)?;
+    let (report, unverified_parts) = (backup.verify()?, backup.list_unverified_restore_parts()?);
+    let notes = unverified_parts
+        .iter()
+        .map(|part| format!("\nUnverified: {part}; `restore` needs --allow-unverified-state"));
+    let mut result = json!(report);
+    result["unverified_parts"] = json!(unverified_parts);
+    format.print_result(&result, describe_content(directory, &report) + &String::from_iter(notes))?;
     let damage = describe_damage(&report).map(|damage| format!("is usable except for damage to {damage}"));
+    let uncertified = (report.uncertified_message_count > 0).then(|| {
+        format!(
+            "has no certificate for the {} messages in blocks {}; keep it, and create another once the replica has caught up",
+            report.uncertified_message_count, report.uncertified_ranges
+        )
+    });
     let unverified = (!report.is_state_replayed).then(|| {
         "has a checkpoint that no replay verifies, so `restore` needs --allow-unverified-state".to_owned()
     });
-    let failures = Vec::from_iter(damage.into_iter().chain(unverified));
+    let failures = Vec::from_iter(damage.into_iter().chain(uncertified).chain(unverified));
     ensure!(failures.is_empty(), "backup {} {}", directory.display(), failures.join("; it "));
     Ok(())
+}
+
+fn restore_member(
+    member: &LocalMember,
+    directory: &Path,
+    allows_pruned: bool,
+    policy: UnverifiedPolicy,
+) -> anyhow::Result<RestoreReport> {
+    let opened = OpenedBackup::open(directory, &member.known_epochs);
+    let backup = match opened.with_context(|| format!("--backup {}", directory.display()))? {
+        OpenedBackup::Usable(backup) => backup,
+        OpenedBackup::Stateless(backup) => {
+            return Ok(restore_stateless_backup(backup, &member.storage, policy)?);
+        }
+    };
+    let first_height = backup.verify()?.first_height;
+    // An empty replica fetches the history from one holder, but those below a stored log then stay unconfirmed.
+    ensure!(
+        first_height == 1
+            || member.retention_s.is_some()
+            || allows_pruned
+            || !member.read_held_ranges()?.is_empty(),
+        "the backup starts at height {first_height}, or has a gap below it, but the replica has no snapshots.retention_s \
+         and must keep every block; it would be ready before it has the earlier ones. Restore a complete backup, or \
+         start the replica on an empty directory while a member with the complete history runs. \
+         --allow-pruned accepts the gap"
+    );
+    Ok(match policy {
+        UnverifiedPolicy::Refuse => restore_backup(&backup, &member.storage),
+        UnverifiedPolicy::Allow => restore_trusted_backup(&backup, &member.storage),
+    }?)
+}
+
+fn print_restore_report(
+    directory: &Path,
+    report: &RestoreReport,
+    format: OutputFormat,
+) -> anyhow::Result<()> {
+    let RestoreReport { added_ranges, held_ranges, omitted_ranges, .. } = report;
+    let (path, height) = (directory.display(), held_ranges.get_last_height().unwrap_or(0));
+    let mut text = match report.was_empty {
+        true => {
+            format!("Restored {path} up to height {height}, with blocks {held_ranges}; start the replica")
+        }
+        false => format!(
+            "{path} already had a log, whose newest block and signing state are unchanged. Added or repaired blocks: \
+             {added_ranges}. It holds blocks {held_ranges}"
+        ),
+    };
+    if !omitted_ranges.is_empty() {
+        text += &format!(
+            "\nOmitted: blocks {omitted_ranges}, which are above height {height} or have no proof; keep the backup"
+        );
+    }
+    let mut result = json!(report);
+    (result["data_directory"], result["height"]) = (json!(directory), height.into());
+    format.print_result(&result, text)
 }
 
 pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
@@ -208,32 +294,24 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
             // A backup needs no key, and is bound to none.
             let (config, epochs) = read_config_and_epochs(&config)?;
             let source = config.to_storage_config(PublicKey([0; 32]));
-            fill_backup_directory(&output_directory, || Ok(create_backup(&source, &output_directory)?))?;
-            verify_backup(&output_directory, &epochs, format)
+            let results =
+                fill_backup_directory(&output_directory, || Ok(create_backup(&source, &output_directory)?))?;
+            verify_backup(&output_directory, &epochs, format)?;
+            let (path, block_count) = (output_directory.display(), results.damaged_block_count);
+            ensure!(
+                block_count == 0,
+                "backup {path} is usable except for damage to the results of {block_count} blocks"
+            );
+            Ok(())
         }
         BackupCommand::Verify { group, backup, format } => {
             verify_backup(&backup, &group.read_epochs()?, format)
         }
         BackupCommand::Restore { config, backup, allow_pruned, allow_unverified_state, format } => {
             let (_, member) = load_member(&config)?;
-            let backup = open_backup(&backup, &member.known_epochs)?;
-            let report = backup.verify()?;
-            let (first_height, height) = (report.first_height, report.certified_height);
-            // An empty replica fetches the history from one holder, but those below a stored log then stay unconfirmed.
-            ensure!(
-                first_height == 1 || member.retention_s.is_some() || allow_pruned,
-                "the backup starts at height {first_height}, but the replica has no snapshots.retention_s and must keep \
-                 every block; it would be ready before it has the earlier ones. Restore a complete backup, or \
-                 start the replica on an empty directory while a member with the complete history runs. \
-                 --allow-pruned accepts the gap"
-            );
-            let import_backup = if allow_unverified_state { restore_trusted_backup } else { restore_backup };
-            import_backup(&backup, &member.storage)?;
-            let directory = &member.storage.directory;
-            format.print_result(
-                &json!({"data_directory": directory, "height": height}),
-                format_args!("Restored {} up to height {height}; start the replica", directory.display()),
-            )
+            let policy = select_unverified_policy(allow_unverified_state);
+            let report = restore_member(&member, &backup, allow_pruned, policy)?;
+            print_restore_report(&member.storage.directory, &report, format)
         }
     }
 }

@@ -219,7 +219,7 @@ fn restore_from_backup(directory: &Path, fixture: Fixture) {
     assert_eq!(report.is_state_verified, !fixture.is_pruned() || fixture.has_signed_snapshots());
     if !report.is_state_verified {
         assert!(report.is_state_replayed, "{report:?}");
-        assert!(matches!(result, Err(RecoveryError::UnverifiedState { .. })), "{result:?}");
+        assert!(matches!(result, Err(RecoveryError::Unverified { .. })), "{result:?}");
         restore_trusted_backup(&backup, &target).unwrap();
     } else {
         result.unwrap();

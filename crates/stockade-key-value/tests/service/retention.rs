@@ -181,9 +181,14 @@ fn recover_without_snapshots(group: &Group, kept_count: usize) {
     };
     let backups: Vec<_> = members[..kept_count.max(1)].iter().map(back_up_member).collect();
     members[kept_count..].iter().for_each(|member| fs::remove_dir_all(&member.storage.directory).unwrap());
-    let (plan, backup) =
-        create_plan(&backups, known_epochs, false, *clock_ms, |_| Ok::<_, RecoveryError>(Vec::new()))
-            .unwrap();
+    let options = PlanOptions {
+        known_epochs,
+        discards_later_epochs: false,
+        unverified_policy: UnverifiedPolicy::Refuse,
+        member_backups: &backups,
+        timestamp_ms: *clock_ms,
+    };
+    let (plan, backup) = create_plan(&backups, options, |_| Ok::<_, RecoveryError>(Vec::new())).unwrap();
     let mut recovery = Recovery::resume(backup, plan).unwrap();
     for index in [0, 1, 2, 0, 1, 2] {
         sign_plan(&mut recovery, backup, &members[index], Digest::ZERO, false).unwrap();

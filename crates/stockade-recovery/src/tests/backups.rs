@@ -52,7 +52,7 @@ fn refuses_backups_with_conflicting_certified_blocks() {
     let backups = [(0, "a"), (1, "b")].map(|(index, payload)| {
         fixture.write_disk(index, list_records(&fixture.build_message_chain(&[(0, payload)]), &[]), None)
     });
-    let result = create_plan(&backups, &fixture.group.epochs, false, 0, |_| Ok(Vec::new()));
+    let result = create_plan(&backups, fixture.create_plan_options(&backups), create_no_changes);
     assert!(matches!(result, Err(RecoveryError::ConflictingLogs { height: 1, .. })));
 }
 
@@ -163,7 +163,8 @@ fn counts_the_intact_blocks_that_follow_damage() {
     damage_pattern(&fixture.get_backup_directory(0), &encode(&chain[4].block.summary));
     let backup = fixture.open_backup(0);
     assert_eq!(backup.get_certified_height(), 4);
-    assert_eq!([4, 7, 9].map(|height| backup.count_intact_blocks_above(height)), [4, 2, 0]);
+    let count_omitted_blocks = |height| backup.list_omitted_heights(&backup, height).unwrap().count_heights();
+    assert_eq!([4, 7, 9].map(count_omitted_blocks), [4, 2, 0]);
 }
 
 #[test]
@@ -216,7 +217,7 @@ fn uses_only_a_snapshot_that_a_correct_member_has_signed() {
         if expected {
             result.unwrap();
         } else {
-            assert!(matches!(result, Err(RecoveryError::UnverifiedState { .. })), "{result:?}");
+            assert_eq!(list_refused_parts(result), [UnverifiedPart::Checkpoint]);
             restore_trusted_backup(&backup, &storage).unwrap();
         }
         assert_eq!(storage.directory.join("snapshots").join(path.file_name().unwrap()).exists(), expected);
@@ -254,16 +255,25 @@ fn recovers_no_unsigned_snapshot_of_a_log_that_has_every_block() {
     assert_eq!(fixture.find_recovered_snapshots(&[fixture.open_backup(0)], &[&path]), [false]);
 }
 
-/// Open, see `journal/bugs/edited-checkpoint-verifies.md`.
 #[test]
-#[should_panic(expected = "a recovery adopts the edited snapshot")]
 fn refuses_an_edited_snapshot_in_the_only_backup_of_an_earlier_release() {
     let fixture = Fixture::new();
     let chain = fixture.build_expiring_chain(8);
-    let backup = fixture.write_pruned_disk(0, &chain, 6);
-    let path = append_service_state(&fixture.write_snapshot(backup.get_directory(), &chain[..6]), b"edited");
-    let results = fixture.find_recovered_snapshots(&[fixture.open_backup(0)], &[&path]);
-    assert_eq!(results, [false], "a recovery adopts the edited snapshot");
+    let write_backup = |(index, service_state): (usize, &str)| {
+        let path =
+            fixture.write_snapshot(fixture.write_pruned_disk(index, &chain, 6).get_directory(), &chain[..6]);
+        append_service_state(&path, service_state.as_bytes());
+        fixture.open_backup(index)
+    };
+    let backups = [(0, "edited"), (1, "intact"), (2, "intact")].map(write_backup);
+    for backup_count in [1, 2] {
+        let parts = list_refused_parts(fixture.plan_verified_recovery(&backups[..backup_count]));
+        assert!(matches!(parts[..], [UnverifiedPart::Snapshot { height: 6, .. }]), "{parts:?}");
+    }
+    let (mut recovery, backup) = fixture.plan_verified_recovery(&backups).unwrap();
+    assert_eq!(backup.get_directory(), backups[1].get_directory());
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    assert_eq!(apply_plan(&recovery, backup, &fixture.get_member(3)).unwrap(), ApplyOutcome::Recovered);
 }
 
 #[test]
@@ -505,6 +515,11 @@ fn does_not_restore_an_edited_state_that_damage_makes_unverifiable() {
         assert!(error.to_string().contains("--allow-unverified-state"), "{case}: {error}");
         restore_trusted_backup(&backup, &storage).unwrap();
         assert_eq!(stockade_storage::open(&storage, drop).unwrap().reader.get_final_height(), 3, "{case}");
+        assert_eq!(
+            list_refused_parts(fixture.plan_verified_recovery(&[backup])),
+            [UnverifiedPart::Checkpoint],
+            "{case}"
+        );
     }
 }
 
@@ -558,5 +573,14 @@ fn refuses_a_checkpoint_that_was_edited_together_with_an_unsigned_snapshot() {
     Arc::make_mut(&mut chain[0].block).messages[0].expires_at_ms = 1_000;
     fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 2).get_directory(), &chain[..2]);
     let result = restore_backup(&fixture.open_backup(0), &fixture.get_member(1).storage);
-    assert!(matches!(result, Err(RecoveryError::UnverifiedState { .. })), "{result:?}");
+    assert_eq!(list_refused_parts(result), [UnverifiedPart::Checkpoint]);
+}
+
+#[test]
+fn omits_a_snapshot_whose_manifest_was_never_written() {
+    let fixture = Fixture::new();
+    let (chain, storage) = (fixture.build_expiring_chain(2), fixture.get_member(0).storage);
+    fs::write(fixture.write_snapshot(&storage.directory, &chain), []).unwrap();
+    let report = fixture.write_disk(0, list_records(&chain, &[]), None).verify().unwrap();
+    assert_eq!((report.damaged_snapshot_heights, report.snapshot_heights), (vec![], vec![]));
 }

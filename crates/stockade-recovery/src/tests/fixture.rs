@@ -50,6 +50,19 @@ pub fn list_records(final_blocks: &[TestBlock], prepared_blocks: &[TestBlock]) -
     final_records.chain(prepared_records).collect()
 }
 
+pub fn create_no_changes(_: &EpochChain) -> Result<Vec<Change>, RecoveryError> {
+    Ok(Vec::new())
+}
+
+/// Returns the unverified parts for which a command has failed. Any other error fails the test.
+pub fn list_refused_parts<T>(result: Result<T, RecoveryError>) -> Vec<UnverifiedPart> {
+    match result {
+        Ok(_) => Vec::new(),
+        Err(RecoveryError::Unverified { parts, .. }) => parts,
+        Err(error) => panic!("{error}"),
+    }
+}
+
 pub fn create_content(group_id: Digest, payload: &str) -> BatchContent {
     BatchContent::Messages(vec![Message::new(group_id, &[], 100_000, payload.as_bytes()).unwrap()])
 }
@@ -299,11 +312,31 @@ impl Fixture {
         self.open_backup(index)
     }
 
+    /// Returns options that allow unverified data, since most fixtures have no certified snapshot.
+    pub fn create_plan_options<'a>(&'a self, member_backups: &'a [Backup]) -> PlanOptions<'a> {
+        PlanOptions {
+            known_epochs: &self.group.epochs,
+            discards_later_epochs: false,
+            unverified_policy: UnverifiedPolicy::Allow,
+            member_backups,
+            timestamp_ms: 0,
+        }
+    }
+
     pub fn plan_recovery<'a>(&self, backups: &'a [Backup], timestamp_ms: u64) -> (Recovery, &'a Backup) {
-        let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(Vec::new());
-        let (plan, backup) =
-            create_plan(backups, &self.group.epochs, false, timestamp_ms, create_changes).unwrap();
+        let options = PlanOptions { timestamp_ms, ..self.create_plan_options(backups) };
+        let (plan, backup) = create_plan(backups, options, create_no_changes).unwrap();
         (Recovery::resume(backup, plan).unwrap(), backup)
+    }
+
+    pub fn plan_verified_recovery<'a>(
+        &self,
+        backups: &'a [Backup],
+    ) -> Result<(Recovery, &'a Backup), RecoveryError> {
+        let options =
+            PlanOptions { unverified_policy: UnverifiedPolicy::Refuse, ..self.create_plan_options(backups) };
+        let (plan, backup) = create_plan(backups, options, create_no_changes)?;
+        Ok((Recovery::resume(backup, plan)?, backup))
     }
 
     pub fn sign_as(

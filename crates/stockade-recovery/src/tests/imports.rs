@@ -216,33 +216,6 @@ fn keeps_the_vote_of_a_signer_whose_log_ends_below_a_pruned_backup() {
 }
 
 #[test]
-fn keeps_the_log_of_a_member_without_retention_if_the_backup_lacks_its_first_blocks() {
-    let fixture = Fixture::new();
-    let chain = fixture.build_expiring_chain(8);
-    let backups = [
-        fixture.write_pruned_disk(0, &chain, 6),
-        fixture.write_disk(1, list_records(&chain[..2], &[]), None),
-    ];
-    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
-    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-    let get_member = |index| LocalMember { retention_s: None, ..fixture.get_member(index) };
-    let error = apply_plan(&recovery, backup, &get_member(1)).unwrap_err();
-    assert!(
-        matches!(&error, RecoveryError::OmittedHistory { heights, .. } if *heights == (1..=2)),
-        "{error}"
-    );
-    let storage = get_member(1).storage;
-    assert_eq!(stockade_storage::open(&storage, drop).unwrap().reader.read_block(1).unwrap(), chain[0].block);
-    // An empty disk loses no block, and the refusal has left the signer's vote in place.
-    assert_eq!(apply_plan(&recovery, backup, &get_member(2)).unwrap(), ApplyOutcome::Recovered);
-    assert_eq!(apply_plan(&recovery, backup, &fixture.get_member(1)).unwrap(), ApplyOutcome::Recovered);
-    assert_eq!(
-        stockade_storage::list_replaced_logs(&storage.directory),
-        [storage.directory.join("replaced-log-1")]
-    );
-}
-
-#[test]
 fn adopting_a_key_gives_a_restored_directory_no_vote() {
     let fixture = Fixture::new();
     let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
@@ -251,7 +224,8 @@ fn adopting_a_key_gives_a_restored_directory_no_vote() {
     let Member { peer_address, api_address, .. } = fixture.group.membership.epoch.members[3].clone();
     let changes = vec![Change::Replace { replica, public_key, peer_address, api_address }];
     let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(changes);
-    let (plan, backup) = create_plan(&backups, &fixture.group.epochs, false, 0, create_changes).unwrap();
+    let (plan, backup) =
+        create_plan(&backups, fixture.create_plan_options(&backups), create_changes).unwrap();
     let mut recovery = Recovery::resume(backup, plan).unwrap();
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
     restore_backup(backup, &old_member.storage).unwrap();
@@ -499,9 +473,8 @@ fn write_backup_with_lost_batch(fixture: &Fixture, chain: &[TestBlock], lost_ind
     fixture.open_backup(0)
 }
 
-/// Restores a backup in which the first batch of block 2 is forged, and its child with `lost_payload` is damaged.
-/// Returns whether the restored log has the forged batch.
-fn restore_forged_batch(lost_payload: &str) -> Result<bool, RecoveryError> {
+/// Checks a backup in which the first batch of block 2 is forged, and its child with `lost_payload` is damaged.
+fn check_refusal_of_forged_batch(lost_payload: &str) {
     let fixture = Fixture::new();
     let mut chain = fixture.build_chain_with_batches(&[&["a"], &["b", lost_payload], &["d"]]);
     let messages = [&chain[1], &chain[0]].map(|block| block.batches[0].messages[0].clone());
@@ -509,18 +482,19 @@ fn restore_forged_batch(lost_payload: &str) -> Result<bool, RecoveryError> {
     let content = BatchContent::Messages(messages.into());
     let forged = Arc::new(Batch::seal(group.membership.group_id, &group.keys[0], 0, parent, content));
     Arc::make_mut(&mut chain[1].block).batches[0] = forged.to_tip();
-    chain[1].batches[0] = forged.clone();
-    let storage = fixture.get_member(1).storage;
-    restore_backup(&write_backup_with_lost_batch(&fixture, &chain, 1), &storage)?;
-    let reader = stockade_storage::open(&storage, drop).unwrap().reader;
-    Ok(reader.read_batches(2, 0..1) == Some(vec![forged.encoding.clone()]))
+    chain[1].batches[0] = forged;
+    let (backups, storage) =
+        ([write_backup_with_lost_batch(&fixture, &chain, 1)], fixture.get_member(1).storage);
+    let expected = [UnverifiedPart::Batches { heights: (2..=2).into() }];
+    assert_eq!(list_refused_parts(restore_backup(&backups[0], &storage)), expected);
+    assert_eq!(stockade_storage::open(&storage, drop).unwrap().reader.get_stored_height(), 0);
+    assert_eq!(list_refused_parts(fixture.plan_verified_recovery(&backups)), expected);
 }
 
 #[test]
 fn refuses_a_forged_batch_in_an_incomplete_block_that_a_service_could_apply() {
     // The lost batch has only a duplicate, so every message of the block is readable.
-    let result = restore_forged_batch("a");
-    assert!(matches!(result, Err(RecoveryError::UnverifiedBlock { height: 2, .. })), "{result:?}");
+    check_refusal_of_forged_batch("a");
 }
 
 #[test]
@@ -540,17 +514,15 @@ fn restores_the_messages_and_the_confirmed_record_beside_a_lost_batch() {
     let chain = fixture.build_chain_with_batches(&[&["a"], &["b", "c"], &["d"]]);
     let (backup, storage) =
         (write_backup_with_lost_batch(&fixture, &chain, 1), fixture.get_member(1).storage);
-    restore_backup(&backup, &storage).unwrap();
+    restore_trusted_backup(&backup, &storage).unwrap();
     let reader = stockade_storage::open(&storage, drop).unwrap().reader;
     assert_eq!(reader.read_messages(2, 0..1, usize::MAX), Ok(chain[1].batches[0].messages.clone()));
     assert_eq!((reader.get_final_height(), reader.read_block(2).unwrap().is_unconfirmed()), (3, false));
 }
 
-/// Open, see `journal/bugs/restore-copies-unverified-records.md`.
 #[test]
-#[should_panic(expected = "the restored log has the forged batch")]
 fn restores_no_forged_batch_below_a_lost_batch_with_a_message() {
-    assert!(!restore_forged_batch("c").unwrap_or(false), "the restored log has the forged batch");
+    check_refusal_of_forged_batch("c");
 }
 
 #[test]
@@ -580,31 +552,28 @@ fn keeps_the_vote_of_a_signer_that_has_restored_only_a_snapshot_of_the_plan() {
 }
 
 #[test]
-fn repeated_restore_succeeds_only_if_the_directory_has_the_intact_content_of_the_backup() {
+fn restore_changes_no_block_and_no_signing_state_of_a_directory_with_a_log() {
     let fixture = Fixture::new();
     let chain = fixture.build_expiring_chain(4);
     let backup = fixture.write_disk(0, list_records(&chain[..3], &[]), None);
-    fixture.certify_snapshot(&fixture.write_snapshot(backup.get_directory(), &chain[..2]), 2);
     let longer = fixture.write_disk(2, list_records(&chain, &[]), None);
     let fork = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c")]);
     let forked = fixture.write_disk(3, list_records(&fork, &[]), None);
-    let assert_refusal = |backup: &Backup, index| {
-        let error = restore_backup(backup, &fixture.get_member(index).storage).unwrap_err();
-        assert!(error.to_string().contains("already holds blocks"), "{error}");
-    };
-    assert_refusal(&backup, 0);
-    for is_snapshot_lost in [false, true] {
-        let storage = fixture.get_member(1).storage;
-        restore_backup(&backup, &storage).unwrap();
-        restore_backup(&backup, &storage).expect("the repeated restore fails");
-        assert_refusal(&longer, 1);
-        assert_refusal(&forked, 1);
-        if is_snapshot_lost {
-            fs::remove_dir_all(storage.directory.join("snapshots")).unwrap();
-        } else {
-            damage_pattern(&storage.directory, b"message-2");
+    assert!(restore_backup(&backup, &fixture.get_member(1).storage).unwrap().was_empty);
+    for storage in [0, 1].map(|index| fixture.get_member(index).storage) {
+        let read_content = || {
+            let stockade_storage::Storage { reader, recovered, .. } =
+                stockade_storage::open(&storage, drop).unwrap();
+            (Vec::from_iter((1..=4).map(|height| reader.read_block(height))), recovered.signing_state)
+        };
+        let expected = read_content();
+        for (backup, omitted_count) in [(&backup, 0), (&longer, 1)] {
+            let report = restore_backup(backup, &storage).unwrap();
+            assert!(!report.was_empty && report.added_ranges.is_empty(), "{report:?}");
+            assert_eq!(report.omitted_ranges.count_heights(), omitted_count);
         }
-        assert_refusal(&backup, 1);
-        fixture.delete_disk(1);
+        let result = restore_trusted_backup(&forked, &storage);
+        assert!(matches!(result, Err(RecoveryError::ConflictingBlock { height: 3, .. })), "{result:?}");
+        assert!(read_content() == expected);
     }
 }

@@ -2,6 +2,7 @@
 
 mod backups;
 mod fixture;
+mod gaps;
 mod imports;
 mod merges;
 mod plans;

@@ -197,17 +197,36 @@ fn refuses_to_sign_a_plan_whose_timestamp_is_ahead_of_the_clock() {
     assert!(matches!(error, RecoveryError::FuturePlan { ahead_ms: 3_600_000 }), "{error}");
 }
 
-/// Open, see `journal/bugs/recovery-overstates-what-is-kept.md`. The same backup results if the lost disks made the block
-/// final, and `does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it` then needs it.
+/// The same backup results whether the lost disks made the block final, or replaced it and answered `expired`.
 #[test]
-#[should_panic(expected = "the recovery saves a message that the lost disks answered as expired")]
-fn omits_a_prepared_block_that_the_lost_disks_replaced() {
+fn saves_a_prepared_block_as_uncertain_and_changes_the_signing_id() {
     let fixture = Fixture::new();
     let chain = fixture.build_expiring_chain(2);
     let backups = [fixture.write_disk(0, list_records(&chain[..1], &chain[1..]), chain.last())];
-    let (recovery, _) = fixture.plan_recovery(&backups, 0);
-    let is_saved = recovery.get_blocks().iter().any(|(block, _)| block.summary == chain[1].block.summary);
-    assert!(!is_saved, "the recovery saves a message that the lost disks answered as expired");
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let (report, uncertain) = (recovery.build_report(), chain[1].block.summary);
+    assert_eq!(recovery.get_blocks()[0].0.summary, uncertain);
+    assert_eq!(
+        (report.is_lossless, report.uncertain_block_count, report.end_index),
+        (false, 1, uncertain.first_index)
+    );
+    assert_ne!(recovery.get_epochs().get_newest().signing_id, fixture.group.membership.signing_id);
+}
+
+#[test]
+fn applies_a_plan_of_format_version_2() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(2);
+    let backups = [fixture.write_disk(0, list_records(&chain, &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&[0, 1], &mut recovery, backup).unwrap();
+    let (Plan { content, signatures, .. }, path) =
+        (recovery.get_plan(), fixture.directory.path().join("plan"));
+    document::write_document(&path, ("Stockade recovery plan", 2), &(content, signatures)).unwrap();
+    let mut recovery = Recovery::resume(backup, Plan::read_from(&path).unwrap()).unwrap();
+    fixture.sign_as(&TWO_ROUNDS[2..], &mut recovery, backup).unwrap();
+    fixture.check_recovery(&recovery, backup, &chain);
 }
 
 #[test]
@@ -255,17 +274,39 @@ fn gives_each_recovery_its_own_signing_id() {
     assert!(first.last_recovery < second.last_recovery && second.last_recovery < third.last_recovery);
 }
 
-/// Open if the signers reach no member of the first recovery, see `journal/bugs/recovery-forks-log.md`.
+/// Signers that have lost their disks and their updated group files have the inputs of a first recovery, so they sign again.
 #[test]
-#[should_panic(expected = "a quorum completes a second plan")]
-fn signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file() {
-    let fixture = Fixture::new();
-    let backups = [fixture.write_disk(3, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
-    let [(mut first, backup), (mut second, _)] =
-        [10_000, 20_000].map(|time_ms| fixture.plan_recovery(&backups, time_ms));
-    fixture.sign_as(&TWO_ROUNDS, &mut first, backup).unwrap();
-    (0..3).for_each(|index| fixture.delete_disk(index));
-    assert!(fixture.sign_as(&TWO_ROUNDS, &mut second, backup).is_err(), "a quorum completes a second plan");
+fn reports_a_second_plan_as_lossy_whichever_disks_remain() {
+    for lost_mask in 0..16 {
+        let fixture = Fixture::new();
+        let records = list_records(&fixture.build_message_chain(&[(0, "a")]), &[]);
+        let backups = [0, 1, 2, 3].map(|index| fixture.write_disk(index, records.clone(), None));
+        let [(mut first, backup), (mut second, _)] =
+            [10_000, 20_000].map(|time_ms| fixture.plan_recovery(&backups, time_ms));
+        fixture.sign_as(&TWO_ROUNDS, &mut first, backup).unwrap();
+        assert!(first.build_report().is_lossless);
+        (0..4).filter(|index| lost_mask >> index & 1 == 1).for_each(|index| fixture.delete_disk(index));
+        // Member 3 has not signed the first plan, and the others that keep their disks are forced.
+        for index in [3, 0, 1, 3, 0, 1] {
+            assert!(sign_plan(&mut second, backup, &fixture.get_member(index), Digest::ZERO, true).unwrap());
+            assert!(!second.build_report().is_lossless, "lost_mask={lost_mask}");
+        }
+        assert!(second.get_round().is_none());
+        let [first_id, second_id] =
+            [&first, &second].map(|recovery| recovery.get_epochs().get_newest().signing_id);
+        assert_ne!(first_id, second_id);
+    }
+}
+
+fn plan_with_later_epochs<'a>(
+    fixture: &Fixture,
+    backups: &'a [Backup],
+    known_epochs: &EpochChain,
+    timestamp_ms: u64,
+) -> (Plan, &'a Backup) {
+    let options = fixture.create_plan_options(backups);
+    let options = PlanOptions { known_epochs, discards_later_epochs: true, timestamp_ms, ..options };
+    create_plan(backups, options, create_no_changes).unwrap()
 }
 
 #[test]
@@ -279,8 +320,7 @@ fn signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoc
     lost_epochs.append_proof(closing_block.to_epoch_proof().unwrap().into()).unwrap();
     let backups = [fixture.write_disk(3, Vec::new(), None)];
     let [mut first, mut second] = [10_000, 20_000].map(|time_ms| {
-        let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(Vec::new());
-        let (plan, backup) = create_plan(&backups, &lost_epochs, true, time_ms, create_changes).unwrap();
+        let (plan, backup) = plan_with_later_epochs(&fixture, &backups, &lost_epochs, time_ms);
         Recovery::resume(backup, plan).unwrap()
     });
     fixture.sign_as(&TWO_ROUNDS, &mut first, &backups[0]).unwrap();
@@ -387,8 +427,7 @@ fn recover_twice(fixture: &Fixture, backups: &[Backup], timestamp_ms: u64) -> [R
     let (mut first, backup) = fixture.plan_recovery(backups, 20_000);
     fixture.sign_as(&TWO_ROUNDS, &mut first, backup).unwrap();
     (0..3).for_each(|index| fixture.delete_disk(index));
-    let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(Vec::new());
-    let (plan, _) = create_plan(backups, first.get_epochs(), true, timestamp_ms, create_changes).unwrap();
+    let (plan, _) = plan_with_later_epochs(fixture, backups, first.get_epochs(), timestamp_ms);
     let mut second = Recovery::resume(backup, plan).unwrap();
     fixture.sign_as(&TWO_ROUNDS, &mut second, backup).unwrap();
     [first, second]
@@ -472,7 +511,7 @@ fn refuses_changes_that_exceed_a_record_before_the_first_signature() {
         api_address: format!("{0}.{0}.host-{index}:7001", "a".repeat(50)),
     };
     let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>((4..40).map(create_change).collect());
-    let result = create_plan(&backups, &fixture.group.epochs, false, 0, create_changes)
+    let result = create_plan(&backups, fixture.create_plan_options(&backups), create_changes)
         .and_then(|(plan, backup)| Recovery::resume(backup, plan).map(drop));
     assert!(result.as_ref().is_err_and(|error| error.to_string().contains("limit of 8192")), "{result:?}");
 }

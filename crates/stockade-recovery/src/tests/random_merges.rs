@@ -1,4 +1,6 @@
-//! Merges of backups with random extents, certificates and damage, compared with a model of what they prove together.
+//! Recoveries from backups and a disk with random ranges, certificates, damage and edits, compared with a model.
+//!
+//! The recovered log must equal the union of the blocks that the backups and the disk prove together.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -7,11 +9,57 @@ use stockade_types::*;
 use super::fixture::*;
 use crate::*;
 
-const BLOCK_COUNT: u64 = 12;
+const BLOCK_COUNT: u64 = 16;
+/// The member to which the plan is applied. It signs nothing.
+const ARCHIVE_INDEX: usize = 3;
 
-/// What one backup stores.
-#[derive(Debug)]
+/// A change that a hostile member makes to one record of its backup. The record's checksum stays valid.
+#[derive(Clone, Copy, Debug)]
+enum Edit {
+    Payload,
+    Expiry,
+    MessageLocation,
+    Certificate,
+    /// The record also lists the batch of the preceding block.
+    LaneRange,
+}
+
+const EDITS: [Edit; 5] =
+    [Edit::Payload, Edit::Expiry, Edit::MessageLocation, Edit::Certificate, Edit::LaneRange];
+
+impl Edit {
+    fn apply(self, fixture: &Fixture, chain: &[TestBlock], entry: &mut TestBlock) {
+        let (block, height) = (Arc::make_mut(&mut entry.block), entry.batches[0].header.sequence as usize);
+        match self {
+            Self::Payload => {
+                let payloads = Vec::from_iter((0..height).map(|index| format!("forged-{index}")));
+                let payloads = Vec::from_iter(payloads.iter().map(|payload| (0, payload.as_str())));
+                let forged = fixture.build_message_chain(&payloads).remove(height - 1);
+                *block = FinalBlock { certificate: block.certificate.take(), ..(*forged.block).clone() };
+                entry.batches = forged.batches;
+            }
+            Self::Expiry => block.messages[0].expires_at_ms += 1,
+            Self::MessageLocation => block.messages[0].entry_index += 1,
+            Self::Certificate => {
+                let mut certificate = (**chain[height - 1].block.certificate.as_ref().unwrap()).clone();
+                certificate.signatures[0].signature.0[0] ^= 1;
+                block.certificate = Some(certificate.into());
+            }
+            Self::LaneRange if height > 1 => {
+                entry.batches.insert(0, chain[height - 2].batches[0].clone());
+                block.batches.insert(0, entry.batches[0].to_tip());
+                block.messages[0].batch_index = 1;
+            }
+            Self::LaneRange => {}
+        }
+    }
+}
+
+/// What one backup or disk stores.
+#[derive(Clone, Debug, Default)]
 struct BackupLayout {
+    /// The log also has the heights from 1 to this one, below a gap.
+    earlier_height: u64,
     first_height: u64,
     stored_height: u64,
     /// Of the checkpoint and a certified snapshot. A pruned log starts at that block.
@@ -19,161 +67,275 @@ struct BackupLayout {
     certified_heights: BTreeSet<u64>,
     damaged_records: BTreeSet<u64>,
     damaged_batches: BTreeSet<u64>,
+    edit: Option<(u64, Edit)>,
 }
 
 impl BackupLayout {
+    fn list_heights(&self) -> impl Iterator<Item = u64> + use<> {
+        (1..=self.earlier_height).chain(self.first_height..=self.stored_height)
+    }
+
     fn has_record(&self, height: u64) -> bool {
-        (self.first_height..=self.stored_height).contains(&height) && !self.damaged_records.contains(&height)
+        self.list_heights().any(|held| held == height) && !self.damaged_records.contains(&height)
+    }
+
+    fn copy_block(&self, fixture: &Fixture, chain: &[TestBlock], height: u64) -> TestBlock {
+        let TestBlock { block, batches } = &chain[height as usize - 1];
+        let certificate = block.certificate.clone().filter(|_| self.certified_heights.contains(&height));
+        let block = Arc::new(FinalBlock { certificate, ..(**block).clone() });
+        let mut entry = TestBlock { block, batches: batches.clone() };
+        if let Some((_, edit)) = self.edit.filter(|&(edited_height, _)| edited_height == height) {
+            edit.apply(fixture, chain, &mut entry);
+        }
+        entry
+    }
+
+    fn write_log(&self, fixture: &Fixture, index: usize, chain: &[TestBlock]) {
+        let writer = stockade_storage::open(&fixture.get_member(index).storage, drop).unwrap().writer;
+        let checkpoint =
+            self.snapshot_height.map(|height| Arc::new(fixture.create_checkpoint(&chain[..height as usize])));
+        for height in self.list_heights() {
+            if height == self.first_height && height > 1 {
+                writer.install_checkpoint(checkpoint.clone().unwrap(), Vec::new(), height - 1);
+            }
+            let records = list_records(&[self.copy_block(fixture, chain, height)], &[]);
+            records.into_iter().for_each(|record| writer.append(record));
+        }
+        if let Some(checkpoint) = checkpoint.filter(|_| self.first_height == 1) {
+            writer.append(LogRecord::Checkpoint(checkpoint));
+        }
+    }
+
+    fn add_snapshot_and_damage(&self, fixture: &Fixture, directory: &std::path::Path, chain: &[TestBlock]) {
+        if let Some(height) = self.snapshot_height {
+            fixture.certify_snapshot(&fixture.write_snapshot(directory, &chain[..height as usize]), 2);
+        }
+        // Storage format version 1 has no summary copies.
+        std::fs::remove_file(directory.join("summaries")).unwrap();
+        for &height in &self.damaged_records {
+            damage_pattern(directory, &encode(&chain[height as usize - 1].block.summary));
+        }
+        for &height in &self.damaged_batches {
+            damage_pattern(directory, &chain[height as usize - 1].batches[0].encoding);
+        }
     }
 
     fn write_backup(&self, fixture: &Fixture, index: usize, chain: &[TestBlock]) {
-        let copy_block = |TestBlock { block, batches }: &TestBlock| {
-            let certificate =
-                block.certificate.clone().filter(|_| self.certified_heights.contains(&block.header.height));
-            TestBlock {
-                block: Arc::new(FinalBlock { certificate, ..(**block).clone() }),
-                batches: batches.clone(),
-            }
-        };
-        let stored = &chain[self.first_height as usize - 1..self.stored_height as usize];
-        let mut records = list_records(&Vec::from_iter(stored.iter().map(copy_block)), &[]);
-        let (storage, directory) = (fixture.get_member(index).storage, fixture.get_backup_directory(index));
-        let writer = stockade_storage::open(&storage, drop).unwrap().writer;
-        let snapshot_chain = self.snapshot_height.map(|height| &chain[..height as usize]);
-        match snapshot_chain.map(|chain| Arc::new(fixture.create_checkpoint(chain))) {
-            Some(checkpoint) if self.first_height > 1 => {
-                writer.install_checkpoint(checkpoint, Vec::new(), self.first_height - 1);
-            }
-            checkpoint => records.extend(checkpoint.map(LogRecord::Checkpoint)),
-        }
-        records.into_iter().for_each(|record| writer.append(record));
-        writer.sync(0, None);
-        drop(writer);
-        create_backup(&storage, &directory).unwrap();
-        if let Some(chain) = snapshot_chain {
-            fixture.certify_snapshot(&fixture.write_snapshot(&directory, chain), 2);
-        }
+        self.write_log(fixture, index, chain);
+        let directory = fixture.get_backup_directory(index);
+        create_backup(&fixture.get_member(index).storage, &directory).unwrap();
         fixture.delete_disk(index);
-        // Earlier releases wrote no summary copies.
-        std::fs::remove_file(directory.join("summaries")).unwrap();
-        for &height in &self.damaged_records {
-            damage_pattern(&directory, &encode(&chain[height as usize - 1].block.summary));
-        }
-        for &height in &self.damaged_batches {
-            damage_pattern(&directory, &chain[height as usize - 1].batches[0].encoding);
-        }
+        self.add_snapshot_and_damage(fixture, &directory, chain);
     }
 }
 
-/// Returns two or three layouts, of which about half are pruned.
-fn generate_layouts(seed: u64) -> Vec<BackupLayout> {
-    let mut state = seed.wrapping_mul(0x9E37_79B9_7F4A_7C15);
-    let mut draw_integer = |min: u64, max: u64| {
-        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
-        min + (state >> 33) % (max + 1 - min)
-    };
-    let generate_layout = |_| {
-        let first_height = if draw_integer(0, 1) == 0 { 1 } else { draw_integer(2, 9) };
-        let stored_height = draw_integer(first_height + 2, BLOCK_COUNT + 2).min(BLOCK_COUNT);
+struct Generator(u64);
+
+impl Generator {
+    fn new(seed: u64) -> Self {
+        Self(seed.wrapping_mul(0x9E37_79B9_7F4A_7C15))
+    }
+
+    fn draw_integer(&mut self, min: u64, max: u64) -> u64 {
+        self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        min + (self.0 >> 33) % (max + 1 - min)
+    }
+
+    fn draw_heights(&mut self, layout: &BackupLayout, mean_interval: u64) -> BTreeSet<u64> {
+        layout.list_heights().filter(|_| self.draw_integer(1, mean_interval) == 1).collect()
+    }
+
+    /// About half of the layouts are pruned, and half of those have a gap.
+    fn draw_layout(&mut self, max_height: u64) -> BackupLayout {
+        let is_pruned = max_height > 2 && self.draw_integer(0, 1) == 1;
+        let first_height = if is_pruned { self.draw_integer(2, max_height - 1) } else { 1 };
+        let stored_height = self.draw_integer(first_height + 1, first_height + 11).min(max_height);
         let snapshot_height = match first_height {
-            1 => (draw_integer(0, 1) == 0).then(|| draw_integer(1, stored_height)),
+            1 => (self.draw_integer(0, 1) == 0).then(|| self.draw_integer(1, stored_height)),
             _ => Some(first_height),
         };
-        let mut draw_heights = |mean_interval| -> BTreeSet<u64> {
-            (first_height..=stored_height).filter(|_| draw_integer(1, mean_interval) == 1).collect()
-        };
-        BackupLayout {
+        let earlier_height = self.draw_integer(0, 1) * self.draw_integer(0, first_height.saturating_sub(2));
+        let layout = BackupLayout {
+            earlier_height,
             first_height,
             stored_height,
             snapshot_height,
-            certified_heights: draw_heights(3).into_iter().chain([stored_height]).collect(),
-            damaged_records: draw_heights(5),
-            damaged_batches: draw_heights(10),
+            ..Default::default()
+        };
+        BackupLayout {
+            certified_heights: self.draw_heights(&layout, 3).into_iter().chain([stored_height]).collect(),
+            damaged_records: self.draw_heights(&layout, 5),
+            damaged_batches: self.draw_heights(&layout, 10),
+            ..layout
         }
-    };
-    (0..2 + seed % 2).map(generate_layout).collect()
+    }
+
+    fn draw_layouts(&mut self) -> Vec<BackupLayout> {
+        (0..self.draw_integer(2, 3)).map(|_| self.draw_layout(BLOCK_COUNT)).collect()
+    }
 }
 
-/// Returns the least certified height of a plan, and the heights that it must have intact. Returns `None` if no record
-/// links some of the logs, so that they could be of different histories.
-fn compute_expected_log(layouts: &[BackupLayout]) -> Option<(u64, Vec<u64>)> {
-    let has_digest =
-        |index: usize, height| (height..=height + 1).any(|height| layouts[index].has_record(height));
-    let is_linked = |&(left, right): &(usize, usize)| {
-        (1..=BLOCK_COUNT).any(|height| has_digest(left, height) && has_digest(right, height))
-    };
-    let pairs = (0..layouts.len()).flat_map(|left| (0..left).map(move |right| (left, right)));
-    (pairs.filter(is_linked).count() >= layouts.len() - 1).then_some(())?;
-
+/// Returns the newest certified height that `layouts` reach through consecutive records from `first_height`.
+fn find_certified_height(layouts: &[BackupLayout], first_height: u64) -> Option<u64> {
     let list_holders = |height| layouts.iter().filter(move |layout| layout.has_record(height));
-    let find_certified_height = |first_height: u64| {
-        let heights = (first_height..).take_while(|&height| list_holders(height).next().is_some());
-        heights
-            .filter(|height| list_holders(*height).any(|layout| layout.certified_heights.contains(height)))
-            .last()
-    };
-    let start_heights = layouts.iter().filter_map(|layout| layout.snapshot_height).chain([0]);
-    let last_height = start_heights.filter_map(|height| find_certified_height(height + 1)).max().unwrap_or(0);
-    let is_provable = |height: &u64| {
-        list_holders(*height).any(|layout| !layout.damaged_batches.contains(height))
-            && find_certified_height(*height).is_some()
-    };
-    Some((last_height, (1..=last_height).filter(is_provable).collect()))
+    let heights = (first_height..).take_while(|&height| list_holders(height).next().is_some());
+    heights
+        .filter(|height| list_holders(*height).any(|layout| layout.certified_heights.contains(height)))
+        .last()
 }
 
-fn check_merge(
+/// Returns the certified height of a plan.
+fn compute_last_height(layouts: &[BackupLayout]) -> u64 {
+    let start_heights = layouts.iter().filter_map(|layout| layout.snapshot_height).chain([0]);
+    // The state after a block needs the certificate of that block or of a later one.
+    let first_heights = start_heights.flat_map(|height| [height, height + 1]);
+    first_heights.filter_map(|height| find_certified_height(layouts, height)).max().unwrap_or(0)
+}
+
+/// Returns the heights up to `last_height` that are whole in one of `layouts`, and that they prove together.
+fn compute_provable_heights(layouts: &[BackupLayout], last_height: u64) -> HeightRanges {
+    let is_provable = |height: &u64| {
+        layouts.iter().any(|layout| layout.has_record(*height) && !layout.damaged_batches.contains(height))
+            && find_certified_height(layouts, *height).is_some()
+    };
+    (1..=last_height).filter(is_provable).collect()
+}
+
+/// Recovers the archive, and returns the plan's certified height and the heights whose messages the archive has.
+fn recover_archive(
+    fixture: &Fixture,
     layouts: &[BackupLayout],
-    (last_height, intact_heights): (u64, Vec<u64>),
-) -> Result<(), String> {
-    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    disk: Option<&BackupLayout>,
+) -> Result<(u64, HeightRanges), RecoveryError> {
     let (chain, epochs) = (fixture.build_expiring_chain(BLOCK_COUNT), &fixture.group.epochs);
     let (mut backups, mut stateless_backups) = (Vec::new(), Vec::new());
     for (index, layout) in layouts.iter().enumerate() {
-        layout.write_backup(&fixture, index, &chain);
-        match OpenedBackup::open(&fixture.get_backup_directory(index), epochs).unwrap() {
+        layout.write_backup(fixture, index, &chain);
+        match OpenedBackup::open(&fixture.get_backup_directory(index), epochs)? {
             OpenedBackup::Usable(backup) => backups.push(backup),
             OpenedBackup::Stateless(backup) => stateless_backups.push(backup),
         }
     }
-    let merged =
-        merge_with_stateless_backups(&backups, &stateless_backups, epochs, &fixture.get_backup_directory(9));
-    backups.extend(merged.map_err(|error| error.to_string())?);
-    if last_height == 0 {
-        return Ok(());
+    backups.extend(merge_with_stateless_backups(
+        &backups,
+        &stateless_backups,
+        epochs,
+        &fixture.get_backup_directory(9),
+    )?);
+    if backups.is_empty() {
+        return Ok(Default::default());
     }
-    select_backup(&backups).map_err(|error| error.to_string())?;
-    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
-    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).map_err(|error| error.to_string())?;
-    apply_plan(&recovery, backup, &fixture.get_member(3)).map_err(|error| error.to_string())?;
-    let reader = stockade_storage::open(&fixture.get_member(3).storage, drop).unwrap().reader;
-    let is_lost = |&height: &u64| {
-        let messages = reader.read_messages(height, 0..usize::MAX, usize::MAX);
-        !messages.is_ok_and(|messages| messages == chain[height as usize - 1].batches[0].messages)
-    };
-    let (height, lost_heights) = (
-        backup.get_certified_height().min(reader.get_certified_height()),
-        Vec::from_iter(intact_heights.into_iter().filter(is_lost)),
+    let (plan, backup) = create_plan(&backups, fixture.create_plan_options(&[]), create_no_changes)?;
+    let mut recovery = Recovery::resume(backup, plan)?;
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup)?;
+    let archive = LocalMember { retention_s: None, ..fixture.get_member(ARCHIVE_INDEX) };
+    if let Some(disk) = disk {
+        disk.write_log(fixture, ARCHIVE_INDEX, &chain);
+        disk.add_snapshot_and_damage(fixture, &archive.storage.directory, &chain);
+    }
+    apply_plan(&recovery, backup, &archive)?;
+    let (reader, last_height) =
+        (locked_disk::LockedDisk::open(&archive.storage)?.storage.reader, backup.certified_height);
+    assert_eq!(
+        reader.get_certified_height(),
+        last_height + 2,
+        "the archive does not start at the closing block"
     );
-    (height >= last_height && lost_heights.is_empty())
-        .then_some(())
-        .ok_or(format!("certified_height={height}, expected {last_height}; lost_heights={lost_heights:?}"))
+    let is_readable = |&height: &u64| {
+        let (messages, expected) =
+            (reader.read_messages(height, 0..usize::MAX, usize::MAX), &chain[height as usize - 1]);
+        let is_true = |messages: &Vec<Message>| *messages == expected.batches[0].messages;
+        assert!(messages.iter().all(is_true), "height {height} has a false message");
+        messages.is_ok()
+            && reader.read_block(height).unwrap().messages[0].expires_at_ms
+                == expected.block.messages[0].expires_at_ms
+    };
+    Ok((last_height, (1..=last_height).filter(is_readable).collect()))
 }
 
-#[test]
-fn merge_keeps_every_provable_intact_block_of_randomly_damaged_backups() {
+fn create_fixture() -> Fixture {
+    Fixture { header_version: RULES_VERSION, ..Fixture::new() }
+}
+
+/// No backup is made of `disk`, so it proves a block of a backup only if the backups have proven that block.
+fn check_recovery(layouts: &[BackupLayout], disk: Option<&BackupLayout>) -> Result<(), String> {
+    let (last_height, heights) =
+        recover_archive(&create_fixture(), layouts, disk).map_err(|error| error.to_string())?;
+    let expected_height = compute_last_height(layouts);
+    let (disks, logs) = (Vec::from_iter(disk.cloned()), Vec::from_iter(layouts.iter().chain(disk).cloned()));
+    let min_heights = compute_provable_heights(layouts, last_height)
+        .compute_union(&compute_provable_heights(&disks, last_height));
+    let lost_heights = min_heights.compute_difference(&heights);
+    // A log that is extended in place also keeps its unproven blocks.
+    let own_heights = disks.iter().flat_map(BackupLayout::list_heights).collect();
+    let max_heights = compute_provable_heights(&logs, last_height).compute_union(&own_heights);
+    let unproven_heights = heights.compute_difference(&max_heights);
+    (last_height == expected_height && lost_heights.is_empty() && unproven_heights.is_empty()).then_some(()).ok_or(format!(
+        "last_height={last_height}, expected {expected_height}; lost {lost_heights}; unproven {unproven_heights}"
+    ))
+}
+
+/// An edit must cost no block of the other backups, unless the plan fails and names the edited backup.
+fn check_edited_recovery(layouts: &[BackupLayout], edited_index: usize) -> Result<(), String> {
+    let fixture = create_fixture();
+    let honest_layouts = Vec::from_iter(layouts.iter().filter(|layout| layout.edit.is_none()).cloned());
+    let edited_directory = fixture.get_backup_directory(edited_index);
+    match recover_archive(&fixture, layouts, None) {
+        Ok((last_height, heights)) => {
+            let lost_heights =
+                compute_provable_heights(&honest_layouts, last_height).compute_difference(&heights);
+            let is_complete = last_height >= compute_last_height(&honest_layouts) && lost_heights.is_empty();
+            is_complete.then_some(()).ok_or(format!("last_height={last_height}; lost {lost_heights}"))
+        }
+        Err(RecoveryError::InvalidBackup { directory, .. }) if directory == edited_directory => Ok(()),
+        Err(RecoveryError::RefutedBackup { directories, .. }) if directories == [edited_directory] => Ok(()),
+        Err(error) => Err(error.to_string()),
+    }
+}
+
+fn check_seeds(check_seed: impl Fn(&mut Generator) -> Result<(), String>) {
     let read_variable =
         |name, default: u64| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let (first_seed, seed_count) =
         (read_variable("MERGE_FIRST_SEED", 0), read_variable("MERGE_SEED_COUNT", 40));
-    let check_seed = |seed| {
-        let layouts = generate_layouts(seed);
-        let result = check_merge(&layouts, compute_expected_log(&layouts)?);
-        Some(result.map_err(|error| format!("seed={seed}: {error}: {layouts:?}")))
-    };
-    let results: Vec<_> = (first_seed..first_seed + seed_count).filter_map(check_seed).collect();
-    assert!(results.len() as u64 > seed_count / 2, "only {} seeds have linked logs", results.len());
-    let failures: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+    let find_failure =
+        |seed| check_seed(&mut Generator::new(seed)).err().map(|error| format!("seed={seed}: {error}"));
+    let failures: Vec<_> = (first_seed..first_seed + seed_count).filter_map(find_failure).collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn recovery_equals_the_union_of_the_provable_blocks_of_random_backups() {
+    check_seeds(|generator| {
+        let layouts = generator.draw_layouts();
+        check_recovery(&layouts, None).map_err(|error| format!("{error}: {layouts:?}"))
+    });
+}
+
+#[test]
+fn recovery_also_keeps_the_provable_blocks_of_a_random_disk() {
+    check_seeds(|generator| {
+        let layouts = generator.draw_layouts();
+        let last_height = compute_last_height(&layouts);
+        let disk = (last_height > 0).then(|| generator.draw_layout(last_height));
+        check_recovery(&layouts, disk.as_ref())
+            .map_err(|error| format!("{error}: {layouts:?}, disk={disk:?}"))
+    });
+}
+
+#[test]
+fn edited_backup_is_named_or_costs_no_block_of_the_others() {
+    check_seeds(|generator| {
+        let mut layouts = generator.draw_layouts();
+        let index = generator.draw_integer(0, layouts.len() as u64 - 1) as usize;
+        let heights = Vec::from_iter(layouts[index].list_heights());
+        let height = heights[generator.draw_integer(0, heights.len() as u64 - 1) as usize];
+        layouts[index].edit =
+            Some((height, EDITS[generator.draw_integer(0, EDITS.len() as u64 - 1) as usize]));
+        layouts[index].damaged_records.remove(&height);
+        layouts[index].damaged_batches.retain(|&damaged| damaged != height && damaged + 1 != height);
+        check_edited_recovery(&layouts, index).map_err(|error| format!("{error}: {layouts:?}"))
+    });
 }
 
 /// Checks backups with the given stored heights, snapshot height and damaged records. Every third block has a certificate.
@@ -188,11 +350,10 @@ fn check_damaged_records(
             snapshot_height: *snapshot_height,
             certified_heights: (3..=BLOCK_COUNT).step_by(3).collect(),
             damaged_records: damaged_records.iter().copied().collect(),
-            damaged_batches: BTreeSet::new(),
+            ..BackupLayout::default()
         }));
-    let expected = compute_expected_log(&layouts).unwrap();
-    assert_eq!(expected.0, expected_height);
-    check_merge(&layouts, expected).unwrap();
+    assert_eq!(compute_last_height(&layouts), expected_height);
+    check_recovery(&layouts, None).unwrap();
 }
 
 #[test]
@@ -227,7 +388,7 @@ fn continues_above_a_lost_block_from_a_snapshot_that_needs_a_block_of_another_ba
 
 #[test]
 fn keeps_the_checkpoint_of_a_merged_backup_with_blocks_above_a_gap() {
-    check_damaged_records(&[(1..=6, None, &[4]), (6..=12, Some(6), &[7])], 3);
+    check_damaged_records(&[(1..=6, None, &[4]), (6..=12, Some(6), &[7])], 6);
 }
 
 #[test]

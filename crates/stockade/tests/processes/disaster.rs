@@ -12,29 +12,29 @@ use crate::{
     retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_large_message},
 };
 
-const PLAN_OPTIONS: &str = "--plan recovery.plan --backup";
+pub const PLAN_OPTIONS: &str = "--plan recovery.plan --backup";
 
-fn back_up_replica(group: &Group, replica: usize, name: &str) -> Value {
+pub fn back_up_replica(group: &Group, replica: usize, name: &str) -> Value {
     let arguments = format!("backup create --config replica-{replica}/config.toml --output-directory {name}");
     run_json_command(group.get_path(), &arguments)
 }
 
-fn stop_all(group: &mut Group) {
+pub fn stop_all(group: &mut Group) {
     for replica in 0..REPLICA_COUNT {
         group.stop_replica(replica, Signal::SIGKILL);
     }
 }
 
-fn delete_data(group: &Group, replica: usize) {
+pub fn delete_data(group: &Group, replica: usize) {
     fs::remove_dir_all(group.get_path().join(format!("replica-{replica}/data"))).unwrap();
 }
 
-fn format_step(step: &str, replica: usize, backup: &str) -> String {
+pub fn format_step(step: &str, replica: usize, backup: &str) -> String {
     format!("recovery {step} --config replica-{replica}/config.toml {PLAN_OPTIONS} {backup}")
 }
 
 /// Signs both rounds with replicas 0 to 2, applies the plan to all replicas, and returns the last report.
-fn complete_recovery(group: &Group, backup: &str) -> Value {
+pub fn complete_recovery(group: &Group, backup: &str) -> Value {
     for replica in [0, 1, 2, 0, 1, 2] {
         assert_command_fails(group.get_path(), &format_step("apply", 3, backup), "sign it first");
         run_command(group.get_path(), &format_step("sign", replica, backup));
@@ -44,7 +44,7 @@ fn complete_recovery(group: &Group, backup: &str) -> Value {
 }
 
 /// Checks that `reply` verifies offline with the group file, and that `log` has its message at its index.
-fn check_receipt(group: &Group, log: &[Value], reply: &Value) {
+pub fn check_receipt(group: &Group, log: &[Value], reply: &Value) {
     assert_eq!(log[reply["index"].as_u64().unwrap() as usize]["message_id"], reply["message_id"]);
     fs::write(group.get_path().join("reply.json"), reply.to_string()).unwrap();
     run_command(group.get_path(), "verify --group group.toml reply.json");
@@ -264,7 +264,7 @@ fn restores_one_replica_and_rotates_a_key_without_a_download() {
     back_up_replica(&group, 0, "backup");
     group.stop_replica(2, Signal::SIGKILL);
     let arguments = "backup restore --config replica-2/config.toml --backup backup";
-    assert_command_fails(&path, arguments, "already holds blocks");
+    assert_eq!(run_json_command(&path, arguments)["was_empty"], false);
     delete_data(&group, 2);
     run_command(&path, arguments);
     group.start_replica(2);
@@ -500,7 +500,10 @@ fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
     (1..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
     let arguments = "backup create --config replica-0/config.toml --output-directory damaged";
     assert_command_fails(group.get_path(), arguments, "usable except for damage");
-    run_command(group.get_path(), &format!("recovery plan --group group.toml {PLAN_OPTIONS} damaged"));
+    run_command(
+        group.get_path(),
+        &format!("recovery plan --group group.toml {PLAN_OPTIONS} damaged --allow-unverified-state"),
+    );
     complete_recovery(&group, "damaged");
     delete_data(&group, 3);
     (0..REPLICA_COUNT).for_each(|replica| group.start_replica(replica));
@@ -603,7 +606,8 @@ fn plans_from_a_pruned_log_without_the_snapshot_of_its_service_only_on_request()
     for option in ["", "--damaged-blocks discard"] {
         assert_command_fails(&path, &format_plan(option), "no service could restore its state");
     }
-    let report = run_json_command(&path, &format_plan("--damaged-blocks keep"));
+    assert_command_fails(&path, &format_plan("--damaged-blocks keep"), "--allow-unverified-state");
+    let report = run_json_command(&path, &format_plan("--damaged-blocks keep --allow-unverified-state"));
     assert_eq!(report["backup_report"]["lacks_snapshot"], true);
 }
 
@@ -616,7 +620,7 @@ fn apply_reports_the_pruned_blocks_that_an_archive_lacks() {
         fetch_status_number(&group, 0, "first_index") > 0
     });
     (0..REPLICA_COUNT).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
-    let first_height = back_up_replica(&group, 0, "pruned")["first_height"].clone();
+    let first_height = back_up_replica(&group, 0, "pruned")["first_height"].as_u64().unwrap();
     (1..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
     let config_path = path.join("replica-3/config.toml");
     fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
@@ -628,7 +632,7 @@ fn apply_reports_the_pruned_blocks_that_an_archive_lacks() {
     for (replica, expected) in [(2, false), (3, true)] {
         let output = run_command(&path, &format_step("apply", replica, "pruned"));
         assert_eq!(
-            output.contains(&format!("lacks the blocks below height {first_height}")),
+            output.contains(&format!("lacks the blocks at heights 1 to {}", first_height - 1)),
             expected,
             "{output}"
         );

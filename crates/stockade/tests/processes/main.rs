@@ -1,6 +1,7 @@
 //! Tests of the `stockade` binary with real processes, sockets and files on loopback.
 
 mod api_limits;
+mod backup_ranges;
 mod bad_input;
 mod damaged_history;
 mod dev;

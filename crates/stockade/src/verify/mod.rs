@@ -1,7 +1,10 @@
-//! `verify`: checks a receipt, a proof or a complaint certificate against a group file, without the network.
+//! `verify`: checks a receipt, a proof or a complaint certificate against a group file. Only `--confirm` uses
+//! the network.
 //!
 //! Invariant: every value that is printed comes from the verified proof, and a document field that contradicts
 //! the proof fails the verification.
+
+mod confirmation;
 
 use std::{
     path::{Path, PathBuf},
@@ -12,12 +15,15 @@ use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
+use stockade_client::Client;
 use stockade_types::{
     Digest, EpochChain, EpochProof, Evidence, EvidenceDocument, MAX_PAYLOAD_BYTES, MemberSet, Message,
     Receipt, ReceiptError, ReplicaId, Verdict,
 };
 
+use self::confirmation::{Claim, confirm_claim};
 use crate::{
+    client::{TlsOptions, block_on},
     diagnosis::format_ids,
     options::{GroupOption, read_input},
     output::OutputFormat,
@@ -44,8 +50,21 @@ pub struct VerifyArguments {
     /// Like --payload, with the content of a file
     #[arg(long, value_name = "FILE", conflicts_with = "payload")]
     payload_file: Option<PathBuf>,
+    /// Also ask the current members whether their log has the block or the sanction. Retired keys cannot forge that
+    #[arg(long)]
+    confirm: bool,
     #[command(flatten)]
     format: OutputFormat,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+/// A document whose signatures are valid.
+#[derive(Debug)]
+struct VerifiedDocument {
+    result: Value,
+    text: String,
+    claim: Claim,
 }
 
 /// The fields of a reply that the receipt proves.
@@ -96,21 +115,36 @@ pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
         None => arguments.payload.map(String::into_bytes),
     };
     let bytes = read_input(&arguments.document, MAX_DOCUMENT_BYTES)?;
-    let (result, text) = verify_document(&bytes, &epochs, payload).with_context(|| {
-        format!(
-            "{} does not verify with group file {}",
-            arguments.document.display(),
-            arguments.group.group.display()
+    let verify_with_epochs = |epochs: &EpochChain| {
+        verify_document(&bytes, epochs, payload.clone()).with_context(|| {
+            let (document, group) = (arguments.document.display(), arguments.group.group.display());
+            format!("{document} does not verify with group file {group}")
+        })
+    };
+    if !arguments.confirm {
+        let VerifiedDocument { result, text, .. } = verify_with_epochs(&epochs)?;
+        return arguments.format.print_result(&result, text);
+    }
+    block_on(async {
+        let client = Client::new(epochs, arguments.tls.to_client_config()?);
+        let epochs =
+            client.confirm_epochs().await.context("--confirm: no quorum confirms the newest epoch")?;
+        let VerifiedDocument { mut result, text, claim } = verify_with_epochs(&epochs)?;
+        confirm_claim(&client, claim).await.context("--confirm: the group does not confirm the document")?;
+        result["is_confirmed"] = true.into();
+        let epoch = epochs.get_newest().epoch.number;
+        arguments.format.print_result(
+            &result,
+            format_args!("{text}\nConfirmed by the members of the current epoch {epoch}."),
         )
-    })?;
-    arguments.format.print_result(&result, text)
+    })
 }
 
 fn verify_document(
     bytes: &[u8],
     epochs: &EpochChain,
     payload: Option<Vec<u8>>,
-) -> anyhow::Result<(Value, String)> {
+) -> anyhow::Result<VerifiedDocument> {
     let document = &decode_json::<Value>(bytes).context("it is not UTF-8 JSON")?;
     if document.get("receipt").is_some() {
         return verify_receipt(decode_json(bytes)?, epochs, payload);
@@ -143,7 +177,7 @@ fn verify_document(
     }
     (result["valid"], result["kind"]) = (true.into(), "evidence".into());
     result["retired_signers"] = json!(retired_signers);
-    Ok((result, text))
+    Ok(VerifiedDocument { result, text, claim: Claim::Sanction(verdict) })
 }
 
 /// Returns the signers of verified `evidence` whose keys the newest epoch does not have.
@@ -162,7 +196,7 @@ fn describe_retired_signers(signers: &[ReplicaId]) -> String {
         return String::new();
     }
     format!(
-        "\nIt rests on the retired keys of replicas {}. Whoever has obtained them since could have made it.",
+        "\nIt rests on the retired keys of replicas {}. Whoever has obtained them since could have made it; --confirm excludes that.",
         format_ids(signers)
     )
 }
@@ -182,7 +216,7 @@ fn verify_receipt(
     document: ReceiptDocument,
     epochs: &EpochChain,
     expected_payload: Option<Vec<u8>>,
-) -> anyhow::Result<(Value, String)> {
+) -> anyhow::Result<VerifiedDocument> {
     let receipt: Receipt =
         borsh::from_slice(&decode_field("receipt", &document.receipt)?).context("receipt is malformed")?;
     let summary = match receipt.verify(epochs) {
@@ -233,7 +267,7 @@ fn verify_receipt(
         "timestamp_ms": summary.timestamp_ms, "signature_count": signature_count,
         "is_payload_checked": !payloads.is_empty(), "retired_signers": retired_signers,
     });
-    Ok((result, text))
+    Ok(VerifiedDocument { result, text, claim: Claim::Block(*summary) })
 }
 
 #[cfg(test)]
@@ -257,7 +291,7 @@ mod tests {
         };
         let verify_json =
             |document: Value| verify_document(document.to_string().as_bytes(), &group.epochs, None);
-        assert_eq!(verify_json(create_document(2)).unwrap().0["replica"], 2);
+        assert_eq!(verify_json(create_document(2)).unwrap().result["replica"], 2);
         assert!(verify_json(create_document(1)).is_err());
         assert!(verify_json(json!({"replica": 2, "document": create_document(2)})).is_ok());
         let error = verify_json(json!({"replica": 1, "document": create_document(2)})).unwrap_err();
@@ -265,7 +299,7 @@ mod tests {
     }
 
     /// Verifies a proof that the first key of replica 2 signs after `edit_epoch` has retired it.
-    fn verify_proof_of_retired_key(edit_epoch: impl FnOnce(&mut Epoch)) -> anyhow::Result<(Value, String)> {
+    fn verify_proof_of_retired_key(edit_epoch: impl FnOnce(&mut Epoch)) -> anyhow::Result<VerifiedDocument> {
         let group = TestGroup::new(5);
         let (genesis, mut epochs) = (&group.membership, group.epochs.clone());
         let mut epoch = Epoch { number: 1, previous: genesis.epoch_digest, ..genesis.epoch.clone() };
@@ -305,14 +339,13 @@ mod tests {
         let error =
             verify_proof_of_retired_key(|epoch| epoch.members[2].public_key = public_key).unwrap_err();
         assert!(error.to_string().contains("replicas 2 had in epoch 0 are retired"), "{error}");
-        assert_eq!(verify_proof_of_retired_key(remove_replica).unwrap().0["retired_signers"], json!([2]));
     }
 
     /// A document does not show whether the log ordered its evidence before the removal.
     #[test]
-    #[should_panic(expected = "evidence that was signed after the removal is valid")]
-    fn refuses_evidence_that_a_removed_members_key_signs_later() {
-        let result = verify_proof_of_retired_key(remove_replica);
-        assert!(result.is_err(), "evidence that was signed after the removal is valid");
+    fn names_the_retired_key_in_evidence_against_a_removed_member() {
+        let VerifiedDocument { result, text, .. } = verify_proof_of_retired_key(remove_replica).unwrap();
+        assert_eq!(result["retired_signers"], json!([2]));
+        assert!(text.contains("retired keys of replicas 2") && text.contains("--confirm"), "{text}");
     }
 }

@@ -1,0 +1,131 @@
+//! Restores one replica from any member's backup.
+//!
+//! An empty directory gets the whole backup. A directory with blocks gets those that it lacks below its own newest one.
+//! Invariant: a restore discards no block, and neither creates nor changes a signing state that can vote.
+//! Memory: that of a [`ProvenLog`].
+
+use serde::Serialize;
+use stockade_results::copy_results;
+use stockade_storage::{LogImport, StorageConfig};
+use stockade_types::{HeightRanges, RECOVERY_VIEW};
+
+use crate::{
+    Backup, RecoveryError, StatelessBackup, UnverifiedPart, UnverifiedPolicy,
+    error::IoContext,
+    import::{ImportOptions, import_backup},
+    locked_disk::LockedDisk,
+    proven_log::{LogSource, ProvenLog},
+    report::UsableSnapshot,
+};
+
+/// What a restore has done.
+#[derive(Debug, Serialize)]
+pub struct RestoreReport {
+    /// Whether the directory had no block. Its replica then rejoins.
+    pub was_empty: bool,
+    /// The blocks that were added or repaired.
+    pub added_ranges: HeightRanges,
+    /// The heights that the directory holds now.
+    pub held_ranges: HeightRanges,
+    /// The heights that the backup holds, and the directory does not. They are above its newest block, or nothing proves them.
+    pub omitted_ranges: HeightRanges,
+}
+
+/// Restores `backup` into the data directory of `target`, unless that takes an [`UnverifiedPart`]. A repetition succeeds,
+/// and leaves the log unchanged.
+pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<RestoreReport, RecoveryError> {
+    restore_with_policy(backup, target, UnverifiedPolicy::Refuse)
+}
+
+/// Like [`restore_backup`], but accepts the parts that cannot be verified.
+pub fn restore_trusted_backup(
+    backup: &Backup,
+    target: &StorageConfig,
+) -> Result<RestoreReport, RecoveryError> {
+    restore_with_policy(backup, target, UnverifiedPolicy::Allow)
+}
+
+/// Adds the blocks of `stateless` to the log of `target`. It fails for an empty directory, which needs a state.
+pub fn restore_stateless_backup(
+    stateless: StatelessBackup,
+    target: &StorageConfig,
+    policy: UnverifiedPolicy,
+) -> Result<RestoreReport, RecoveryError> {
+    let disk = LockedDisk::open(target)?;
+    if disk.storage.reader.get_stored_height() == 0 {
+        return Err(stateless.cause);
+    }
+    let added_ranges = add_missing_blocks(&stateless.backup, disk, policy)?;
+    finish_restore(&stateless.backup, target, policy, Some(added_ranges))
+}
+
+fn restore_with_policy(
+    backup: &Backup,
+    target: &StorageConfig,
+    policy: UnverifiedPolicy,
+) -> Result<RestoreReport, RecoveryError> {
+    backup.verify()?;
+    let disk = LockedDisk::open(target)?;
+    if disk.storage.reader.get_stored_height() > 0 {
+        let added_ranges = add_missing_blocks(backup, disk, policy)?;
+        // This deletes the staging directory of a killed import, and syncs the data directory.
+        drop(LogImport::start(target)?);
+        return finish_restore(backup, target, policy, Some(added_ranges));
+    }
+    policy.check_parts(backup, &backup.list_unverified_restore_parts()?)?;
+    // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
+    let signing_state = (disk.storage.recovered.signing_state.clone())
+        .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
+    drop(disk);
+    // The running members supply a certified snapshot in place of one without signatures.
+    let is_snapshot_selected = &|snapshot: &UsableSnapshot| snapshot.is_certified;
+    let options =
+        ImportOptions { replaced_log: None, signing_state, retention_s: None, is_snapshot_selected };
+    import_backup(backup, target, options)?;
+    finish_restore(backup, target, policy, None)
+}
+
+/// Returns the heights at which `disk` has gained something.
+fn add_missing_blocks(
+    backup: &Backup,
+    disk: LockedDisk,
+    policy: UnverifiedPolicy,
+) -> Result<HeightRanges, RecoveryError> {
+    let (reader, mut epochs) = (&disk.storage.reader, backup.known_epochs.clone());
+    for proof in &disk.storage.recovered.epoch_proofs {
+        epochs.append_proof(proof.clone())?;
+    }
+    let head = reader.read_block(reader.get_final_height()).ok();
+    let head = head.map(|block| (block.summary.height, block.summary.compute_digest()));
+    let log = ProvenLog::new([LogSource::Disk(reader), LogSource::Backup(backup)], &epochs, head)?;
+    let heights = disk.list_improvable_heights(&log, log.get_source_heights(1));
+    // The disk's own record anchors a repair.
+    let new_heights = heights.compute_difference(log.get_source_heights(0));
+    let unanchored_heights = log.list_unanchored_heights().compute_intersection(&new_heights);
+    if !unanchored_heights.is_empty() {
+        policy.check_parts(backup, &[UnverifiedPart::Blocks { heights: unanchored_heights }])?;
+    }
+    disk.store_blocks(&log, &heights)?;
+    Ok(heights)
+}
+
+/// Copies the results of a trusted backup, since they have no proof. `added_ranges` is `None` if the directory was empty.
+fn finish_restore(
+    backup: &Backup,
+    target: &StorageConfig,
+    policy: UnverifiedPolicy,
+    added_ranges: Option<HeightRanges>,
+) -> Result<RestoreReport, RecoveryError> {
+    let disk = LockedDisk::open(target)?;
+    let held_ranges = disk.storage.reader.get_held_ranges();
+    if policy == UnverifiedPolicy::Allow {
+        copy_results(&backup.directory, &target.directory, disk.storage.reader.get_stored_height())
+            .add_context("copy the results in", &backup.directory)?;
+    }
+    Ok(RestoreReport {
+        was_empty: added_ranges.is_none(),
+        added_ranges: added_ranges.unwrap_or_else(|| held_ranges.clone()),
+        omitted_ranges: backup.reader.get_held_ranges().compute_difference(&held_ranges),
+        held_ranges,
+    })
+}

@@ -1,0 +1,127 @@
+//! The parts of a backup that its member could have edited without detection.
+//!
+//! Invariant: no restore, plan or application of a plan uses such a part unless the operator has allowed it.
+//! Memory: one entry per snapshot, per range, and per block that lacks a batch.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use stockade_types::{Digest, HeightRanges, is_bug_planted};
+
+use crate::{Backup, BackupReport, RecoveryError, block_check::has_unlinked_batch, report::UsableSnapshot};
+
+/// What a command does with an [`UnverifiedPart`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnverifiedPolicy {
+    /// The command fails, and writes nothing.
+    Refuse,
+    /// The operator trusts the backup's member.
+    Allow,
+}
+
+/// Data that no signature and no replay verifies.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the `Display` implementation documents each variant")]
+pub enum UnverifiedPart {
+    Checkpoint,
+    Snapshot { height: u64, digest: Digest },
+    Batches { heights: HeightRanges },
+    Blocks { heights: HeightRanges },
+}
+
+impl fmt::Display for UnverifiedPart {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Checkpoint => formatter.write_str(
+                "the checkpoint's sanctions, open proposals and live messages, because no signed snapshot follows the \
+                 damaged or pruned blocks",
+            ),
+            Self::Snapshot { height, .. } => write!(
+                formatter,
+                "the snapshot at height {height}, which has no signatures, and which fewer than f + 1 backups have"
+            ),
+            Self::Batches { heights } => write!(
+                formatter,
+                "the batches that precede a lost batch of their lane, at heights {heights}"
+            ),
+            Self::Blocks { heights } => write!(
+                formatter,
+                "the blocks at heights {heights}, whose certificates rest on retired keys, and which a gap separates from \
+                 every later block"
+            ),
+        }
+    }
+}
+
+impl UnverifiedPolicy {
+    /// Fails if it refuses `parts` of `backup`.
+    pub(crate) fn check_parts(self, backup: &Backup, parts: &[UnverifiedPart]) -> Result<(), RecoveryError> {
+        match self {
+            Self::Refuse if !parts.is_empty() && !is_bug_planted("unverified_backup_accepted") => {
+                Err(RecoveryError::Unverified { directory: backup.directory.clone(), parts: parts.to_vec() })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Backup {
+    /// Returns the unverified batches and blocks up to the certified height.
+    fn list_unverified_blocks(&self, report: &BackupReport) -> impl Iterator<Item = UnverifiedPart> + use<> {
+        let damaged_heights = report.list_missing_heights().compute_intersection(&report.held_ranges);
+        let unlinked_heights: HeightRanges = (damaged_heights.iter_ranges().flatten())
+            .filter(|&height| self.read_unproven_parts(height).is_ok_and(|copy| has_unlinked_batch(&copy)))
+            .collect();
+        let unanchored_heights = report.unanchored_ranges.clone();
+        let batches =
+            (!unlinked_heights.is_empty()).then_some(UnverifiedPart::Batches { heights: unlinked_heights });
+        let blocks = (!unanchored_heights.is_empty())
+            .then_some(UnverifiedPart::Blocks { heights: unanchored_heights });
+        batches.into_iter().chain(blocks)
+    }
+
+    /// Returns the unverified parts that a restore into an empty directory imports. It omits snapshots without signatures,
+    /// so they verify no checkpoint.
+    pub fn list_unverified_restore_parts(&self) -> Result<Vec<UnverifiedPart>, RecoveryError> {
+        let report = self.verify()?;
+        let checkpoint = (!report.is_state_verified).then_some(UnverifiedPart::Checkpoint);
+        Ok(checkpoint.into_iter().chain(self.list_unverified_blocks(&report)).collect())
+    }
+
+    /// Returns the unverified parts that a recovery from this backup keeps. Each of `member_backups` must be of another member.
+    pub fn list_unverified_plan_parts(
+        &self,
+        member_backups: &[Self],
+    ) -> Result<Vec<UnverifiedPart>, RecoveryError> {
+        let report = self.verify()?;
+        let checkpoint = (!report.is_state_replayed).then_some(UnverifiedPart::Checkpoint);
+        let snapshots = (self.list_unconfirmed_snapshots(member_backups)?.into_iter()).map(
+            |UsableSnapshot { id, .. }| UnverifiedPart::Snapshot { height: id.height, digest: id.digest },
+        );
+        Ok(checkpoint.into_iter().chain(snapshots).chain(self.list_unverified_blocks(&report)).collect())
+    }
+
+    /// Returns whether a correct member has taken `snapshot`: it is certified, or `f + 1` of `reports` have it. Each
+    /// report must be of another member's backup.
+    pub(crate) fn is_snapshot_confirmed(&self, snapshot: &UsableSnapshot, reports: &[BackupReport]) -> bool {
+        let has_snapshot =
+            |report: &&BackupReport| report.usable_snapshots.iter().any(|other| other.id == snapshot.id);
+        snapshot.is_certified
+            || reports.iter().filter(has_snapshot).count() >= self.epochs.get_newest().thresholds.one_honest
+    }
+
+    /// Returns the snapshots that a recovery from this backup keeps, and that neither signatures nor `backups` confirm.
+    pub(crate) fn list_unconfirmed_snapshots(
+        &self,
+        backups: &[Self],
+    ) -> Result<Vec<UsableSnapshot>, RecoveryError> {
+        let (report, reports) =
+            (self.verify()?, backups.iter().map(Self::verify).collect::<Result<Vec<_>, _>>()?);
+        let is_unconfirmed = |snapshot: &&UsableSnapshot| {
+            report.keeps_snapshot(snapshot) && !self.is_snapshot_confirmed(snapshot, &reports)
+        };
+        Ok(report.usable_snapshots.iter().filter(is_unconfirmed).cloned().collect())
+    }
+}
