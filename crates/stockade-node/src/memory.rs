@@ -16,7 +16,7 @@ use crate::{ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BYTES};
 const BASE_BYTES: u64 = 64 << 20;
 /// Headers and batches that are buffered during catch-up.
 const CATCH_UP_BYTES: u64 = 32 << 20;
-/// Stored results, the response for one block, and queued queries of a service.
+/// The results of one block, the responses to the other calls, and the queued queries of a service.
 const SERVICE_BYTES: u64 = 56 << 20;
 /// A slot holds an accepted artifact, one in validation, and one that a subscriber has not read.
 const ARTIFACT_COPY_COUNT: u64 = 3;

@@ -52,4 +52,6 @@ pub struct SyncStatus {
     pub disputed_snapshot_height: Option<u64>,
     /// A height at which `f + 1` services had another state than this replica's, with no agreement since.
     pub diverged_height: Option<u64>,
+    /// A quorum of other members agrees on other results than this replica's, at this height or later.
+    pub refuted_height: Option<u64>,
 }

@@ -5,7 +5,7 @@ import threading
 import time
 
 import pytest
-from stockade_client import Client, PrunedError
+from stockade_client import Client
 from stockade_service import service_pb2 as proto
 from stockade_service.conformance.checks import check_service
 from stockade_test_support import TIMEOUT_S, wait_until
@@ -130,16 +130,14 @@ def test_oversized_response_drops_only_its_results(group):  # noqa: F811
     assert counters[0].message_count == 2
 
 
-def test_block_with_over_16_mib_of_results_keeps_the_newest(group):  # noqa: F811
+def test_block_with_over_16_mib_of_results_keeps_all(group):  # noqa: F811
     _counters, _servers = start_group(group)
     with Client(group.get_path(0, "../group.toml")) as client:
         receipts = client.submit_messages([b"text"] * 5000)
         message_counts = collections.Counter(receipt.height for receipt in receipts)
         height = min(height for height, count in message_counts.items() if count > 256)
         indexes = [receipt.index for receipt in receipts if receipt.height == height]
-        assert client.wait_for_result(max(indexes)) == bytes(64 << 10)
-        with pytest.raises(PrunedError):
-            client.wait_for_result(min(indexes))
+        assert all(client.wait_for_result(index) == bytes(64 << 10) for index in indexes)
 
 
 class ReplayTimeoutError(Exception):

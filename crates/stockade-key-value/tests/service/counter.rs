@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::Value;
-use stockade_node::{Application, BlockOutcome, NodeConfig, ServiceBlock, ServiceError};
+use stockade_node::{Application, BlockOutcome, Bytes, NodeConfig, ServiceBlock, ServiceError};
 
 use crate::harness::{Group, Node, wait_until};
 
@@ -14,6 +14,16 @@ use crate::harness::{Group, Node, wait_until};
 pub struct CounterState {
     pub height: u64,
     pub total: u64,
+    /// The rule: each result is the total plus this.
+    pub offset: u64,
+    /// Each result is padded with spaces to this size.
+    pub result_bytes: usize,
+    /// The service keeps its newest results, and returns them again.
+    pub is_repeatable: bool,
+    pub last_results: Vec<Bytes>,
+    /// The next block with messages is applied, and its call fails.
+    pub loses_response: bool,
+    pub runtime_version: Option<&'static str>,
     pub is_down: bool,
     pub refuses_snapshots: bool,
     pub refused_snapshot_count: usize,
@@ -28,7 +38,7 @@ impl CounterState {
     }
 }
 
-/// Each message adds 1 to the total, which is its result.
+/// Each message adds 1 to the total, which is its result. It states no digest of its state.
 #[derive(Default)]
 pub struct Counter(Mutex<CounterState>);
 
@@ -47,16 +57,31 @@ impl Application for Counter {
 
     fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
         let mut state = self.lock_state();
-        if state.is_down || state.height + 1 != block.height {
+        let is_repeated = state.is_repeatable && state.height == block.height;
+        if state.is_down || !(is_repeated || state.height + 1 == block.height) {
             return Err(format!("height {} does not follow {}", block.height, state.height).into());
         }
-        let results = block.messages.iter().map(|_| {
-            state.total += 1;
-            state.total.to_string().into()
-        });
-        let outcome = BlockOutcome { results: results.collect(), ..BlockOutcome::default() };
-        state.height = block.height;
-        Ok(outcome)
+        if !is_repeated {
+            let results = block.messages.iter().map(|_| {
+                state.total += 1;
+                let mut result = (state.total + state.offset).to_string().into_bytes();
+                result.resize(result.len().max(state.result_bytes), b' ');
+                result.into()
+            });
+            (state.last_results, state.height) = (results.collect(), block.height);
+        }
+        if !block.messages.is_empty() && std::mem::take(&mut state.loses_response) {
+            return Err("the connection has closed".into());
+        }
+        Ok(BlockOutcome { results: state.last_results.clone(), ..BlockOutcome::default() })
+    }
+
+    fn count_repeatable_blocks(&self) -> u64 {
+        self.lock_state().is_repeatable.into()
+    }
+
+    fn get_runtime_version(&self) -> Option<String> {
+        self.lock_state().runtime_version.map(String::from)
     }
 
     fn create_snapshot(&self, _height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
@@ -92,6 +117,11 @@ impl CounterGroup {
     pub fn start_node(&mut self, replica: usize) {
         self.nodes[replica] = None;
         self.nodes[replica] = Some(self.group.start_node(replica, self.services[replica].clone()));
+    }
+
+    /// Behaves like a restart of the service with an empty database, under the rule `offset`.
+    pub fn reset_service(&self, replica: usize, offset: u64) {
+        *self.services[replica].lock_state() = CounterState { offset, ..CounterState::default() };
     }
 
     #[track_caller]

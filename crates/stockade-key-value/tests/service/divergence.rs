@@ -237,7 +237,7 @@ fn service_that_restarts_from_an_earlier_wrong_state_answers_no_query() {
 }
 
 #[test]
-fn service_that_converges_without_a_reset_returns_no_result_of_its_diverged_state() {
+fn service_that_converges_without_a_reset_returns_the_results_that_equal_those_of_the_group() {
     let fixture = Fixture::start(
         Group::create(4, |config| config.snapshots.interval_blocks = Some(1 << 32)),
         |replica, state| {
@@ -250,8 +250,7 @@ fn service_that_converges_without_a_reset_returns_no_result_of_its_diverged_stat
     let digest = fixture.services[0].edit_state(|state| state.digest);
     fixture.services[3].edit_state(|state| (state.digest, state.salt) = (digest, 0));
     fixture.wait_for_state(3, "current");
-    let (status, reply) = fixture.group.get(3, &format!("/v1/results/{index}"));
-    assert_eq!(status, 410, "{reply}");
+    assert_eq!(fixture.group.wait_for_result(3, index), "2");
     assert_eq!(fixture.group.wait_for_result(3, &fixture.group.save_message(1, "later")["index"]), "1");
 }
 

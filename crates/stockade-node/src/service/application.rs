@@ -1,6 +1,9 @@
 //! The contract that a service implements.
 
-use std::{collections::BTreeMap, io::Read};
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+};
 
 use bytes::Bytes;
 
@@ -8,7 +11,6 @@ use stockade_types::{Digest, ReplicaId};
 
 use super::{ArtifactVerdict, Message, SlotId};
 
-pub const MAX_RESULT_BYTES: usize = 64 << 10;
 pub const MAX_QUERY_BYTES: usize = 64 << 10;
 pub const MAX_QUERY_RESULT_BYTES: usize = 1 << 20;
 
@@ -30,7 +32,8 @@ pub struct ServiceBlock {
 /// What a service reports about a block. The results and the digest must be the same on every replica.
 #[derive(Clone, Debug, Default)]
 pub struct BlockOutcome {
-    /// One per message, of at most [`MAX_RESULT_BYTES`], for clients to wait for. Empty if the service has no results.
+    /// One per message, of at most [`crate::MAX_RESULT_BYTES`], which the replica stores with the block. Empty if the
+    /// service has no results. Every later execution of the block must give the same ones.
     pub results: Vec<Bytes>,
     /// Any digest of the state after the block. Members compare it once per second to detect a diverged service.
     pub state_digest: Option<Bytes>,
@@ -75,6 +78,28 @@ pub trait Application: Send + Sync + 'static {
     /// Like [`Self::apply_block`], with results and a digest of the state.
     fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
         self.apply_block(block).map(|()| BlockOutcome::default())
+    }
+
+    /// Like [`Self::execute_block`], for results that do not fit in memory together. Those that are passed to
+    /// `push_result` precede those of the outcome. It fails only when the replica stops.
+    fn execute_block_streaming(
+        &self,
+        block: &ServiceBlock,
+        _push_result: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<BlockOutcome, ServiceError> {
+        self.execute_block(block)
+    }
+
+    /// Returns for how many of its newest blocks the service answers another call with the same results, and changes
+    /// nothing. A service with a durable state needs 64, or a crash of the replica can lose those blocks' results.
+    fn count_repeatable_blocks(&self) -> u64 {
+        0
+    }
+
+    /// Names what the answers depend on besides the state, such as a library's version. The service is diverged while
+    /// `f + 1` members name another one.
+    fn get_runtime_version(&self) -> Option<String> {
+        None
     }
 
     /// Answers a client's `query` from the state at the applied height, with at most [`MAX_QUERY_RESULT_BYTES`]. Equal

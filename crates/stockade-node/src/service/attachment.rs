@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use stockade_recovery::LogExecutor;
 use stockade_replica::{Input, Protocol, ServiceInput};
+use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
 use stockade_types::{Digest, EpochChain, Now};
 
@@ -25,6 +26,7 @@ use super::{
     grpc::RemoteApplication,
     lock,
     progress::Progress,
+    results::Results,
     screener::Screener,
     snapshots::{SnapshotJobs, SnapshotStore},
     spawn_thread,
@@ -75,6 +77,7 @@ impl Service {
 pub(super) struct Attachment {
     pub handle: ServiceHandle,
     pub progress: Arc<Progress>,
+    pub results: Arc<Results>,
     pub screener: Screener,
     pub validations: mpsc::Sender<(SlotId, Digest, Bytes)>,
     /// Since when, and from which delivered height, the service has been above the log of a ready replica.
@@ -83,6 +86,7 @@ pub(super) struct Attachment {
     stored_findings: Findings,
     /// Of an embedded service, so that no block is applied after the node has returned.
     joined_thread: Option<JoinHandle<()>>,
+    results_thread: Option<JoinHandle<()>>,
 }
 
 impl Attachment {
@@ -97,7 +101,8 @@ impl Attachment {
         let findings = Findings::read_from(&findings_path)
             .map_err(|cause| ServiceSetupError::Findings { path: findings_path.clone(), cause })?;
         if let Some(height) = findings.diverged_height {
-            notifier.send_service_input(ServiceInput::ServiceDiverged { height });
+            let refuted_height = findings.refuted_height;
+            notifier.send_service_input(ServiceInput::ServiceDiverged { height, refuted_height });
         }
         let progress =
             Arc::new(Progress::new(config.service.max_lag_blocks.get(), reader.get_final_height(), findings));
@@ -106,15 +111,18 @@ impl Attachment {
         notifier.send_notification(Notification::Service(ServiceNotification::Attached));
         handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, epochs.get_newest()))?;
         handle.connect_event_loop(notifier.clone());
+        let (results, results_thread) = Results::start(config, reader.clone())?;
         let mut attachment = Self {
             handle,
             progress: progress.clone(),
+            results: results.clone(),
             screener: Screener::start(application.clone(), progress.clone(), notifier.clone())?,
             validations: start_validation(application.clone(), notifier.clone())?,
             ahead_since: None,
             findings_path,
             stored_findings: findings,
             joined_thread: None,
+            results_thread: Some(results_thread),
         };
         let applier = Applier {
             application,
@@ -125,6 +133,8 @@ impl Attachment {
             progress,
             notifier: notifier.clone(),
             unreadable_since: None,
+            recorder: ResultRecorder::new(results.store.clone()),
+            results,
             executor: LogExecutor::new(epochs.get_genesis().clone()),
         };
         let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
@@ -152,7 +162,7 @@ impl Attachment {
             service_state: Some(state),
             service_error: outage.map(|outage| outage.message),
             service_applied_height: Some(self.progress.get_applied_height()),
-            gateway: Some(ServiceGateway(self.progress.clone())),
+            gateway: Some(ServiceGateway { progress: self.progress.clone(), results: self.results.clone() }),
             ..status
         }
     }
@@ -183,5 +193,8 @@ impl Drop for Attachment {
         self.progress.wait_for_applied_block();
         self.handle.close_subscriptions();
         self.joined_thread.take().map(JoinHandle::join);
+        self.store_findings();
+        self.results.stop_thread();
+        self.results_thread.take().map(JoinHandle::join);
     }
 }

@@ -64,6 +64,8 @@ pub enum ServiceSetupError {
     Socket { name: &'static str, path: PathBuf, cause: io::Error },
     #[error("cannot use the snapshot directory {path}: {cause}")]
     SnapshotDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot use the results in {path}: {cause}")]
+    ResultDirectory { path: PathBuf, cause: io::Error },
     #[error("cannot read {path}: {cause}; delete it, and reset the service's state")]
     Findings { path: PathBuf, cause: io::Error },
     #[error(transparent)]

@@ -16,6 +16,8 @@ pub(super) const FINDINGS_FILE: &str = "service-findings.json";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Findings {
     pub diverged_height: Option<u64>,
+    pub refuted_height: Option<u64>,
+    pub mismatch_height: Option<u64>,
     pub foreign_height: Option<u64>,
 }
 

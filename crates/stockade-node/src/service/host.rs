@@ -196,7 +196,10 @@ impl ServiceHost {
         match (notification, &mut self.attachment) {
             (ServiceNotification::Input(input), _) => protocol.handle_input(now, Input::Service(input)),
             (ServiceNotification::Storage(input), _) => protocol.handle_input(now, Input::Storage(input)),
-            (ServiceNotification::Prune { height }, _) => writer.prune_below(height),
+            (ServiceNotification::Prune { height }, attachment) => {
+                attachment.iter().for_each(|attachment| attachment.results.allow_pruning(height));
+                writer.prune_below(height);
+            }
             (ServiceNotification::Attached, _) => protocol.run_state_sync(now),
             (ServiceNotification::Requests, Some(attachment)) => {
                 for input in attachment.handle.take_inputs() {

@@ -23,18 +23,19 @@ mod status;
 use std::sync::{Mutex, MutexGuard};
 
 pub use application::{
-    Application, BlockOutcome, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES, MAX_RESULT_BYTES, QueryError,
-    ServiceBlock, ServiceError,
+    Application, BlockOutcome, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES, QueryError, ServiceBlock,
+    ServiceError,
 };
 pub use bytes::Bytes;
 pub use config::{ServiceConfig, ServiceSetupError, SnapshotConfig};
-pub(crate) use gateway::{ServiceCallError, ServiceGateway};
+pub(crate) use gateway::{ResultRead, ServiceCallError, ServiceGateway};
 pub use handle::{ArtifactEvent, ArtifactSubscription, ServiceHandle};
 pub(crate) use host::{ServiceHost, ServiceNotification};
 pub(crate) use results::ServiceAnswer;
 pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
 pub use status::{ServiceState, ServiceStatus};
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};
+pub use stockade_results::MAX_RESULT_BYTES;
 pub use stockade_types::{Digest, Message, ReplicaId};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -1,7 +1,7 @@
 //! What the applier's thread, the event loop and the API share about the service.
 //!
 //! Invariant: no lock is held during a call of the service.
-//! Memory: [`MAX_PENDING_CHECKPOINTS`] checkpoints, one report per member, and the bounds of [`ResultLog`] and [`QueryQueue`].
+//! Memory: [`MAX_PENDING_CHECKPOINTS`] checkpoints, one report per member, and the bound of [`QueryQueue`].
 
 use std::{
     collections::BTreeMap,
@@ -15,11 +15,8 @@ use std::{
 
 use stockade_replica::{SnapshotSource, SyncStatus};
 use stockade_types::ReplicaId;
-use tokio::sync::watch;
 
-use super::{
-    ServiceState, findings::Findings, lock, query_queue::QueryQueue, results::ResultLog, status::Outage,
-};
+use super::{ServiceState, findings::Findings, lock, query_queue::QueryQueue, status::Outage};
 
 /// A service that is further behind skips the older snapshots.
 const MAX_PENDING_CHECKPOINTS: usize = 2;
@@ -37,6 +34,9 @@ pub(super) struct Health {
     pub admission_failure: Option<(Instant, String)>,
     /// An applied height that the group had not reached when the service reported it.
     pub foreign_height: Option<u64>,
+    /// The service has applied the block at this height with other results than the stored ones.
+    pub mismatch_height: Option<u64>,
+    pub runtime_version: Option<String>,
     pub sync: SyncStatus,
     /// A disputed snapshot of a state that the service has since discarded.
     pub obsolete_snapshot_height: Option<u64>,
@@ -62,7 +62,6 @@ pub(super) struct Progress {
     checkpoints: Mutex<BTreeMap<u64, Arc<SnapshotSource>>>,
     pub applier_thread: OnceLock<Thread>,
     pub health: Mutex<Health>,
-    pub results: watch::Sender<ResultLog>,
     pub queries: Mutex<QueryQueue>,
     /// The epoch and timestamp of the newest block for which the service has reported each member.
     pub reports: Mutex<BTreeMap<ReplicaId, (u64, u64)>>,
@@ -71,8 +70,8 @@ pub(super) struct Progress {
 impl Progress {
     pub fn new(max_lag_blocks: u64, delivered_height: u64, findings: Findings) -> Self {
         let outage = Outage::new(ServiceState::Down, "the service has not reported its height yet".into());
-        let Findings { diverged_height, foreign_height } = findings;
-        let sync = SyncStatus { diverged_height, ..SyncStatus::default() };
+        let Findings { diverged_height, refuted_height, mismatch_height, foreign_height } = findings;
+        let sync = SyncStatus { diverged_height, refuted_height, ..SyncStatus::default() };
         Self {
             max_lag_blocks,
             delivered_height: delivered_height.into(),
@@ -82,8 +81,13 @@ impl Progress {
             is_paused: AtomicBool::default(),
             checkpoints: Mutex::default(),
             applier_thread: OnceLock::new(),
-            health: Mutex::new(Health { outage: Some(outage), foreign_height, sync, ..Health::default() }),
-            results: watch::Sender::default(),
+            health: Mutex::new(Health {
+                outage: Some(outage),
+                foreign_height,
+                mismatch_height,
+                sync,
+                ..Health::default()
+            }),
             queries: Mutex::default(),
             reports: Mutex::default(),
         }
@@ -108,7 +112,9 @@ impl Progress {
 
     pub fn get_findings(&self) -> Findings {
         let health = lock(&self.health);
-        Findings { diverged_height: health.sync.diverged_height, foreign_height: health.foreign_height }
+        let Health { mismatch_height, foreign_height, .. } = *health;
+        let SyncStatus { diverged_height, refuted_height, .. } = health.sync;
+        Findings { diverged_height, refuted_height, mismatch_height, foreign_height }
     }
 
     pub fn is_running(&self) -> bool {
@@ -142,14 +148,8 @@ impl Progress {
         self.applied_height.store(height, Ordering::Relaxed);
     }
 
-    /// A state that agrees with the group's again has still produced wrong results, so the stored ones are dropped first.
     pub fn set_sync_status(&self, status: SyncStatus) {
-        let mut health = lock(&self.health);
-        let was_disputed = health.get_disputed_height().is_some();
-        health.sync = status;
-        if was_disputed && health.get_disputed_height().is_none() {
-            self.results.send_modify(ResultLog::drop_results);
-        }
+        lock(&self.health).sync = status;
     }
 
     pub fn add_checkpoint(&self, checkpoint: Arc<SnapshotSource>) {
@@ -176,8 +176,12 @@ impl Progress {
         let (state, message) = if let Some(outage) = &health.outage {
             return Some(outage.clone());
         } else if let Some(height) = health.sync.diverged_height {
+            let runtime = health.runtime_version.as_ref();
+            let runtime =
+                runtime.map_or(String::new(), |version| format!(", or a runtime other than {version}"));
             let message = format!(
-                "the service has diverged: f + 1 members had another state digest at height {height}; reset its state"
+                "the service has diverged: at height {height}, f + 1 members had another state digest or other \
+                 results{runtime}; go back to the rules that wrote the group's results, and only then reset its state"
             );
             (ServiceState::Diverged, message)
         } else if health.applying_since.is_some_and(|since| since.elapsed() > APPLY_TIMEOUT) {

@@ -1,26 +1,38 @@
-//! The service's newest results, by message index.
+//! The stored results as the API sees them, and the thread that syncs, counts and prunes them.
 //!
-//! Memory: [`MAX_STORED_BYTES`].
+//! Invariants:
+//! - Neither the event loop nor a receipt waits for this thread, and a result is answered only once it is durable.
+//! - `Unsupported` is said only of a block to which this process saw the service return no results.
+//!
+//! Memory: [`MAX_RESULTLESS_RANGES`] ranges.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    thread::JoinHandle,
+    time::Duration,
+};
 
 use bytes::Bytes;
+use stockade_results::{MAX_RESULT_BYTES, RESULT_DIRECTORY, ResultLookup, ResultStore};
+use stockade_storage::{ReadError, Reader};
+use stockade_types::{DeliverySummary, HeightRanges, PublicKey};
+use tokio::sync::watch;
 
-use super::{BlockOutcome, MAX_RESULT_BYTES, ServiceBlock, ServiceCallError};
+use super::{ServiceCallError, ServiceSetupError, lock, spawn_thread};
+use crate::NodeConfig;
 
-/// About 100 s of 32-byte results at 4,000 messages/s.
-pub(super) const MAX_STORED_BYTES: usize = 16 << 20;
-const BLOCK_CHARGE_BYTES: usize = 128;
-/// A block's results are stored, and dropped, in chunks of at most this size.
-const CHUNK_BYTES: usize = 4 * MAX_RESULT_BYTES;
-
-/// The service has applied the block, and `outcome` lacks its oldest results.
-#[derive(Debug, thiserror::Error)]
-#[error("the oldest {dropped_count} results of the block exceed {MAX_STORED_BYTES} bytes")]
-pub(super) struct PartialOutcome {
-    pub outcome: BlockOutcome,
-    pub dropped_count: usize,
-}
+/// Results that no client waits for are synced this rarely, since each sync competes with those of the log.
+const SYNC_INTERVAL: Duration = Duration::from_millis(250);
+/// The newest segment is never pruned, so it is small beside `max_disk_bytes`.
+const MIN_SEGMENT_COUNT: u64 = 16;
+const MAX_RESULTLESS_RANGES: usize = 1_024;
 
 /// What the service answered, and the height of its state at that time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,162 +41,157 @@ pub(crate) struct ServiceAnswer {
     pub result: Bytes,
 }
 
-#[derive(Debug)]
-struct BlockResults {
-    height: u64,
-    first_index: u64,
-    end_index: u64,
-    /// Where each result ends in `bytes`. Empty if the service returned no results.
-    end_offsets: Vec<usize>,
-    /// An oversized result is cut one byte beyond the limit.
-    bytes: Bytes,
+/// The outcome of reading a result.
+pub(crate) enum ResultState {
+    /// The service has yet to apply the block at this height.
+    Unapplied(u64),
+    /// The results of the block at this height await a sync.
+    Unsynced(u64),
+    Answered(Result<ServiceAnswer, ServiceCallError>),
 }
 
-impl BlockResults {
-    fn get_charged_bytes(&self) -> usize {
-        BLOCK_CHARGE_BYTES + size_of_val(&*self.end_offsets) + self.bytes.len()
-    }
+enum Request {
+    Sync,
+    Stop,
 }
 
-#[derive(Debug, Default)]
-pub(super) struct ResultLog {
-    /// In ascending order. There are gaps where the service applied a block without this replica seeing the answer.
-    blocks: VecDeque<BlockResults>,
-    charged_bytes: usize,
-    /// The service has applied the messages below this index.
-    end_index: u64,
+pub(super) struct Results {
+    pub store: Arc<ResultStore>,
+    pub reader: Reader,
+    pub data_directory: PathBuf,
+    /// Marked after each applied block and each sync.
+    pub changes: watch::Sender<()>,
+    /// The indexes of the newest messages that the service has applied without results.
+    resultless_indexes: Mutex<HeightRanges>,
+    /// The log may be pruned below this height, though it frees only whole segments.
+    prunable_height: AtomicU64,
+    requests: mpsc::SyncSender<Request>,
 }
 
-impl ResultLog {
-    /// `results` is empty or belongs to the block's last messages. Returns whether a waiting call may now have its
-    /// answer.
-    pub fn append_block(&mut self, block: &ServiceBlock, results: &[Bytes]) -> bool {
-        let end_index = block.first_index + block.messages.len() as u64;
-        if results.is_empty() && !block.messages.is_empty() {
-            self.append_chunk(block.height, block.first_index..end_index, &[]);
-        }
-        let parts: Vec<_> =
-            results.iter().map(|result| &result[..result.len().min(MAX_RESULT_BYTES + 1)]).collect();
-        let mut remaining = &parts[..];
-        while !remaining.is_empty() {
-            let (first_index, mut size_bytes) = (end_index - remaining.len() as u64, 0);
-            let has_room = |part: &&&[u8]| {
-                size_bytes += size_of::<usize>() + part.len();
-                size_bytes <= CHUNK_BYTES
-            };
-            let chunk;
-            (chunk, remaining) = remaining.split_at(remaining.iter().take_while(has_room).count());
-            self.append_chunk(block.height, first_index..first_index + chunk.len() as u64, chunk);
-        }
-        std::mem::replace(&mut self.end_index, end_index) != end_index
-    }
-
-    fn append_chunk(&mut self, height: u64, indexes: Range<u64>, parts: &[&[u8]]) {
-        let end_offsets = parts.iter().scan(0, |offset, part| {
-            *offset += part.len();
-            Some(*offset)
+impl Results {
+    /// Also returns the thread, which ends after [`Self::stop_thread`].
+    pub fn start(
+        config: &NodeConfig,
+        reader: Reader,
+    ) -> Result<(Arc<Self>, JoinHandle<()>), ServiceSetupError> {
+        let storage = config.to_storage_config(PublicKey([0; 32]));
+        let segment_bytes = storage.segment_bytes.min(storage.max_disk_bytes / MIN_SEGMENT_COUNT);
+        let store = ResultStore::open(&storage.directory, segment_bytes).map_err(|cause| {
+            ServiceSetupError::ResultDirectory { path: storage.directory.join(RESULT_DIRECTORY), cause }
+        })?;
+        let (requests, receiver) = mpsc::sync_channel(1);
+        let (changes, resultless_indexes, prunable_height) = Default::default();
+        let (store, data_directory) = (store.into(), storage.directory);
+        let results = Arc::new(Self {
+            store,
+            reader,
+            data_directory,
+            changes,
+            resultless_indexes,
+            prunable_height,
+            requests,
         });
-        let (first_index, end_index, bytes) = (indexes.start, indexes.end, parts.concat().into());
-        let chunk =
-            BlockResults { height, first_index, end_index, end_offsets: end_offsets.collect(), bytes };
-        self.charged_bytes += chunk.get_charged_bytes();
-        while let Some(oldest) = self.blocks.pop_front_if(|_| self.charged_bytes > MAX_STORED_BYTES) {
-            self.charged_bytes -= oldest.get_charged_bytes();
-        }
-        self.blocks.push_back(chunk);
-    }
-
-    pub fn drop_results(&mut self) {
-        *self = Self { end_index: self.end_index, ..Self::default() };
-    }
-
-    /// The service will apply the blocks above `height` again.
-    pub fn truncate_above(&mut self, height: u64) {
-        while let Some(block) = self.blocks.pop_back_if(|block| block.height > height) {
-            self.charged_bytes -= block.get_charged_bytes();
-        }
-        self.end_index = self.blocks.back().map_or(0, |block| block.end_index);
-    }
-
-    /// Returns `None` until the service has applied the message at `index`.
-    pub fn find_result(&self, index: u64) -> Option<Result<ServiceAnswer, ServiceCallError>> {
-        let block = self.blocks.get(self.blocks.partition_point(|block| block.end_index <= index));
-        let Some(block) = block.filter(|block| block.first_index <= index) else {
-            return (index < self.end_index).then_some(Err(ServiceCallError::ResultDropped { index }));
-        };
-        let position = (index - block.first_index) as usize;
-        let Some(&end_offset) = block.end_offsets.get(position) else {
-            return Some(Err(ServiceCallError::Unsupported("results")));
-        };
-        let start_offset = position.checked_sub(1).map_or(0, |previous| block.end_offsets[previous]);
-        Some(match &block.bytes[start_offset..end_offset] {
-            result if result.len() > MAX_RESULT_BYTES => Err(ServiceCallError::TooLarge {
-                name: "the service's result",
-                limit_bytes: MAX_RESULT_BYTES,
-            }),
-            // The copy keeps a slow client from holding the whole block's results.
-            result => Ok(ServiceAnswer { height: block.height, result: Bytes::copy_from_slice(result) }),
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use stockade_types::{Digest, Message};
-
-    use super::*;
-
-    fn append_results(log: &mut ResultLog, height: u64, results: &[Bytes]) {
-        let message = Message::new(Digest::ZERO, b"", 0, b"").unwrap();
-        let (first_index, messages) = (2 * height, vec![message; 2]);
-        log.append_block(
-            &ServiceBlock { height, timestamp_ms: 0, first_index, messages, entry_replicas: Vec::new() },
+        let (shared, has_retention) = (results.clone(), config.snapshots.retention_s.is_some());
+        Ok((
             results,
-        );
+            spawn_thread("service-results", move || shared.run_until_stopped(&receiver, has_retention))?,
+        ))
     }
 
-    #[test]
-    fn tells_pending_dropped_absent_and_oversized_results_apart() {
-        let mut log = ResultLog::default();
-        append_results(&mut log, 1, &[vec![0; MAX_RESULT_BYTES + 9].into(), "second".into()]);
-        append_results(&mut log, 3, &[]);
-        assert!(matches!(log.find_result(2), Some(Err(ServiceCallError::TooLarge { .. }))));
-        assert_eq!(log.find_result(3), Some(Ok(ServiceAnswer { height: 1, result: "second".into() })));
-        assert_eq!(log.find_result(4), Some(Err(ServiceCallError::ResultDropped { index: 4 })));
-        assert_eq!(log.find_result(7), Some(Err(ServiceCallError::Unsupported("results"))));
-        assert_eq!(log.find_result(8), None);
-        log.truncate_above(2);
-        assert_eq!(log.find_result(7), None);
+    fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>, has_retention: bool) {
+        let (mut is_failing, mut is_stopped) = (false, false);
+        loop {
+            let outcome = self.maintain_store(has_retention);
+            if let (Err(error), false) = (&outcome, is_failing) {
+                tracing::error!(%error, "cannot sync or prune the service's results");
+            }
+            if is_stopped {
+                return;
+            }
+            is_failing = outcome.is_err();
+            let timeout = if self.store.get_last_height() == 0 { Duration::MAX } else { SYNC_INTERVAL };
+            is_stopped = matches!(requests.recv_timeout(timeout), Ok(Request::Stop));
+        }
     }
 
-    #[test]
-    fn drops_the_oldest_results_at_the_memory_limit() {
-        let (mut log, result) = (ResultLog::default(), Bytes::from(vec![7; MAX_RESULT_BYTES]));
-        (1..=200).for_each(|height| append_results(&mut log, height, &[result.clone(), result.clone()]));
-        assert!(log.blocks.iter().map(|block| block.bytes.len()).sum::<usize>() <= MAX_STORED_BYTES);
-        assert_eq!(log.find_result(2), Some(Err(ServiceCallError::ResultDropped { index: 2 })));
-        assert_eq!(log.find_result(401), Some(Ok(ServiceAnswer { height: 200, result })));
+    fn maintain_store(&self, has_retention: bool) -> io::Result<()> {
+        self.store.sync_results()?;
+        self.changes.send_replace(());
+        // An archive whose log was lost gets its blocks back, so their results must stay.
+        let mut height = if has_retention { self.reader.get_lowest_height() } else { 0 };
+        // Large results of small messages can fill the disk before the log has a segment to delete.
+        if self.reader.get_disk_usage().is_space_low {
+            height = height.max(self.prunable_height.load(Ordering::Relaxed));
+        }
+        let outcome = self.store.prune_below(height);
+        self.reader.set_result_bytes(self.store.get_used_bytes());
+        outcome
     }
 
-    #[test]
-    fn drops_the_oldest_results_of_a_block_beyond_the_memory_limit() {
-        let (mut log, result) = (ResultLog::default(), Bytes::from(vec![7; MAX_RESULT_BYTES]));
-        let messages = vec![Message::new(Digest::ZERO, b"", 0, b"").unwrap(); 300];
-        let block =
-            ServiceBlock { height: 1, timestamp_ms: 0, first_index: 0, messages, entry_replicas: Vec::new() };
-        log.append_block(&block, &vec![result; 300]);
-        assert!(log.charged_bytes <= MAX_STORED_BYTES);
-        assert_eq!(log.find_result(43), Some(Err(ServiceCallError::ResultDropped { index: 43 })));
-        assert!((48..300).all(|index| matches!(log.find_result(index), Some(Ok(_)))));
+    pub fn request_sync(&self) {
+        // A request that is already queued has the same effect.
+        self.requests.try_send(Request::Sync).ok();
     }
 
-    #[test]
-    fn keeps_the_newest_results_of_a_block_beyond_the_memory_limit() {
-        let (mut log, result) = (ResultLog::default(), Bytes::from(vec![7; MAX_RESULT_BYTES]));
-        let messages = vec![Message::new(Digest::ZERO, b"", 0, b"").unwrap(); 300];
-        let block =
-            ServiceBlock { height: 1, timestamp_ms: 0, first_index: 0, messages, entry_replicas: Vec::new() };
-        log.append_block(&block, &vec![result; 300]);
-        assert!(matches!(log.find_result(299), Some(Ok(_))), "the newest result is dropped");
+    /// The thread syncs once more.
+    pub fn stop_thread(&self) {
+        self.requests.send(Request::Stop).ok();
+    }
+
+    pub fn allow_pruning(&self, height: u64) {
+        self.prunable_height.fetch_max(height, Ordering::Relaxed);
+    }
+
+    pub fn record_resultless_messages(&self, indexes: Range<u64>) {
+        let mut ranges = lock(&self.resultless_indexes);
+        ranges.insert_range(indexes.start..=indexes.end - 1);
+        let oldest = ranges.iter_ranges().next().filter(|_| ranges.count_ranges() > MAX_RESULTLESS_RANGES);
+        oldest.into_iter().for_each(|oldest| ranges.remove_range(oldest));
+    }
+
+    /// Blocks on the disk. The service has applied the blocks up to `applied_height`, and will not repeat them.
+    pub fn read_result(&self, index: u64, applied_height: u64) -> ResultState {
+        let block = self.reader.find_height(index).and_then(|height| self.reader.read_block(height));
+        match block {
+            Ok(block) => self.read_block_result(&block.summary, index, applied_height),
+            Err(ReadError::Pruned { .. }) => ResultState::Answered(Err(ServiceCallError::ResultMissing {
+                index,
+                cause: "its block is pruned",
+            })),
+            Err(error) => ResultState::Answered(Err(ServiceCallError::Unavailable(error.to_string()))),
+        }
+    }
+
+    fn read_block_result(&self, block: &DeliverySummary, index: u64, applied_height: u64) -> ResultState {
+        let height = block.height;
+        let describe_failure = |cause: &str| {
+            let message =
+                format!("this replica cannot read the result at index {index}: {cause}; ask other members");
+            ServiceCallError::Unavailable(message)
+        };
+        ResultState::Answered(match self.store.read_result(block, index) {
+            Ok(ResultLookup::Unsynced) => return ResultState::Unsynced(height),
+            Ok(ResultLookup::Missing) if height > applied_height => return ResultState::Unapplied(height),
+            Ok(ResultLookup::Found(result)) if result.len() > MAX_RESULT_BYTES => {
+                Err(ServiceCallError::TooLarge {
+                    name: "the service's result",
+                    limit_bytes: MAX_RESULT_BYTES,
+                })
+            }
+            Ok(ResultLookup::Found(result)) => Ok(ServiceAnswer { height, result: result.into() }),
+            Ok(ResultLookup::Missing) if lock(&self.resultless_indexes).contains_height(index) => {
+                Err(ServiceCallError::Unsupported("results"))
+            }
+            Ok(ResultLookup::Missing) => Err(ServiceCallError::ResultMissing {
+                index,
+                cause: "it has expired, or the service passed its block by a snapshot, in a crash or before an upgrade",
+            }),
+            Ok(ResultLookup::Withdrawn) => Err(ServiceCallError::ResultMissing {
+                index,
+                cause: "it was withdrawn after the service diverged",
+            }),
+            Ok(ResultLookup::Damaged) => Err(describe_failure("it is damaged")),
+            Err(error) => Err(describe_failure(&error.to_string())),
+        })
     }
 }

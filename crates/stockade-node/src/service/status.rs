@@ -21,7 +21,7 @@ pub enum ServiceState {
     Ahead,
     /// Its state does not come from this group's log.
     Foreign,
-    /// `f + 1` members have another state.
+    /// `f + 1` members have another state or other results, or a replay has given other results than the stored ones.
     Diverged,
 }
 

@@ -159,7 +159,9 @@ impl CatchUp {
             ServiceInput::NeedSnapshot(height) => self.downloader.service_height = height,
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(),
-            ServiceInput::ServiceDiverged { height } => self.divergence.restore_divergence(height),
+            ServiceInput::ServiceDiverged { height, refuted_height } => {
+                self.divergence.restore_divergence(height, refuted_height)
+            }
             ServiceInput::RegisterKinds(kinds) => self.artifacts.register_kinds(kinds),
             ServiceInput::Publish { kind, slot, body } => self.artifacts.publish_artifact(kind, slot, body),
             ServiceInput::Verdict { slot, digest, verdict } => {

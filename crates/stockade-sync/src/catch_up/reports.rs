@@ -104,6 +104,7 @@ impl CatchUp {
             certified_snapshots: self.certifier.list_restorable(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),
+            refuted_height: self.divergence.get_refuted_height(),
         }
     }
 

@@ -1,19 +1,43 @@
-//! Compares digests of the services' states, to detect a service that has left the group's state.
+//! Compares digests of the services' states and results, to detect a service that has left the group.
 //!
-//! Invariant: `f` members cannot mark a service as diverged, and cannot clear the mark.
-//! Memory: [`MAX_OWN_SAMPLES`] digests, and [`MAX_SENT_SAMPLES`] per member.
+//! Invariants:
+//! - `f` members cannot mark a service as diverged, and cannot clear the mark.
+//! - A service's results are refuted only while a quorum of other members agrees on other ones, so at most `f` members
+//!   are refuted by one comparison.
+//!
+//! Memory: [`MAX_OWN_SAMPLES`] samples, and [`MAX_SENT_SAMPLES`] per member.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::tuning::divergence::{MAX_OWN_SAMPLES, MAX_SENT_SAMPLES};
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Digest, MemberSet, ReplicaId, Thresholds};
+use stockade_types::{
+    Digest, MemberSet, RESULT_WINDOW_BLOCKS, ReplicaId, ResultHeads, Thresholds, get_window_start,
+};
 
-/// The digest of a service's state after the block at `height`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+use crate::tuning::divergence::{MAX_OWN_SAMPLES, MAX_SENT_SAMPLES};
+
+/// What a service had after the block at `height`. A digest that only one of two samples has is not compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateSample {
     pub height: u64,
-    pub digest: Digest,
+    pub state_digest: Option<Digest>,
+    pub runtime_digest: Option<Digest>,
+    pub result_heads: ResultHeads,
+}
+
+impl StateSample {
+    fn contradicts(&self, other: &Self) -> bool {
+        let list_digests = |sample: &Self| {
+            [sample.state_digest, sample.runtime_digest].into_iter().chain(sample.result_heads)
+        };
+        (list_digests(self).zip(list_digests(other)))
+            .any(|(own, other)| own.zip(other).is_some_and(|(own, other)| own != other))
+    }
+
+    /// Equal results do not show that a state which had another digest is right again.
+    fn confirms(&self, other: &Self) -> bool {
+        self.state_digest == other.state_digest && !self.contradicts(other)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -25,22 +49,30 @@ pub(crate) struct DivergenceMonitor {
     pub uninformed: MemberSet,
     has_work: bool,
     diverged_height: Option<u64>,
+    refuted_height: Option<u64>,
+    /// For each result chain, the greatest height at which `f + 1` peers had this service's head.
+    agreed_heights: [u64; RESULT_WINDOW_BLOCKS.len()],
 }
 
 impl DivergenceMonitor {
-    /// Returns the lowest compared height at which `f + 1` members had another state, unless a quorum has agreed
-    /// with this service since.
+    /// Returns the lowest compared height at which `f + 1` members had another state or other results, unless a quorum
+    /// has agreed with this service since and its results are not refuted.
     pub fn get_diverged_height(&self) -> Option<u64> {
-        self.diverged_height
+        self.diverged_height.or(self.refuted_height)
+    }
+
+    /// Returns the lowest height from which this service's results may be those that a quorum has refuted.
+    pub fn get_refuted_height(&self) -> Option<u64> {
+        self.refuted_height
     }
 
     /// The service has lost or replaced its state, so the samples no longer describe it.
     pub fn reset_service(&mut self) {
-        (self.own_samples, self.uninformed, self.diverged_height) = Default::default();
+        *self = Self { peer_samples: std::mem::take(&mut self.peer_samples), ..Self::default() };
     }
 
-    pub fn restore_divergence(&mut self, height: u64) {
-        self.diverged_height = Some(height);
+    pub fn restore_divergence(&mut self, height: u64, refuted_height: Option<u64>) {
+        (self.diverged_height, self.refuted_height) = (Some(height), refuted_height);
     }
 
     pub fn reset_member(&mut self, peer: ReplicaId) {
@@ -69,14 +101,78 @@ impl DivergenceMonitor {
             return;
         }
         for own in &self.own_samples {
-            let digests = (self.peer_samples.iter().filter(|(peer, _)| peers.contains(**peer)))
-                .filter_map(|(_, samples)| samples.iter().find(|sample| sample.height == own.height));
-            let equal_count = digests.clone().filter(|sample| sample.digest == own.digest).count();
-            if equal_count + 1 >= thresholds.quorum {
+            let others: Vec<_> = (self.peer_samples.iter().filter(|(peer, _)| peers.contains(**peer)))
+                .filter_map(|(_, samples)| samples.iter().find(|sample| sample.height == own.height))
+                .collect();
+            if others.iter().filter(|other| other.confirms(own)).count() + 1 >= thresholds.quorum {
                 self.diverged_height.take_if(|height| *height <= own.height);
-            } else if digests.count() - equal_count >= thresholds.one_honest {
+            } else if others.iter().filter(|other| other.contradicts(own)).count() >= thresholds.one_honest {
                 self.diverged_height.get_or_insert(own.height);
             }
+            for (chain_index, agreed_height) in self.agreed_heights.iter_mut().enumerate() {
+                let Some(own_head) = own.result_heads[chain_index] else { continue };
+                let heads = || others.iter().filter_map(|other| other.result_heads[chain_index]);
+                let count_heads = |head| heads().filter(|other| *other == head).count();
+                if count_heads(own_head) >= thresholds.one_honest {
+                    *agreed_height = own.height.max(*agreed_height);
+                } else if heads().any(|head| count_heads(head) >= thresholds.quorum) {
+                    let start_height = get_window_start(RESULT_WINDOW_BLOCKS[chain_index], own.height);
+                    let height = start_height.max(own.height.min(*agreed_height + 1));
+                    self.refuted_height = Some(self.refuted_height.unwrap_or(height).min(height));
+                }
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+
+    /// Compares this service's heads, which are all 0, with those of six peers. 9 stands for an unknown head.
+    fn compare_heads(
+        monitor: &mut DivergenceMonitor,
+        height: u64,
+        peer_heads: &[[u8; 3]],
+    ) -> [Option<u64>; 2] {
+        let peers = (1..7).map(ReplicaId::from_index).collect();
+        let create_sample = |heads: [u8; 3]| {
+            let result_heads = heads.map(|head| (head != 9).then_some(Digest([head; 32])));
+            StateSample { height, result_heads, ..StateSample::default() }
+        };
+        monitor.add_sample(create_sample([0; 3]), peers);
+        for (index, &heads) in (1..).zip(peer_heads) {
+            monitor.handle_samples(ReplicaId::from_index(index), &[create_sample(heads)]);
+        }
+        monitor.compare_samples(peers, TestGroup::new(7).membership.thresholds);
+        [monitor.get_diverged_height(), monitor.get_refuted_height()]
+    }
+
+    #[test]
+    fn only_an_agreeing_quorum_of_others_refutes_results_and_only_a_reset_ends_that() {
+        let monitor = &mut DivergenceMonitor::default();
+        assert_eq!(
+            compare_heads(monitor, 100, &[[0, 9, 9], [0; 3], [0; 3], [0; 3], [1; 3], [1; 3]]),
+            [None; 2]
+        );
+        assert_eq!(compare_heads(monitor, 200, &[[9; 3]; 6]), [None; 2]);
+        assert_eq!(compare_heads(monitor, 300, &[[1; 3], [1; 3], [1; 3], [1; 3], [2; 3]]), [Some(300), None]);
+        assert_eq!(compare_heads(monitor, 400, &[[0, 1, 1]; 5]), [Some(300), Some(101)]);
+        assert_eq!(compare_heads(monitor, 500, &[[0, 9, 9]; 6]), [Some(101), Some(101)]);
+        monitor.reset_service();
+        assert_eq!(compare_heads(monitor, 600, &[[1, 9, 9]; 5]), [Some(600), Some(577)]);
+    }
+
+    #[test]
+    fn runtimes_are_compared_only_if_both_are_stated() {
+        let create_sample = |runtime: Option<u8>| StateSample {
+            runtime_digest: runtime.map(|byte| Digest([byte; 32])),
+            ..StateSample::default()
+        };
+        let verdicts =
+            [None, Some(1), Some(2)].map(|other| create_sample(Some(1)).confirms(&create_sample(other)));
+        assert_eq!(verdicts, [true, true, false]);
     }
 }

@@ -70,7 +70,7 @@ pub enum ServiceInput {
     /// The service's state no longer follows from the one that was sampled.
     ServiceReset,
     /// Sent at start: an earlier process found that the service had diverged at `height`.
-    ServiceDiverged { height: u64 },
+    ServiceDiverged { height: u64, refuted_height: Option<u64> },
     /// Replaces the artifact kinds. If they differ, every artifact is dropped.
     RegisterKinds(ArtifactKinds),
     /// Overwrites one of the replica's own slots; `None` retracts its artifact.

@@ -26,7 +26,8 @@ fn f_members_can_neither_mark_a_service_as_diverged_nor_clear_the_mark() {
     let (group, mut monitor) = (TestGroup::new(7), DivergenceMonitor::default());
     let (peers, thresholds) = ((1..7).map(to_id).collect(), group.membership.thresholds);
     let mut compare_states = |height, peer_states: &[u8]| {
-        let create_sample = |state| StateSample { height, digest: Digest([state; 32]) };
+        let create_sample =
+            |state| StateSample { height, state_digest: Some(Digest([state; 32])), ..StateSample::default() };
         monitor.add_sample(create_sample(0), peers);
         for (index, &state) in peer_states.iter().enumerate() {
             monitor.handle_samples(to_id(index + 1), &[create_sample(state); 3]);

@@ -66,7 +66,11 @@ impl Api {
             config,
             group_id: submissions.get_group_id(),
             submissions: Arc::new(submissions),
-            service: ServiceCalls { progress: progress.clone(), client_max_in_flight_bytes },
+            service: ServiceCalls {
+                progress: progress.clone(),
+                reads: reads.clone(),
+                client_max_in_flight_bytes,
+            },
             governance: GovernanceCalls { node: node.clone(), reads: reads.clone(), submit_timeout_ms },
             status: StatusSource {
                 settings,

@@ -7,10 +7,13 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use stockade_proto::ErrorCode;
 
-use super::log_progress::{LogProgress, ReadMode};
+use super::{
+    log_progress::{LogProgress, ReadMode},
+    reads::Reads,
+};
 use crate::{
     api::limits::{ApiError, ClientQuota, QUERY_CHARGE_BYTES},
-    service::{ServiceAnswer, ServiceCallError, ServiceGateway},
+    service::{ResultRead, ServiceAnswer, ServiceCallError, ServiceGateway},
 };
 
 /// How long a query waits for the client's earlier ones. One read barrier releases many queries at once.
@@ -21,7 +24,7 @@ impl From<ServiceCallError> for ApiError {
         let code = match error {
             ServiceCallError::Unavailable(_) => ErrorCode::Unavailable,
             ServiceCallError::Unsupported(_) => ErrorCode::NotFound,
-            ServiceCallError::ResultDropped { .. } => ErrorCode::Pruned,
+            ServiceCallError::ResultMissing { .. } => ErrorCode::Pruned,
             ServiceCallError::TooLarge { .. } => ErrorCode::TooLarge,
             ServiceCallError::QueueFull { .. } | ServiceCallError::HeightPassed { .. } => ErrorCode::Busy,
             ServiceCallError::InvalidQuery(_) => ErrorCode::Invalid,
@@ -32,6 +35,7 @@ impl From<ServiceCallError> for ApiError {
 
 pub struct ServiceCalls {
     pub progress: Arc<LogProgress>,
+    pub reads: Arc<Reads>,
     pub client_max_in_flight_bytes: usize,
 }
 
@@ -52,7 +56,9 @@ impl ServiceCalls {
         index: u64,
     ) -> Result<ServiceAnswer, ApiError> {
         self.progress.wait_for_lease(mode).await?;
-        let answer = self.get_gateway()?.wait_for_result(index).await?;
+        // `pruned` is about this replica alone, so it needs no evidence of the log's end.
+        let run_read = |read: ResultRead| self.reads.read_once(client, Ok(0), |_, _| Ok(read()));
+        let answer = self.get_gateway()?.wait_for_result(index, run_read).await?;
         client.unsent_bytes.check_room(0, 100).map(|()| answer)
     }
 

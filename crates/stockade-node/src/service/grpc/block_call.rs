@@ -1,11 +1,8 @@
 //! `ApplyBlock`, whose response has no size limit and is therefore decoded as it arrives.
 //!
-//! Memory: [`MAX_STORED_BYTES`] of the newest results, and [`MAX_OTHER_BYTES`] of the other fields.
+//! Memory: one result, and [`MAX_OTHER_BYTES`] of the other fields.
 
-use std::{
-    collections::VecDeque,
-    io::{self, Read},
-};
+use std::io::{self, Read};
 
 use bytes::{Buf, BufMut, Bytes};
 use http_body_util::{BodyExt, Full};
@@ -19,19 +16,20 @@ use tonic::{Code, Status, body::Body, transport::Channel};
 use tower::ServiceExt;
 
 use super::{describe_status, proto};
-use crate::service::{MAX_RESULT_BYTES, ServiceError, results::MAX_STORED_BYTES};
+use crate::service::{MAX_RESULT_BYTES, ServiceError};
 
 const RESULTS_FIELD_NUMBER: u32 = 1;
 const MAX_OTHER_BYTES: u64 = 4 << 20;
 /// The compression flag and the length that precede a gRPC message.
 const PREFIX_BYTES: usize = 5;
 
-/// Returns the response, and the number of older results that are missing from it.
+/// Returns the response without its results, which it passes to `push_result`.
 pub(super) fn call_apply_block(
     runtime: &Runtime,
     channel: Channel,
     block: &proto::ServiceBlock,
-) -> Result<(proto::ApplyBlockResponse, usize), ServiceError> {
+    push_result: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+) -> Result<proto::ApplyBlockResponse, ServiceError> {
     let mut encoding = Vec::with_capacity(PREFIX_BYTES + block.encoded_len());
     encoding.put_u8(0);
     encoding.put_u32(block.encoded_len().try_into()?);
@@ -44,7 +42,7 @@ pub(super) fn call_apply_block(
     let (head, body) = runtime.block_on(channel.oneshot(request))?.into_parts();
     // A response without a message has its status in the headers.
     let mut reader = BodyReader { runtime, body, unread: Bytes::new(), trailers: head.headers };
-    let response = decode_response(&mut reader);
+    let response = decode_response(&mut reader, push_result);
     io::copy(&mut reader, &mut io::sink())?;
     match Status::from_header_map(&reader.trailers) {
         Some(status) if status.code() == Code::Ok => {
@@ -98,13 +96,15 @@ fn read_truncated(reader: &mut impl Read, size_bytes: u64, max_bytes: u64) -> io
     Ok(bytes)
 }
 
-fn decode_response(reader: &mut impl Read) -> Result<(proto::ApplyBlockResponse, usize), ServiceError> {
+fn decode_response(
+    reader: &mut impl Read,
+    push_result: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+) -> Result<proto::ApplyBlockResponse, ServiceError> {
     let mut prefix = [0; PREFIX_BYTES];
     reader.read_exact(&mut prefix)?;
     let [0, length @ ..] = prefix else { return Err("it is compressed".into()) };
     let mut reader = reader.take(u32::from_be_bytes(length).into());
-    let (mut results, mut other_fields) = (VecDeque::<Bytes>::new(), Vec::new());
-    let (mut charged_bytes, mut dropped_count) = (0, 0);
+    let mut other_fields = Vec::new();
     while reader.limit() > 0 {
         let field_offset = other_fields.len();
         encode_varint(read_varint(&mut reader)?, &mut other_fields);
@@ -112,13 +112,7 @@ fn decode_response(reader: &mut impl Read) -> Result<(proto::ApplyBlockResponse,
             (RESULTS_FIELD_NUMBER, WireType::LengthDelimited) => {
                 other_fields.truncate(field_offset);
                 let size_bytes = read_varint(&mut reader)?;
-                let result = read_truncated(&mut reader, size_bytes, MAX_RESULT_BYTES as u64 + 1)?;
-                charged_bytes += size_of::<Bytes>() + result.len();
-                results.push_back(result.into());
-                while let Some(oldest) = results.pop_front_if(|_| charged_bytes > MAX_STORED_BYTES) {
-                    charged_bytes -= size_of::<Bytes>() + oldest.len();
-                    dropped_count += 1;
-                }
+                push_result(&read_truncated(&mut reader, size_bytes, MAX_RESULT_BYTES as u64 + 1)?)?;
                 continue;
             }
             (_, wire_type @ (WireType::Varint | WireType::LengthDelimited)) => {
@@ -135,8 +129,7 @@ fn decode_response(reader: &mut impl Read) -> Result<(proto::ApplyBlockResponse,
         }
         other_fields.extend(read_truncated(&mut reader, size_bytes, size_bytes)?);
     }
-    let response = proto::ApplyBlockResponse::decode(Bytes::from(other_fields))?;
-    Ok((proto::ApplyBlockResponse { results: results.into(), ..response }, dropped_count))
+    Ok(proto::ApplyBlockResponse::decode(Bytes::from(other_fields))?)
 }
 
 #[cfg(test)]
@@ -145,6 +138,15 @@ mod tests {
 
     fn create_response(results: Vec<Bytes>) -> proto::ApplyBlockResponse {
         proto::ApplyBlockResponse { results, state_digest: "digest".into(), reported_replicas: vec![3, 127] }
+    }
+
+    fn decode_whole_response(mut message: &[u8]) -> Result<proto::ApplyBlockResponse, ServiceError> {
+        let mut results = Vec::new();
+        let response = decode_response(&mut message, &mut |result| {
+            results.push(Bytes::copy_from_slice(result));
+            Ok(())
+        })?;
+        Ok(proto::ApplyBlockResponse { results, ..response })
     }
 
     fn add_prefix(encoding: &[u8]) -> Vec<u8> {
@@ -156,16 +158,16 @@ mod tests {
         let response = create_response(vec![Bytes::new(), vec![7; 200].into()]);
         let unknown_fields = [0x20, 0x81, 1, 0x29, 1, 2, 3, 4, 5, 6, 7, 8, 0x35, 1, 2, 3, 4, 0x3a, 1, 9];
         let message = add_prefix(&[&unknown_fields[..], &response.encode_to_vec()].concat());
-        assert_eq!(decode_response(&mut &message[..]).unwrap(), (response, 0));
+        assert_eq!(decode_whole_response(&message).unwrap(), response);
         for size_bytes in 0..message.len() {
-            assert!(decode_response(&mut &message[..size_bytes]).is_err(), "size_bytes={size_bytes}");
+            assert!(decode_whole_response(&message[..size_bytes]).is_err(), "size_bytes={size_bytes}");
         }
     }
 
     #[test]
-    fn keeps_the_newest_results_and_the_other_fields_of_a_large_response() {
+    fn keeps_all_results_and_the_other_fields_of_a_large_response() {
         let results: Vec<Bytes> = (0..300).map(|index| vec![index as u8; MAX_RESULT_BYTES].into()).collect();
         let message = add_prefix(&create_response(results.clone()).encode_to_vec());
-        assert!(decode_response(&mut &message[..]).unwrap() == (create_response(results[45..].to_vec()), 45));
+        assert!(decode_whole_response(&message).unwrap() == create_response(results));
     }
 }

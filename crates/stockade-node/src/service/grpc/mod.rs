@@ -19,10 +19,7 @@ use std::{
     io::{self, Read},
     os::unix::net::SocketAddr,
     path::{Path, PathBuf},
-    sync::{
-        Arc, Mutex, OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -40,14 +37,13 @@ use self::{
 };
 use super::{
     Application, ArtifactVerdict, BlockOutcome, Digest, Message, QueryError, ServiceBlock, ServiceError,
-    ServiceHandle, ServiceSetupError, SlotId,
-    applier::OVERSIZED_ANSWER,
-    lock,
-    results::{MAX_STORED_BYTES, PartialOutcome},
+    ServiceHandle, ServiceSetupError, SlotId, applier::OVERSIZED_ANSWER, lock,
 };
 
 /// After this time, an admission is busy, a validation is deferred and a query is unavailable.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Of the calls other than `ApplyBlock`.
+const MAX_RESPONSE_BYTES: usize = 16 << 20;
 const RESTORE_CHUNK_BYTES: u64 = 1 << 20;
 
 pub(super) struct RemoteApplication {
@@ -56,7 +52,7 @@ pub(super) struct RemoteApplication {
     runtime: Arc<Runtime>,
     channel: Mutex<Option<Channel>>,
     /// What the service reported when the current connection was opened.
-    reported_height: AtomicU64,
+    report: Mutex<proto::AppliedHeightResponse>,
     call_record: CallRecord,
     reader: Reader,
     first_header_version: OnceLock<u32>,
@@ -73,12 +69,12 @@ fn to_proto_message(message: &Message) -> proto::ServiceMessage {
 }
 
 fn create_client(channel: Channel) -> ApplicationClient<Channel> {
-    ApplicationClient::new(channel).max_decoding_message_size(MAX_STORED_BYTES)
+    ApplicationClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
 }
 
 /// A service can return the same code, but the gRPC library's text names the limit.
 fn exceeds_decoding_limit(status: &Status) -> bool {
-    status.code() == Code::OutOfRange && status.message().ends_with(&format!("{MAX_STORED_BYTES} bytes"))
+    status.code() == Code::OutOfRange && status.message().ends_with(&format!("{MAX_RESPONSE_BYTES} bytes"))
 }
 
 fn describe_status(status: Status) -> String {
@@ -117,7 +113,7 @@ impl RemoteApplication {
             socket_path: socket_path.into(),
             runtime: Arc::new(runtime),
             channel: Mutex::default(),
-            reported_height: AtomicU64::default(),
+            report: Mutex::default(),
             call_record: CallRecord::open_in(data_directory),
             reader,
             first_header_version: OnceLock::new(),
@@ -180,7 +176,7 @@ impl Application for RemoteApplication {
         let response = self.run_call(create_client(channel.clone()).get_applied_height(request))?;
         self.call_record.check_previous_call(response.height)?;
         *lock(&self.channel) = Some(channel);
-        self.reported_height.store(response.height, Ordering::Relaxed);
+        *lock(&self.report) = response.clone();
         let size_bytes = response.group_id.len();
         match response.group_id[..].try_into() {
             Ok(bytes) => Ok(Digest(bytes)),
@@ -192,10 +188,22 @@ impl Application for RemoteApplication {
     }
 
     fn get_applied_height(&self) -> Result<u64, ServiceError> {
-        Ok(self.reported_height.load(Ordering::Relaxed))
+        Ok(lock(&self.report).height)
     }
 
-    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
+    fn count_repeatable_blocks(&self) -> u64 {
+        lock(&self.report).repeatable_block_count
+    }
+
+    fn get_runtime_version(&self) -> Option<String> {
+        Some(lock(&self.report).runtime_version.clone()).filter(|version| !version.is_empty())
+    }
+
+    fn execute_block_streaming(
+        &self,
+        block: &ServiceBlock,
+        push_result: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<BlockOutcome, ServiceError> {
         let ServiceBlock { height, timestamp_ms, first_index, .. } = *block;
         let messages = block.messages.iter().zip(&block.entry_replicas).map(|(message, replica)| {
             proto::ServiceMessage {
@@ -206,16 +214,15 @@ impl Application for RemoteApplication {
         let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages: messages.collect() };
         let channel = self.get_channel()?;
         self.call_record.record_call(height);
-        let (proto::ApplyBlockResponse { results, state_digest, reported_replicas }, dropped_count) =
-            call_apply_block(&self.runtime, channel, &request)?;
+        let proto::ApplyBlockResponse { results, state_digest, reported_replicas } =
+            call_apply_block(&self.runtime, channel, &request, push_result)?;
         let is_reported = |replica: &ReplicaId| reported_replicas.contains(&(replica.to_index() as u32));
         let entry_replicas: MemberSet = block.entry_replicas.iter().copied().collect();
-        let outcome = BlockOutcome {
+        Ok(BlockOutcome {
             results,
             state_digest: Some(state_digest).filter(|digest| !digest.is_empty()),
             reported_replicas: entry_replicas.iter().filter(is_reported).collect(),
-        };
-        if dropped_count == 0 { Ok(outcome) } else { Err(PartialOutcome { outcome, dropped_count }.into()) }
+        })
     }
 
     fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {

@@ -81,7 +81,7 @@ fn blocks_are_applied_beside_an_unread_snapshot_of_small_frames() {
         thread::sleep(READ_PAUSE);
         let (messages, entry_replicas) = Default::default();
         let block = ServiceBlock { height: 1, timestamp_ms: 0, first_index: 0, messages, entry_replicas };
-        sockets.application.execute_block(&block).unwrap();
+        sockets.application.execute_block_streaming(&block, &mut |_| Ok(())).unwrap();
         let mut state = Vec::new();
         snapshot.read_to_end(&mut state).unwrap();
         assert!(state == [7; CHUNK_COUNT], "frame_bytes={frame_bytes}");

@@ -1,0 +1,206 @@
+//! Stored results, under changed rules, lost responses, restores and pruning.
+
+use std::{fs, ops::Range};
+
+use serde_json::Value;
+use stockade_node::MAX_RESULT_BYTES;
+
+use crate::{
+    counter::CounterGroup,
+    harness::{enable_retention, retry_until_answered, wait_until},
+};
+
+impl CounterGroup {
+    /// Returns the index of a new message, once `replicas` have its result.
+    fn save_with_result(&self, replicas: Range<usize>) -> Value {
+        let index = self.group.save_message(replicas.start, "add")["index"].clone();
+        replicas.for_each(|replica| _ = self.group.wait_for_result(replica, &index));
+        index
+    }
+
+    fn read_error(&self, replica: usize, index: &Value) -> Value {
+        retry_until_answered(|| self.group.get(replica, &format!("/v1/results/{index}"))).1["error"].clone()
+    }
+
+    #[track_caller]
+    fn wait_for_error(&self, replica: usize, expected: &str) {
+        wait_until(&format!("the service error of replica {replica} has {expected:?}"), || {
+            let status = self.group.get_status(replica);
+            status["service_state"] == "diverged"
+                && status["service_error"].as_str().is_some_and(|error| error.contains(expected))
+        });
+    }
+}
+
+const MISMATCH: &str = "differ from the stored ones";
+const CONTRADICTION: &str = "f + 1 members had another state digest or other results";
+
+#[test]
+fn replay_under_another_rule_is_diverged_although_all_members_replay_alike() {
+    let mut counters = CounterGroup::start(|_| {});
+    let index = counters.save_with_result(0..4);
+    (0..4).for_each(|replica| counters.reset_service(replica, 9));
+    for restarts_replicas in [false, true] {
+        for replica in (0..4).filter(|_| restarts_replicas) {
+            counters.start_node(replica);
+        }
+        for replica in 0..4 {
+            counters.wait_for_error(replica, MISMATCH);
+            assert_eq!(counters.group.wait_for_result(replica, &index), "1");
+            assert_eq!(counters.group.post_query(replica, "", 0).0, 503);
+        }
+    }
+    (0..4).for_each(|replica| counters.reset_service(replica, 0));
+    assert_eq!(counters.group.wait_for_result(3, &counters.save_with_result(0..4)), "2");
+}
+
+#[test]
+fn rule_may_change_above_a_certified_snapshot() {
+    let counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
+    let index = counters.save_with_result(0..4);
+    let height = counters.group.get_status(0)["height"].as_u64();
+    // The group is idle, so no later block has a message.
+    wait_until("each snapshot includes the message", || {
+        (0..4).all(|replica| counters.group.get_status(replica)["snapshot_heights"][0].as_u64() > height)
+    });
+    (0..4).for_each(|replica| counters.reset_service(replica, 9));
+    let later_index = counters.save_with_result(0..4);
+    assert_eq!([&index, &later_index].map(|index| counters.group.wait_for_result(3, index)), ["1", "11"]);
+}
+
+#[test]
+fn results_that_a_quorum_refutes_are_never_served_again_or_replaced() {
+    let mut counters = CounterGroup::start(|_| {});
+    counters.wait_for_state(3, "current");
+    counters.services[3].lock_state().offset = 9;
+    let index = counters.save_with_result(0..3);
+    counters.wait_for_error(3, CONTRADICTION);
+    let findings_path = counters.group.configs[3].data_directory.join("service-findings.json");
+    wait_until("the refutation is stored", || {
+        let findings: Option<Value> =
+            fs::read(&findings_path).ok().map(|text| serde_json::from_slice(&text).unwrap());
+        findings.is_some_and(|findings| findings["refuted_height"].is_u64())
+    });
+    // The state was never wrong, but that makes the results no better.
+    counters.services[3].lock_state().offset = 0;
+    counters.start_node(3);
+    counters.wait_for_error(3, CONTRADICTION);
+    assert_eq!(counters.group.get(3, &format!("/v1/results/{index}")).0, 503);
+
+    counters.reset_service(3, 0);
+    counters.wait_for_state(3, "current");
+    let error = counters.read_error(3, &index);
+    assert!(error["code"] == "pruned" && error["message"].as_str().unwrap().contains("withdrawn"), "{error}");
+    assert_eq!(counters.group.wait_for_result(3, &counters.save_with_result(0..4)), "2");
+}
+
+#[test]
+fn even_split_of_the_results_is_diverged_and_withdraws_none() {
+    let counters = CounterGroup::start(|_| {});
+    counters.save_with_result(0..4);
+    counters.services[2..].iter().for_each(|service| service.lock_state().offset = 9);
+    let index = &counters.group.save_message(0, "add")["index"];
+    (0..4).for_each(|replica| counters.wait_for_error(replica, CONTRADICTION));
+    (0..4).for_each(|replica| counters.reset_service(replica, 0));
+    (2..4).for_each(|replica| counters.wait_for_error(replica, MISMATCH));
+    assert_eq!(
+        [0, 1, 2, 3].map(|replica| counters.group.wait_for_result(replica, index)),
+        ["2", "2", "11", "11"]
+    );
+}
+
+#[test]
+fn member_with_an_empty_disk_is_diverged_if_its_replay_has_other_results() {
+    let mut counters = CounterGroup::start(|_| {});
+    counters.save_with_result(0..4);
+    let height = counters.group.get_status(0)["height"].as_u64().unwrap();
+    wait_until("the shortest window has passed", || {
+        counters.group.save_message(0, "add")["height"].as_u64() > Some(height + 64)
+    });
+    counters.nodes[3] = None;
+    fs::remove_dir_all(&counters.group.configs[3].data_directory).unwrap();
+    counters.reset_service(3, 9);
+    counters.start_node(3);
+    counters.wait_for_error(3, CONTRADICTION);
+}
+
+#[test]
+fn lost_response_is_repeated_or_else_reported_as_missing_at_that_member() {
+    let counters = CounterGroup::start(|_| {});
+    counters.save_with_result(0..4);
+    for (replica, service) in counters.services.iter().enumerate() {
+        let mut state = service.lock_state();
+        (state.loses_response, state.is_repeatable) = (true, replica < 3);
+    }
+    let index = counters.save_with_result(0..3);
+    assert_eq!(counters.group.wait_for_result(0, &index), "2");
+    let error = counters.read_error(3, &index);
+    assert!(
+        error["code"] == "pruned" && error["message"].as_str().unwrap().contains("other members"),
+        "{error}"
+    );
+
+    // The gap in its chain does not make replica 3 diverge.
+    let timestamp_ms = counters.group.get_status(3)["block_timestamp_ms"].as_u64().unwrap();
+    wait_until("several samples are compared", || {
+        counters.save_with_result(0..4);
+        counters.group.get_status(3)["block_timestamp_ms"].as_u64() > Some(timestamp_ms + 3_000)
+    });
+    assert_eq!(counters.group.get_status(3)["service_state"], "current");
+}
+
+#[test]
+fn member_that_restored_a_snapshot_says_that_it_lacks_the_earlier_results() {
+    let mut counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
+    let index = counters.save_with_result(0..4);
+    let height = counters.group.get_status(3)["height"].as_u64();
+    wait_until("each snapshot includes the message", || {
+        counters.save_with_result(0..4);
+        counters.group.get_status(3)["snapshot_heights"][0].as_u64() > height
+    });
+    // This leaves the data directory of a release that stored no results.
+    counters.nodes[3] = None;
+    fs::remove_dir_all(counters.group.configs[3].data_directory.join("results")).unwrap();
+    counters.reset_service(3, 0);
+    counters.start_node(3);
+    counters.save_with_result(0..4);
+    assert_eq!(counters.read_error(3, &index)["code"], "pruned");
+    assert_eq!(counters.group.wait_for_result(0, &index), "1");
+}
+
+#[test]
+fn large_results_count_toward_the_disk_and_are_pruned_with_their_blocks() {
+    let counters = CounterGroup::start(enable_retention);
+    counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);
+    let first_index = counters.save_with_result(0..1);
+    (0..300).for_each(|_| _ = counters.save_with_result(0..1));
+    let index = counters.save_with_result(0..1);
+    assert_eq!(counters.group.wait_for_result(0, &first_index).len(), MAX_RESULT_BYTES);
+    let get_used_bytes = || counters.group.get_status(0)["disk_used_bytes"].as_u64().unwrap();
+    wait_until("the results are counted", || get_used_bytes() > 300 * MAX_RESULT_BYTES as u64);
+
+    counters.group.write_until_pruned(0..4, index.as_u64().unwrap());
+    assert_eq!(counters.read_error(0, &index)["code"], "pruned");
+    let directory = counters.group.configs[0].data_directory.join("results");
+    let first_index = counters.group.get_status(0)["first_index"].as_u64().unwrap();
+    let message_count = counters.group.get_status(0)["message_count"].as_u64().unwrap();
+    // A segment of 1 MiB has 16 results.
+    let max_segment_count = (message_count - first_index) as usize / 16 + 2;
+    wait_until("the expired segments are deleted", || {
+        directory.read_dir().unwrap().count() <= max_segment_count
+    });
+}
+
+#[test]
+fn service_with_another_runtime_is_diverged_until_it_has_that_of_the_group() {
+    let mut counters = CounterGroup::start(|_| {});
+    counters.save_with_result(0..4);
+    for (replica, version) in [(0, "1.0"), (1, "1.0"), (3, "1.1")] {
+        counters.services[replica].lock_state().runtime_version = Some(version);
+        counters.start_node(replica);
+    }
+    counters.wait_for_error(3, "a runtime other than 1.1");
+    counters.services[3].lock_state().runtime_version = Some("1.0");
+    counters.start_node(3);
+    counters.save_with_result(0..4);
+}

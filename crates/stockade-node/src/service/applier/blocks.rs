@@ -1,0 +1,207 @@
+//! Reads a block, has the service execute it, and records its results.
+//!
+//! Invariant: a block counts as applied only once its results are written or compared with the stored ones. While they
+//! cannot be written, they stay in their buffer and the service waits.
+
+use std::{io, thread, time::Instant};
+
+use stockade_replica::{ServiceInput, StateSample};
+use stockade_results::{MAX_UNSYNCED_BLOCKS, Recording, ResultBuffer};
+use stockade_storage::{ReadError, Reader};
+use stockade_types::{DeliverySummary, Digest, FinalBlock, MemberSet};
+
+use super::{Applier, RETRY_DELAY};
+use crate::{
+    latency::Stage,
+    service::{BlockOutcome, Message, ServiceBlock, ServiceState, lock, progress::Progress, status::Outage},
+};
+
+/// Members compare their services after the first block of each such period of block time.
+const SAMPLE_PERIOD_MS: u64 = 1_000;
+
+pub(super) struct LoadedBlock {
+    pub content: ServiceBlock,
+    pub summary: DeliverySummary,
+    epoch: u64,
+}
+
+pub(super) fn read_service_block(reader: &Reader, height: u64) -> Result<LoadedBlock, ReadError> {
+    build_service_block(reader, &*reader.read_block(height)?)
+}
+
+fn build_service_block(reader: &Reader, block: &FinalBlock) -> Result<LoadedBlock, ReadError> {
+    let height = block.header.height;
+    // The holder that supplied the record can have falsified `entry_replicas`.
+    if block.is_unconfirmed() {
+        return Err(ReadError::Damaged { height });
+    }
+    let messages = reader.read_messages(height, 0..block.messages.len(), usize::MAX)?;
+    let lanes = block.messages.iter().filter_map(|message| block.get_message_lane(message));
+    let content = ServiceBlock {
+        height,
+        timestamp_ms: block.summary.timestamp_ms,
+        first_index: block.summary.first_index,
+        messages,
+        entry_replicas: lanes.map(|lane| lane.get_owner()).collect(),
+    };
+    Ok(LoadedBlock { content, summary: block.summary, epoch: block.header.epoch })
+}
+
+pub(super) fn describe_mismatch(height: u64) -> Outage {
+    let message = format!(
+        "the service has diverged: its results for the block at height {height} differ from the stored ones, which \
+         clients may have seen; go back to the rules that wrote them, and only then reset its state. If the stored \
+         ones came from wrong rules, see `stockade replica withdraw-results --help`"
+    );
+    Outage::new(ServiceState::Diverged, message)
+}
+
+pub(super) fn describe_store_failure(error: io::Error) -> Outage {
+    Outage::new(ServiceState::Failing, format!("the service's results cannot be stored: {error}"))
+}
+
+/// Repeats `write` until it succeeds or the replica stops, since the service may be unable to repeat its results.
+fn repeat_write<T>(progress: &Progress, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match write() {
+            Err(error) if progress.is_running() => {
+                let outage = describe_store_failure(error);
+                if lock(&progress.health).outage.replace(outage.clone()).as_ref() != Some(&outage) {
+                    tracing::error!("{}; the service waits", outage.message);
+                }
+                thread::sleep(RETRY_DELAY);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+impl Applier {
+    pub(super) fn read_next_block(&mut self, height: u64) -> Result<LoadedBlock, ReadError> {
+        let is_derivable = || {
+            self.reader.get_first_height() <= 1
+                && self.reader.get_unconfirmed_ranges().find_next_height(height).is_some()
+        };
+        if !is_derivable() || self.has_service_snapshot(height) {
+            self.executor.discard_state();
+        } else if let Some(block) =
+            self.executor.derive_record(&self.reader, height, || self.progress.is_running() && is_derivable())
+        {
+            return build_service_block(&self.reader, &block);
+        }
+        read_service_block(&self.reader, height)
+    }
+
+    pub(super) fn apply_block(
+        &mut self,
+        block: &LoadedBlock,
+        parent_timestamp_ms: Option<u64>,
+    ) -> Result<(), Outage> {
+        let ServiceBlock { height, timestamp_ms, ref entry_replicas, .. } = block.content;
+        let outcome = self.execute_block(block)?;
+        self.progress.set_applied_height(height);
+        let reported: MemberSet = outcome.reported_replicas.iter().copied().collect();
+        let reports = reported.iter().filter(|member| entry_replicas.contains(member));
+        lock(&self.progress.reports).extend(reports.map(|member| (member, (block.epoch, timestamp_ms))));
+        if parent_timestamp_ms.is_some_and(|ms| ms / SAMPLE_PERIOD_MS < timestamp_ms / SAMPLE_PERIOD_MS) {
+            self.send_sample(height, &outcome);
+        }
+        self.create_due_snapshot(height, Some(timestamp_ms))
+    }
+
+    /// Asks a service at `applied_height` again for the newest results, unless this process has recorded them.
+    pub(super) fn repeat_blocks(&mut self, applied_height: u64) -> Result<(), Outage> {
+        if self.recorder.get_height() == applied_height {
+            return Ok(());
+        }
+        let block_count =
+            self.application.count_repeatable_blocks().min(MAX_UNSYNCED_BLOCKS).min(applied_height);
+        for height in applied_height - block_count + 1..=applied_height {
+            let Ok(block) = read_service_block(&self.reader, height) else { continue };
+            match self.execute_block(&block) {
+                Err(outage) if outage.state == ServiceState::Diverged => return Err(outage),
+                // A service that cannot keep its promise loses these results, but still applies later blocks.
+                Err(outage) => tracing::warn!("{}, which it stated to be repeatable", outage.message),
+                Ok(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn execute_block(&mut self, block: &LoadedBlock) -> Result<BlockOutcome, Outage> {
+        lock(&self.progress.health).applying_since = Some(Instant::now());
+        let outcome = self
+            .call_service(&block.content)
+            .and_then(|(outcome, buffer)| self.record_results(block, &buffer).map(|()| outcome));
+        lock(&self.progress.health).applying_since = None;
+        outcome
+    }
+
+    fn call_service(&self, block: &ServiceBlock) -> Result<(BlockOutcome, ResultBuffer), Outage> {
+        let message_ids = block.messages.iter().map(Message::get_id).collect();
+        let mut buffer = ResultBuffer::new(&self.results.data_directory, block.first_index, message_ids);
+        let mut push_result = |result: &[u8]| repeat_write(&self.progress, || buffer.push_result(result));
+        let started_at = Instant::now();
+        // A stop waits for this call only if it saw `applying_since`.
+        let outcome = match self.progress.is_running() {
+            true => self.application.execute_block_streaming(block, &mut push_result),
+            false => Err("the replica stops".into()),
+        };
+        let mut outcome = outcome.map_err(|error| {
+            let message = format!("the service fails on the block at height {}: {error}", block.height);
+            Outage::new(ServiceState::Failing, message)
+        })?;
+        self.notifier.latencies.record_latency(Stage::Service, started_at.elapsed());
+        outcome
+            .results
+            .drain(..)
+            .try_for_each(|result| push_result(&result))
+            .map_err(describe_store_failure)?;
+        Ok((outcome, buffer))
+    }
+
+    fn record_results(&mut self, block: &LoadedBlock, buffer: &ResultBuffer) -> Result<(), Outage> {
+        let (summary, was_empty) = (&block.summary, self.results.store.get_last_height() == 0);
+        let (height, result_count, message_count) =
+            (summary.height, buffer.get_result_count(), summary.message_count);
+        if result_count != 0 && result_count != message_count as usize {
+            tracing::warn!(
+                height,
+                result_count,
+                message_count,
+                "the service's results are not one per message"
+            );
+        }
+        let read_summary = |height| self.reader.read_block(height).ok().map(|block| block.summary);
+        let record_block = || self.recorder.record_block((summary, block.epoch), buffer, read_summary);
+        match repeat_write(&self.progress, record_block).map_err(describe_store_failure)? {
+            Recording::Accepted if was_empty && result_count > 0 => self.results.request_sync(),
+            Recording::Accepted => {}
+            Recording::NoResults => {
+                self.results.record_resultless_messages(summary.first_index..summary.get_end_index())
+            }
+            Recording::Mismatch => {
+                let (outage, mut health) = (describe_mismatch(height), lock(&self.progress.health));
+                (health.mismatch_height, health.outage) = (Some(height), Some(outage.clone()));
+                return Err(outage);
+            }
+        }
+        Ok(())
+    }
+
+    /// A service without a digest and without results sends nothing.
+    fn send_sample(&self, height: u64, outcome: &BlockOutcome) {
+        if outcome.state_digest.is_none() && self.results.store.get_last_height() == 0 {
+            return;
+        }
+        let runtime_version = lock(&self.progress.health).runtime_version.clone();
+        self.notifier.send_service_input(ServiceInput::StateSample(StateSample {
+            height,
+            state_digest: (outcome.state_digest.as_ref())
+                .map(|digest| Digest::of_parts("stockade/service-state", [&digest[..]])),
+            runtime_digest: runtime_version
+                .map(|version| Digest::of_value("stockade/service-runtime", &version)),
+            result_heads: self.recorder.get_heads(),
+        }));
+    }
+}

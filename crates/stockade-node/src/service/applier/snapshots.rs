@@ -1,0 +1,135 @@
+//! When the service creates and restores snapshots.
+//!
+//! Invariant: the results up to a snapshot are durable before it, since a service that restores it skips their blocks.
+
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use stockade_replica::{ServiceInput, SnapshotManifest};
+use stockade_storage::ReadError;
+
+use super::{Applier, RETRY_DELAY, STORAGE_TIMEOUT, blocks::describe_store_failure};
+use crate::service::{ServiceState, lock, status::Outage};
+
+/// Peers get this long to repair a damaged block, which keeps its results, before a snapshot replaces it.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a start, peers get this long to certify the stored snapshots before one is downloaded.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Applier {
+    /// Returns whether a certified snapshot at `min_height` or above has the state of a service.
+    pub(super) fn has_service_snapshot(&self, min_height: u64) -> bool {
+        self.list_certified_snapshots(min_height).iter().any(|manifest| manifest.service_bytes.is_some())
+    }
+
+    /// Returns the stored ones from `min_height`, best first.
+    fn list_certified_snapshots(&self, min_height: u64) -> Vec<Arc<SnapshotManifest>> {
+        let ids = lock(&self.progress.health).sync.certified_snapshots.clone();
+        let ids = ids.into_iter().filter(|id| id.height >= min_height);
+        ids.filter_map(|id| self.store.get_manifest(id)).collect()
+    }
+
+    /// A diverged service's snapshot is not signed. Only a required snapshot can fail the call, and it needs no
+    /// `timestamp_ms`.
+    pub(super) fn create_due_snapshot(&self, height: u64, timestamp_ms: Option<u64>) -> Result<(), Outage> {
+        let is_allowed =
+            |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).sync.diverged_height.is_none();
+        let checkpoint = self.progress.take_checkpoint(height);
+        let is_required = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_required);
+        let is_selected = checkpoint.is_some()
+            && timestamp_ms.is_some_and(|ms| lock(&self.jobs.schedule).select_checkpoint(Instant::now(), ms));
+        if !is_required && !is_selected {
+            return Ok(());
+        }
+        while is_required && self.jobs.is_creating() && self.progress.is_running() {
+            thread::sleep(RETRY_DELAY);
+        }
+        let Some(checkpoint) = checkpoint.filter(is_allowed) else { return Ok(()) };
+        self.results.store.sync_results().map_err(describe_store_failure)?;
+        let open_state = || self.application.create_snapshot(height).map(Some);
+        let result = self.jobs.create_snapshot(checkpoint.clone(), open_state).map_err(|error| {
+            let message = format!("the service fails to create a snapshot at height {height}: {error}");
+            Outage::new(ServiceState::Failing, message)
+        });
+        // The required heights are the last two of a recovery. A log that grows beyond them gets later snapshots.
+        let is_awaited = || {
+            is_required && self.progress.is_running() && self.progress.get_delivered_height() <= height + 1
+        };
+        while is_awaited() && self.jobs.is_creating() {
+            self.answer_queries(height);
+            thread::park_timeout(STORAGE_TIMEOUT);
+        }
+        if is_awaited() && self.store.list_ids().iter().all(|id| id.height != height) {
+            self.progress.add_checkpoint(checkpoint);
+            let message = format!("the recovery's snapshot at height {height} cannot be stored");
+            return result.and(Err(Outage::new(ServiceState::Failing, message)));
+        }
+        // If the failure has closed the connection, the next block shows it.
+        result.inspect_err(|outage| tracing::warn!("{}", outage.message)).ok();
+        Ok(())
+    }
+
+    /// Restores a certified snapshot that includes the unreadable block at `height`, or asks for its download.
+    pub(super) fn restore_snapshot(&mut self, height: u64, error: ReadError) -> Result<(), Outage> {
+        let (_, since) =
+            self.unreadable_since.filter(|since| since.0 == height).unwrap_or((height, Instant::now()));
+        self.unreadable_since = Some((height, since));
+        let outage = Outage::new(
+            ServiceState::Restoring,
+            format!(
+                "the service waits for a certified snapshot with its state, because it needs height {height}: {error}"
+            ),
+        );
+        if !matches!(error, ReadError::Pruned { .. }) && since.elapsed() < REPAIR_TIMEOUT {
+            return Err(outage);
+        }
+        let min_height = height.max(self.reader.get_first_height() - 1);
+        let manifests = self.list_certified_snapshots(min_height);
+        for manifest in &manifests {
+            if self.load_snapshot(manifest)? {
+                return Ok(());
+            }
+        }
+        if since.elapsed() >= CERTIFICATE_TIMEOUT
+            && manifests.iter().all(|manifest| self.is_restorable(manifest))
+        {
+            self.notifier.send_service_input(ServiceInput::NeedSnapshot(Some(min_height)));
+        }
+        Err(outage)
+    }
+
+    /// Gives a service at height 0 the best snapshot that it can restore. Returns `false` if it has to replay the log.
+    pub(super) fn restore_initial_state(&mut self) -> bool {
+        self.list_certified_snapshots(1).iter().any(|manifest| {
+            // If the failure has closed the connection, the first block fails too, and the next connection tries again.
+            self.load_snapshot(manifest).inspect_err(|outage| tracing::warn!("{}", outage.message))
+                == Ok(true)
+        })
+    }
+
+    fn is_restorable(&self, manifest: &SnapshotManifest) -> bool {
+        manifest.service_bytes.is_some() && manifest.height <= self.progress.get_delivered_height()
+    }
+
+    /// Replaces the service's state. Returns `false` if the snapshot is not restorable or cannot be opened.
+    fn load_snapshot(&mut self, manifest: &Arc<SnapshotManifest>) -> Result<bool, Outage> {
+        let Some(size_bytes) = manifest.service_bytes.filter(|_| self.is_restorable(manifest)) else {
+            return Ok(false);
+        };
+        let Ok(mut state) = self.store.open_service_state(manifest) else { return Ok(false) };
+        let height = manifest.height;
+        let message = format!("the service is restoring the snapshot at height {height}");
+        lock(&self.progress.health).outage = Some(Outage::new(ServiceState::Restoring, message));
+        self.application.restore_snapshot(height, size_bytes, &mut state).map_err(|error| {
+            let message = format!("the service fails to restore the snapshot at height {height}: {error}");
+            Outage::new(ServiceState::Failing, message)
+        })?;
+        tracing::info!(height, size_bytes, "the service restored a snapshot");
+        self.forget_state_above(0)?;
+        self.progress.set_applied_height(height);
+        Ok(true)
+    }
+}
