@@ -94,8 +94,7 @@ impl ChainEnd {
 
     /// Returns the backlog that remains at `timestamp_ms`.
     pub fn get_backlog_at(&self, timestamp_ms: u64, parameters: &Parameters) -> u64 {
-        let elapsed_ms = timestamp_ms.saturating_sub(self.timestamp_ms);
-        self.backlog_bytes.saturating_sub(parameters.capacity_bytes_per_s.saturating_mul(elapsed_ms) / 1_000)
+        parameters.drain_backlog(self.backlog_bytes, timestamp_ms.saturating_sub(self.timestamp_ms))
     }
 
     /// Checks that `header` is a valid next block.

@@ -41,7 +41,6 @@ const MAX_EARLIER_ADDRESSES: usize = 3;
 pub(crate) enum Notification {
     Storage(StorageEvent),
     History(HistoryResponse),
-    Damage(Vec<stockade_replica::DamagedBlock>),
     Service(ServiceNotification),
     GroupFile(stockade_types::EpochChain),
     Drain(bool),
@@ -99,6 +98,7 @@ pub(crate) struct Driver<P> {
     pub service: ServiceHost,
     pub writer: Writer,
     pub history: HistoryServer,
+    pub inspector: crate::disk_inspector::DiskInspector,
     pub api: DriverHandle,
     pub notifications: mpsc::Receiver<Notification>,
     pub epochs: EpochChain,
@@ -115,7 +115,6 @@ pub(crate) struct DriverState {
     is_space_low: bool,
     is_space_exhausted: bool,
     is_history_abandoned: bool,
-    damaged_block_count: usize,
     /// When the protocol last ran its timers.
     progressed_at: Now,
     /// The height of the last snapshot, and when a snapshot first had it.
@@ -160,11 +159,6 @@ impl<P: Protocol> Driver<P> {
                         notification,
                         (&mut self.protocol, &self.writer, &self.api),
                     ),
-                    Notification::Damage(blocks) => {
-                        self.state.damaged_block_count =
-                            blocks.iter().filter(|block| !block.is_readable).count();
-                        self.protocol.handle_input(now, Input::Damage(blocks));
-                    }
                     Notification::GroupFile(epochs) => {
                         self.protocol.handle_input(now, Input::GroupFile(epochs))
                     }
@@ -315,10 +309,8 @@ impl<P: Protocol> Driver<P> {
                 self.transport.send_frame(peer, channel, frame);
             }
             Output::Service(output) => self.service.execute_output(output, &self.writer),
-            Output::Repair(repaired) => {
-                tracing::info!(height = repaired.block.header.height, "repaired a damaged block");
-                self.writer.repair_block(repaired.block, repaired.batches);
-            }
+            Output::StoreItems(items) => self.writer.store_items(items),
+            Output::QueryDisk(query) => self.inspector.queue_query(query, &self.writer),
             Output::Append(record) => {
                 self.writer.append(record);
             }
@@ -406,7 +398,7 @@ impl<P: Protocol> Driver<P> {
             governance: self.protocol.get_governance().clone(),
             links: self.state.peers.iter().filter_map(get_link).collect(),
             is_space_low: self.state.is_space_low || self.state.is_space_exhausted,
-            damaged_block_count: self.state.damaged_block_count,
+            damaged_block_count: self.service.count_damaged_blocks(),
             observed_at: self.clock.to_timestamp(self.state.progressed_at),
             health: Default::default(),
             service: self.service.refresh_status(now, &mut self.protocol),

@@ -4,8 +4,8 @@
 //! round-robin. A read starts only when the peer has taken most of the previous response, so a peer that does not
 //! read causes no disk reads. Reads take a fixed part of a thread's time at most, however costly the requests are,
 //! and each peer that uses the thread gets an equal share of that.
-//! Rationale: a request for record digests reads up to 256 whole blocks, which a hostile member can fill with records.
-//! Only a backfill needs them, so they have their own thread, and never delay a replica that must catch up to vote.
+//! Rationale: a request for a listing reads up to 256 whole blocks, which a hostile member can fill with records.
+//! Only the reconciler needs them, so they have their own thread, and never delay a replica that must catch up to vote.
 //! Memory: per peer and thread, [`MAX_QUEUED_REQUESTS`] requests and one response; per peer, [`REFILL_BYTES`] more.
 
 use std::{
@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use nix::time::{ClockId, clock_gettime};
-use stockade_replica::{SyncRequest, build_history_response};
+use stockade_replica::{BlockContent, BlockRequest, SyncRequest, build_history_response};
 use stockade_transport::{Limits, Transport};
 use stockade_types::{Channel, HistoryReader, Instant, ReplicaId};
 
@@ -32,7 +32,7 @@ const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 /// A read costs its CPU time, or its duration up to this. A longer wait is due to a stalled disk or a pause.
 const MAX_CHARGED_WAIT: Duration = Duration::from_millis(250);
 /// The name of each thread, and the inverse of the part of its time that reads may take.
-const THREADS: [(&str, u32); 2] = [("history", 2), ("record-digests", 8)];
+const THREADS: [(&str, u32); 2] = [("history", 2), ("listings", 8)];
 
 struct Read {
     peer: ReplicaId,
@@ -102,7 +102,10 @@ impl HistoryServer {
     }
 
     pub fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: SyncRequest) {
-        let thread_index = usize::from(matches!(request, SyncRequest::RecordDigests { .. }));
+        let thread_index = usize::from(matches!(
+            request,
+            SyncRequest::Blocks(BlockRequest { content: BlockContent::Listing { .. }, .. })
+        ));
         self.queues[thread_index].queue_request(peer, request_id, request);
     }
 
@@ -190,8 +193,13 @@ impl ReadQueue {
 mod tests {
     use super::*;
 
+    fn create_request(content: BlockContent) -> SyncRequest {
+        let purpose = stockade_replica::Purpose::Backfill;
+        SyncRequest::Blocks(BlockRequest { purpose, first_height: 1, last_height: 1, content })
+    }
+
     #[test]
-    fn requests_for_record_digests_do_not_wait_in_the_queue_of_other_reads() {
+    fn requests_for_listings_do_not_wait_in_the_queue_of_other_reads() {
         let (queues, receivers): (Vec<_>, Vec<_>) = THREADS
             .into_iter()
             .map(|(_, pause_factor)| {
@@ -200,16 +208,8 @@ mod tests {
             })
             .unzip();
         let (mut server, peer) = (HistoryServer { queues }, ReplicaId::from_index(1));
-        server.queue_request(
-            peer,
-            0,
-            SyncRequest::RecordDigests { last_height: 1, holder: peer, allows_unconfirmed: false },
-        );
-        server.queue_request(
-            peer,
-            1,
-            SyncRequest::RetainedBlocks { height: 1, first_item: 0, allows_unconfirmed: false },
-        );
+        server.queue_request(peer, 0, create_request(BlockContent::Listing { holder: peer }));
+        server.queue_request(peer, 1, create_request(BlockContent::Items { first_item: 0 }));
         server.queues.iter_mut().for_each(|queue| _ = queue.start_due_reads(Instant::default(), |_| 0, 0));
         let request_ids: Vec<_> =
             receivers.iter().map(|receiver| receiver.try_recv().unwrap().request_id).collect();
@@ -222,8 +222,7 @@ mod tests {
         let (reads, receiver) = mpsc::channel();
         let mut now = Instant::default();
         let mut server = ReadQueue::new(reads, pause_factor, 1);
-        let (request, mut honest_count) =
-            (SyncRequest::RetainedBlocks { height: 1, first_item: 0, allows_unconfirmed: false }, 0);
+        let (request, mut honest_count) = (create_request(BlockContent::Items { first_item: 0 }), 0);
         while now - Instant::default() < Duration::from_secs(60) {
             for peer in (0..5).map(ReplicaId::from_index) {
                 if server.peers.get(&peer).is_none_or(|state| !state.is_reading && now >= state.next_read) {

@@ -58,8 +58,8 @@
 mod admin;
 mod api;
 mod config;
-mod damage_monitor;
 mod descriptors;
+mod disk_inspector;
 mod drain_report;
 mod driver;
 mod event_loop_load;

@@ -182,7 +182,7 @@ pub fn run_wrapped_service<P: Protocol>(
         has_service && config.service.socket_path.is_none(),
     );
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
-    let _damage_monitor = crate::damage_monitor::start_damage_monitor(reader.clone(), notifier.clone())?;
+    let inspector = crate::disk_inspector::DiskInspector::start(reader.clone(), notifier.clone())?;
     let _group_file_monitor = start_group_file_monitor(config.group_file.clone(), notifier.clone())?;
     let transport = Transport::bind(TransportConfig {
         local_id: config.replica,
@@ -242,6 +242,7 @@ pub fn run_wrapped_service<P: Protocol>(
         service,
         writer,
         history,
+        inspector,
         api,
         notifications,
         epochs,

@@ -55,8 +55,6 @@ pub enum Input {
     },
     /// While `true`, the replica replies busy. The driver sets it when disk space is low.
     SpaceLow(bool),
-    /// Replaces the list of stored blocks that cannot be read.
-    Damage(Vec<crate::DamagedBlock>),
     /// The epochs of the group file, which has changed. They only supply peers and reject forged branches.
     GroupFile(EpochChain),
     /// While `true`, the replica votes but is not ready, admits nothing and leaves leadership to others.
@@ -100,8 +98,10 @@ pub enum Output {
         request_id: u64,
         request: SyncRequest,
     },
-    /// Replaces a block that [`Input::Damage`] listed.
-    Repair(crate::RepairedBlock),
+    /// Verified items of the history, which the driver merges with the stored ones.
+    StoreItems(Vec<stockade_types::HistoryItem>),
+    /// Once all earlier items are readable, the driver answers with [`crate::StorageInput::Report`].
+    QueryDisk(crate::DiskQuery),
     /// The next final block. It follows the append of its [`LogRecord::Final`].
     Deliver(Arc<DeliveredBlock>),
     /// Admitted messages that this replica will not save. Other members may hold them, and save them later.

@@ -10,9 +10,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use stockade_replica::StoredHistory;
 use stockade_types::{
-    Batch, Checkpoint, Digest, EpochProof, FinalBlock, HistoryReader, LogRecord, MAX_LANES, RecoveredState,
-    SigningState,
+    Batch, Checkpoint, Digest, EpochProof, FinalBlock, HeightRanges, HistoryItem, HistoryReader, LogRecord,
+    MAX_LANES, RecoveredState, SigningState,
 };
 
 use crate::snapshots::SnapshotStore;
@@ -31,14 +32,16 @@ pub struct Disk {
     synced_record_count: usize,
     /// The durable signing state.
     pub signing_state: Option<SigningState>,
-    /// Heights that were reported to the replica as damaged and are not repaired yet. They stay readable.
+    /// Heights that were reported to the replica as damaged and are not repaired yet. Only its inspections fail.
     pub damaged_heights: BTreeSet<u64>,
     pending_sync: Option<PendingSync>,
     /// A process has run on this disk. It is durable at once.
     pub(crate) has_started: bool,
     pub(crate) snapshots: SnapshotStore,
-    /// The blocks up to this height are pruned, or replaced by an installed checkpoint.
-    pruned_height: u64,
+    /// The heights that are pruned, or that an installed checkpoint has skipped.
+    missing_heights: HeightRanges,
+    /// The heights whose stored record is unconfirmed.
+    unconfirmed_heights: BTreeSet<u64>,
     /// The proofs that came with the newest installed checkpoint.
     installed_epoch_proofs: Vec<Arc<EpochProof>>,
     /// By height. Pruned blocks stay here, but are not readable.
@@ -58,12 +61,31 @@ impl Disk {
     }
 
     pub fn get_height(&self) -> u64 {
-        self.final_blocks.keys().next_back().map_or(0, |&height| height).max(self.pruned_height)
+        self.final_blocks.keys().next_back().map_or(0, |&height| height).max(self.get_first_height() - 1)
     }
 
-    /// Returns the lowest height that is not pruned.
+    /// Returns the start of the held range that contains the head.
     pub fn get_first_height(&self) -> u64 {
-        self.pruned_height + 1
+        self.missing_heights.get_last_height().unwrap_or(0) + 1
+    }
+
+    pub fn get_held_ranges(&self) -> HeightRanges {
+        HeightRanges::from(1..=self.get_height()).compute_difference(&self.missing_heights)
+    }
+
+    pub(crate) fn describe_history(&self) -> StoredHistory {
+        let held_ranges = self.get_held_ranges();
+        let select_held =
+            |heights: &BTreeSet<u64>| held_ranges.compute_intersection(&heights.iter().copied().collect());
+        StoredHistory {
+            first_height: self.get_first_height(),
+            final_height: self.get_height(),
+            stored_height: self.get_height(),
+            damaged_ranges: select_held(&self.damaged_heights),
+            unconfirmed_ranges: select_held(&self.unconfirmed_heights),
+            held_ranges,
+            ..StoredHistory::default()
+        }
     }
 
     pub fn get_batch(&self, digest: Digest) -> Option<&Arc<Batch>> {
@@ -99,7 +121,12 @@ impl Disk {
             LogRecord::Batch(batch) => {
                 self.batches.entry(batch.digest).or_insert((self.records.len(), batch.clone()));
             }
-            LogRecord::Final(block) => _ = self.final_blocks.insert(block.header.height, block.clone()),
+            LogRecord::Final(block) => {
+                let height = block.header.height;
+                self.unconfirmed_heights.remove(&height);
+                self.unconfirmed_heights.extend(block.is_unconfirmed().then_some(height));
+                self.final_blocks.insert(height, block.clone());
+            }
             LogRecord::Proposal(_) | LogRecord::Checkpoint(_) => {}
         }
         self.records.push(record);
@@ -117,40 +144,53 @@ impl Disk {
     pub(crate) fn prune_below(&mut self, height: u64) {
         let replay_height = self.find_checkpoint().map_or(1, |checkpoint| checkpoint.replay_from_height);
         let first_height = height.min(self.get_height()).min(replay_height);
-        if first_height > self.get_first_height() {
-            (self.pruned_height, self.synced_record_count) = (first_height - 1, self.records.len());
+        if self.get_held_ranges().get_first_height().is_some_and(|lowest_height| lowest_height < first_height)
+        {
+            self.missing_heights.insert_range(1..=first_height - 1);
+            self.synced_record_count = self.records.len();
         }
     }
 
-    /// Syncs, and continues the log from a snapshot. Stored blocks that do not reach its replay range are lost.
+    /// Syncs, and continues the log from a snapshot. The heights between the stored blocks and its replay range are a gap.
     pub(crate) fn install_checkpoint(
         &mut self,
         checkpoint: Arc<Checkpoint>,
         epoch_proofs: Vec<Arc<EpochProof>>,
     ) {
-        if checkpoint.replay_from_height > self.get_height() + 1 {
-            self.pruned_height = checkpoint.replay_from_height - 1;
-        }
+        self.missing_heights
+            .insert_range(self.get_height() + 1..=checkpoint.replay_from_height.saturating_sub(1));
         self.append_record(LogRecord::Checkpoint(checkpoint));
         (self.installed_epoch_proofs, self.synced_record_count) = (epoch_proofs, self.records.len());
     }
 
     pub fn count_unconfirmed_blocks(&self) -> u64 {
-        let blocks = self.final_blocks.range(self.get_first_height()..);
-        blocks.take_while(|(_, block)| block.is_unconfirmed()).count() as u64
+        self.describe_history().unconfirmed_ranges.count_heights()
     }
 
-    /// Syncs, and stores `retained` if it is the block below the first height, or confirms the newest unconfirmed one.
-    pub(crate) fn prepend_block(&mut self, retained: stockade_replica::RepairedBlock) {
-        let height = retained.block.header.height;
-        let replaceable_count =
-            if retained.block.is_unconfirmed() { 0 } else { self.count_unconfirmed_blocks() };
-        if height == self.pruned_height + replaceable_count {
-            retained.batches.into_iter().for_each(|batch| self.append_record(LogRecord::Batch(batch)));
-            self.append_record(LogRecord::Final(retained.block));
-            (self.pruned_height, self.synced_record_count) =
-                (self.pruned_height.min(height - 1), self.records.len());
+    /// Stores the records and batches, and syncs if there is one. Returns the height of a record that contradicts a stored one.
+    pub(crate) fn store_items(&mut self, items: Vec<HistoryItem>) -> Option<u64> {
+        for item in items {
+            match item {
+                HistoryItem::Batch { batch, .. } => self.append_record(LogRecord::Batch(batch)),
+                HistoryItem::Record(block) => {
+                    let height = block.header.height;
+                    let remove_certificate =
+                        |block: &FinalBlock| FinalBlock { certificate: None, ..block.to_unmarked() };
+                    match self.read_final_block(height).filter(|stored| !stored.is_unconfirmed()) {
+                        Some(stored) if remove_certificate(&stored) != remove_certificate(&block) => {
+                            return Some(height);
+                        }
+                        Some(_) => {}
+                        None => self.append_record(LogRecord::Final(block)),
+                    }
+                    self.missing_heights.remove_range(height..=height);
+                    self.damaged_heights.remove(&height);
+                }
+                HistoryItem::Summary(_) | HistoryItem::Certificate(_) | HistoryItem::Proof(_) => continue,
+            }
+            self.synced_record_count = self.records.len();
         }
+        None
     }
 
     /// Returns `false` if another sync is outstanding.
@@ -223,9 +263,22 @@ impl Disk {
     }
 }
 
+/// What the replica finds when it inspects its own disk.
+pub(crate) struct DamagedDisk<'a>(pub &'a Disk);
+
+impl HistoryReader for DamagedDisk<'_> {
+    fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
+        self.0.read_final_block(height).filter(|_| !self.0.damaged_heights.contains(&height))
+    }
+
+    fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
+        self.0.read_batches(height, batch_indexes)
+    }
+}
+
 impl HistoryReader for Disk {
     fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
-        self.final_blocks.get(&height).filter(|_| height > self.pruned_height).cloned()
+        self.final_blocks.get(&height).filter(|_| !self.missing_heights.contains_height(height)).cloned()
     }
 
     fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {

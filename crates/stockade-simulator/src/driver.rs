@@ -7,17 +7,15 @@ use std::{hash::Hash, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
-    Input, Output, Protocol, RepairedBlock, Replica, ReplicaConfig, build_history_response,
+    Input, Output, Protocol, Replica, ReplicaConfig, StorageInput, build_history_response,
 };
-use stockade_types::{
-    Channel, EpochChain, FinalBlock, HistoryReader, Instant, Member, MemberSet, Now, PublicKey, ReplicaId,
-    SecretKey,
-};
+use stockade_types::{Channel, EpochChain, Instant, Member, MemberSet, Now, PublicKey, ReplicaId, SecretKey};
 
 use crate::{
     Disk, Envelope, HostId, Invariant, Simulation, Violation,
     adversaries::{Adversary, Identity},
     checkers::{check_readiness, require},
+    disk::DamagedDisk,
     draw_duration,
     event::Event,
     network::{CHANNELS, get_frame_limit},
@@ -213,23 +211,17 @@ impl Simulation {
         match output {
             Output::Send { peer, channel, frame } => self.send_frame(host, peer, channel, frame)?,
             Output::Service(output) => self.execute_service_output(host, output)?,
-            Output::Repair(RepairedBlock { block, batches }) => {
-                let stored = self.hosts[host].disk.read_final_block(block.header.height);
-                let is_equal = stored.is_none_or(|stored| {
-                    let stored = if block.is_unconfirmed() { stored.to_unconfirmed().into() } else { stored };
-                    *stored
-                        == FinalBlock { certificate: stored.certificate.clone(), ..FinalBlock::clone(&block) }
-                        && batches.iter().map(|batch| batch.to_tip()).eq(stored.batches.iter().copied())
-                });
-                let height = block.header.height;
+            Output::StoreItems(items) => {
+                let false_height = self.hosts[host].disk.store_items(items);
                 require!(
-                    is_equal || !self.hosts[host].is_honest,
+                    false_height.is_none() || !self.hosts[host].is_honest,
                     Agreement,
-                    "host {host} repaired height {height} with a different block"
+                    "host {host} repaired height {false_height:?} with a different block"
                 );
-                if !block.is_unconfirmed() {
-                    self.hosts[host].disk.damaged_heights.remove(&height);
-                }
+            }
+            Output::QueryDisk(query) => {
+                let report = query.read_report(&DamagedDisk(&self.hosts[host].disk));
+                self.push_storage_input(host, StorageInput::Report(report));
             }
             Output::Append(record) => self.hosts[host].disk.append_record(record),
             Output::Sync { token, signing_state } => {

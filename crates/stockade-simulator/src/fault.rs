@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use stockade_consensus::Phase;
 use stockade_replica::{
-    DamagedBlock, Input,
+    Input,
     wire::{Control, Frame},
 };
-use stockade_types::{HistoryReader, MAX_MEMBERS, MemberSet, ReplicaId};
+use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
 
 use crate::{Disk, HostId, MembershipChange, Simulation, Violation};
 
@@ -176,14 +176,7 @@ impl Simulation {
             Fault::ReportDamage(host) => {
                 let disk = &mut self.hosts[host].disk;
                 disk.damaged_heights = (disk.get_first_height()..=disk.get_height()).rev().take(20).collect();
-                let describe_damage = |&height: &u64| DamagedBlock {
-                    height,
-                    summary_digest: disk.read_final_block(height + 1).map(|child| child.summary.previous),
-                    is_record_readable: false,
-                    is_readable: false,
-                };
-                let blocks = disk.damaged_heights.iter().map(describe_damage).collect();
-                self.push_input(host, Input::Damage(blocks));
+                self.prune_history(host);
             }
             Fault::SetDraining { host, is_draining } => self.push_input(host, Input::Drain(is_draining)),
             Fault::RequestBarrier { host, token } => self.push_input(host, Input::ReadBarrier { token }),

@@ -68,7 +68,7 @@ impl SnapshotStore {
 }
 
 impl Simulation {
-    fn push_storage_input(&mut self, host: HostId, input: StorageInput) {
+    pub(crate) fn push_storage_input(&mut self, host: HostId, input: StorageInput) {
         self.push_input(host, Input::Storage(input));
     }
 
@@ -143,7 +143,6 @@ impl Simulation {
                 self.hosts[host].counters.restored_snapshot_count += 1;
                 self.clients.discard_uncertified_blocks(host);
             }
-            ServiceOutput::PrependBlock(retained) => self.hosts[host].disk.prepend_block(retained),
             _ => {}
         }
         Ok(())
@@ -198,27 +197,23 @@ impl Simulation {
         Ok(())
     }
 
+    /// Also reports the stored blocks to the replica.
     pub(crate) fn prune_history(&mut self, host_id: HostId) {
         let host = &mut self.hosts[host_id];
-        let (Some(retention), Some(process)) = (self.config.retention, &host.process) else { return };
+        let Some(process) = &host.process else { return };
         let read_timestamp =
             |height| host.disk.read_final_block(height).map(|block| block.header.timestamp_ms);
         let newest_ms = read_timestamp(host.disk.get_height()).unwrap_or(0);
-        let oldest_ms = newest_ms.saturating_sub(retention.duration.as_millis() as u64);
+        let oldest_ms = self
+            .config
+            .retention
+            .map_or(0, |retention| newest_ms.saturating_sub(retention.duration.as_millis() as u64));
         // The newest block that is older than the retention stays, as in the server.
         let is_expired = |&height: &u64| read_timestamp(height).is_some_and(|time_ms| time_ms < oldest_ms);
-        let expired_height = (host.disk.get_first_height()..).take_while(is_expired).last().unwrap_or(0);
+        let expired_height =
+            host.disk.get_held_ranges().iter_ranges().flatten().take_while(is_expired).last().unwrap_or(0);
         host.disk.prune_below(expired_height.min(process.prunable_height));
-        let (first_height, final_height) = (host.disk.get_first_height(), host.disk.get_height());
-        let stored = StoredHistory {
-            first_height,
-            unconfirmed_count: host.disk.count_unconfirmed_blocks(),
-            parent_summary: host.disk.read_final_block(first_height).map(|block| block.summary.previous),
-            final_height,
-            stored_height: final_height,
-            expired_height,
-            is_space_low: false,
-        };
+        let stored = StoredHistory { expired_height, ..host.disk.describe_history() };
         self.push_storage_input(host_id, StorageInput::History(stored));
     }
 

@@ -278,6 +278,14 @@ fn list_highest_heights(ranges: &HeightRanges) -> Vec<u64> {
 }
 
 impl HistoryReader for Reader {
+    fn read_unverified_summary(&self, height: u64) -> Option<stockade_types::DeliverySummary> {
+        Reader::read_unverified_summary(self, height)
+    }
+
+    fn read_proof(&self, height: u64) -> Option<stockade_types::BlockProof> {
+        self.read_block_proof(height).ok()
+    }
+
     fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
         self.read_block(height).ok()
     }

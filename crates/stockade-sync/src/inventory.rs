@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
-use crate::{SnapshotId, SpaceReport, history::Availability, service::MAX_OFFERS};
+use crate::{SnapshotId, SpaceReport, service::MAX_OFFERS};
 
 /// A sender with more ranges merges its smallest gaps.
 pub const MAX_STATED_RANGES: usize = 64;
@@ -76,14 +76,6 @@ pub struct Inventory {
     /// Includes every height whose record is unconfirmed at the sender.
     pub unconfirmed_ranges: HeightRanges,
     pub snapshot_use: Option<SnapshotUse>,
-    /// The lowest height that is neither pruned nor unconfirmed.
-    pub first_height: u64,
-    /// The number of blocks below `first_height` that the sender stores with unconfirmed records.
-    pub unconfirmed_count: u64,
-    /// The greatest height at which the sender cannot read the record or a batch, or 0.
-    pub last_damaged_height: u64,
-    /// The greatest height at which the sender cannot read the record, or 0.
-    pub last_damaged_record_height: u64,
     pub snapshot_policy: SnapshotPolicy,
     /// Whether the sender has only its reserve of disk space left.
     pub is_space_low: bool,
@@ -97,10 +89,6 @@ impl Default for Inventory {
             held_ranges: (1..=u64::MAX).into(),
             unconfirmed_ranges: HeightRanges::default(),
             snapshot_use: None,
-            first_height: 1,
-            unconfirmed_count: 0,
-            last_damaged_height: 0,
-            last_damaged_record_height: 0,
             snapshot_policy: SnapshotPolicy::None,
             is_space_low: false,
             space_report: SpaceReport::default(),
@@ -110,10 +98,6 @@ impl Default for Inventory {
 }
 
 impl Inventory {
-    fn has_pruned(&self, height: u64) -> bool {
-        self.first_height.saturating_sub(self.unconfirmed_count) > height
-    }
-
     fn is_within_limits(&self) -> bool {
         self.held_ranges.count_ranges() <= MAX_STATED_RANGES
             && self.unconfirmed_ranges.count_ranges() <= MAX_STATED_RANGES
@@ -248,47 +232,13 @@ impl PeerInventory {
     pub fn get_snapshot_holders(&self, id: SnapshotId) -> MemberSet {
         self.select_peers(|inventory| inventory.offers.iter().any(|offer| offer.id == id))
     }
-
-    /// Divides the peers by whether they claim to have pruned the block at `height`.
-    pub(crate) fn get_availability(&self, height: u64) -> Availability {
-        Availability {
-            holders: self.select_peers(|inventory| inventory.first_height <= height),
-            non_holders: self.select_peers(|inventory| inventory.first_height > height),
-            pruners: self.select_peers(|inventory| inventory.has_pruned(height)),
-        }
-    }
-
-    /// Like [`Self::get_availability`], but a peer whose record at `height` is damaged counts as having pruned it.
-    pub(crate) fn get_record_availability(&self, height: u64) -> Availability {
-        let Availability { holders, non_holders, pruners } = self.get_availability(height);
-        let damaged =
-            self.select_peers(|inventory| height > 0 && inventory.last_damaged_record_height == height);
-        Availability {
-            holders: holders - damaged,
-            non_holders: non_holders | damaged,
-            pruners: pruners | damaged,
-        }
-    }
-
-    /// Returns the peers that state a damaged record or batch at `height` or above.
-    pub fn get_damaged_peers(&self, height: u64) -> MemberSet {
-        self.select_peers(|inventory| inventory.last_damaged_height >= height.max(1))
-    }
-
-    /// Returns whether `peer` claims the block at `height`, and has not stated that it is damaged. An inventory names only the
-    /// greatest damaged heights. Below them, `has_damage_response` is that statement.
-    pub fn may_have_intact_block(&self, peer: ReplicaId, height: u64, has_damage_response: bool) -> bool {
-        self.inventories.get(&peer).is_some_and(|inventory| {
-            let is_damaged = [inventory.last_damaged_height, inventory.last_damaged_record_height]
-                .contains(&height)
-                || (has_damage_response && height < inventory.last_damaged_height);
-            !is_damaged && !inventory.has_pruned(height)
-        })
-    }
 }
 
 /// Returns the heights that are in at least `min_count` of `ranges`.
-fn find_common_heights(ranges: impl Iterator<Item = RangeInclusive<u64>>, min_count: usize) -> HeightRanges {
+pub(crate) fn find_common_heights(
+    ranges: impl Iterator<Item = RangeInclusive<u64>>,
+    min_count: usize,
+) -> HeightRanges {
     // At equal heights, starts sort before ends, since both are inclusive.
     let mut bounds: Vec<_> =
         ranges.flat_map(|range| [(*range.start(), false), (*range.end(), true)]).collect();

@@ -27,9 +27,14 @@ impl Promotion {
         let scrub = self.is_scrub_pending.then_some(SyncBlocker::Scrub);
         let Some(missing_height) = reconciler.get_missing_ranges().get_first_height() else { return scrub };
         let unlinked_member = (awaited_members - peers.get_stating_peers()).iter().next();
-        let may_supply = awaited_members.iter().any(|member| !reconciler.has_exhausted(peers, member));
+        let may_supply = awaited_members.iter().any(|member| !reconciler.has_exhausted(member));
+        let find_unverifiable_block = |member| {
+            let height = reconciler.get_unverifiable_ranges(member).get_last_height()?;
+            Some(SyncBlocker::Unverifiable { member, height })
+        };
         (unlinked_member.map(SyncBlocker::UnlinkedDepartingMember))
             .or(scrub)
+            .or_else(|| awaited_members.iter().find_map(find_unverifiable_block))
             .or(may_supply.then_some(SyncBlocker::Repair(missing_height)))
     }
 }

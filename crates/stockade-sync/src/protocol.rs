@@ -5,11 +5,13 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
-    Channel, Checkpoint, Digest, EpochChain, EpochProof, HistoryRequest, Instant, MemberSet, ReplicaId,
+    Channel, Checkpoint, Digest, EpochChain, EpochProof, HistoryItem, HistoryRequest, Instant, MemberSet,
     SecretKey,
 };
 
-use crate::{ArtifactContent, HistoryPosition, Inventory, RepairedBlock, ServiceOutput, SlotId, StateSample};
+use crate::{
+    ArtifactContent, BlockRequest, DiskQuery, HistoryPosition, Inventory, ServiceOutput, SlotId, StateSample,
+};
 
 /// The replica's state, which may advance between any two calls.
 #[derive(Clone, Copy, Debug)]
@@ -56,34 +58,14 @@ pub enum SyncRequest {
         slot: SlotId,
         digest: Digest,
     },
-    /// The digests of the stored blocks' records from `last_height` down, and some certificates. `holder` only makes
-    /// the requests to different members different needs.
-    RecordDigests {
-        last_height: u64,
-        holder: ReplicaId,
-        allows_unconfirmed: bool,
-    },
-    /// Records and batches from `height` down, without the first `first_item` of them.
-    RetainedBlocks {
-        height: u64,
-        first_item: u32,
-        allows_unconfirmed: bool,
-    },
+    /// Stored blocks below the requester's head.
+    Blocks(BlockRequest),
 }
 
 impl SyncRequest {
     /// Returns whether the holder answers from its disk, at a rate that its own configuration limits.
     pub fn is_paced(self) -> bool {
-        matches!(self, Self::History(_) | Self::RecordDigests { .. } | Self::RetainedBlocks { .. })
-    }
-
-    /// Returns whether the response may use a record that [`stockade_types::FinalBlock::is_unconfirmed`].
-    pub(crate) fn allows_unconfirmed(self) -> bool {
-        matches!(
-            self,
-            Self::RecordDigests { allows_unconfirmed: true, .. }
-                | Self::RetainedBlocks { allows_unconfirmed: true, .. }
-        )
+        matches!(self, Self::History(_) | Self::Blocks(_))
     }
 }
 
@@ -106,8 +88,10 @@ pub enum SyncResponse {
 pub enum SyncEvent {
     /// For the driver.
     Service(ServiceOutput),
+    /// For the driver. The items are verified.
+    StoreItems(Vec<HistoryItem>),
     /// For the driver.
-    Repaired(RepairedBlock),
+    QueryDisk(DiskQuery),
     /// A verified proof of the epoch after the newest known one. The replica appends it to its known chain, and
     /// links to that epoch's members.
     EpochProof(Arc<EpochProof>),

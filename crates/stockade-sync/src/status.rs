@@ -35,6 +35,13 @@ pub enum SyncBlocker {
          snapshots.lost_members"
     )]
     Repair(u64),
+    #[error(
+        "replica {member}, which the learner's promotion removes, offers the block at height {height}, but the learner \
+         cannot verify it; its certificate may rest on retired keys. Stop the learner and run `stockade backup restore` \
+         with a backup of replica {member}, or keep that member's disk, and restart the learner with \
+         snapshots.lost_members = [{member}]"
+    )]
+    Unverifiable { member: ReplicaId, height: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

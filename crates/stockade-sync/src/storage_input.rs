@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use stockade_types::{Digest, MemberSet};
 
-use crate::{SnapshotId, SnapshotPolicy, SnapshotStanding, StoredHistory};
+use crate::{DiskReport, SnapshotId, SnapshotPolicy, SnapshotStanding, StoredHistory};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SnapshotSettings {
@@ -21,7 +21,9 @@ pub enum StorageInput {
     /// Sent at start, after the stored snapshots, and soon after each change other than a new block.
     History(StoredHistory),
     /// Sent at start and periodically. `is_pending` until the driver has read every block that it stored at the start.
-    Scrub { is_pending: bool, damaged_heights: Vec<u64> },
+    Scrub { is_pending: bool },
+    /// Answers every [`crate::SyncEvent::QueryDisk`].
+    Report(DiskReport),
     /// Whether at least twice the reserve is free, as is assumed at a start. Otherwise no snapshot is kept for a peer.
     SpareSpace(bool),
     /// The height of the snapshot that the driver has begun to write, or `None` once it has stored or abandoned it.

@@ -91,35 +91,49 @@ pub mod chunks {
     const _: () = assert!(MAX_CHUNK_BYTES / BATCH_CHARGE_BYTES <= u16::MAX as u64);
 }
 
-pub mod repair {
-    use std::time::Duration;
-
-    pub const MAX_JOBS: usize = 16;
-    pub const MAX_FETCHED_BYTES: u64 = 8 << 20;
-    /// A job without progress for this long gives way to other heights, and is retried after them.
-    pub const JOB_TIMEOUT: Duration = Duration::from_secs(5);
+pub mod record_job {
     pub const EXPECTED_RECORD_BYTES: u64 = 16 << 10;
 }
 
-pub mod backfill {
+pub mod reconciler {
     use std::time::Duration;
 
+    /// Timeouts and claims are examined this often, and after each response.
+    pub const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
+    /// No further window starts beyond these counts.
+    pub const MAX_WINDOWS: usize = 16;
+    pub const MAX_JOBS: usize = 384;
+    /// Bounds the outstanding requests for items, per task.
     pub const MAX_CHUNKS: usize = 16;
-    /// Beyond it only the newest missing chunk is requested.
+    /// Beyond it, a task requests only its highest block.
     pub const MAX_BUFFERED_BYTES: u64 = 8 << 20;
-    /// Bounds the blocks that were passed to the driver and are not stored yet.
+    /// A window ends with the stored block that reaches this size.
+    pub const MAX_INSPECTED_BYTES: u64 = 4 << 20;
+    /// Bounds the items that were passed to the driver and are not readable yet.
     pub const MAX_UNSTORED_BYTES: u64 = 8 << 20;
-    /// After this time, a shorter agreed prefix of the digests is accepted, so that a short response delays nobody.
-    pub const DIGEST_TIMEOUT: Duration = Duration::from_secs(1);
-    /// Without a stored block for this long, fetching starts again, and `f + 1` claims to lack the block end it.
-    pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
-    pub const EXPECTED_DIGEST_BYTES: u64 = 24 << 10;
-    /// Bounds the blocks that a replica stores without a batch on the claim of a single holder, per start. Each false claim
-    /// costs a repair once a correct holder is linked.
-    pub const MAX_INCOMPLETE_BLOCKS: u32 = 64;
-    /// Bounds the number of unstored blocks.
+    /// Bounds the number of unstored blocks, and makes a transfer of empty blocks count as progress.
     pub const MIN_BLOCK_CHARGE_BYTES: u64 = 4 << 10;
-    const _: () = assert!(DIGEST_TIMEOUT.as_millis() < PROGRESS_TIMEOUT.as_millis());
+    pub const EXPECTED_LISTING_BYTES_PER_BLOCK: u64 = 256;
+    /// A pass that skips to a claimed height starts this far above it, since the claim omits damaged blocks.
+    pub const UNCLAIMED_MARGIN_BLOCKS: u64 = 64;
+    /// After this time without `f + 1` equal digests, a record is taken from one holder, as unconfirmed.
+    pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+    /// A holder that delivers at this rate never times out.
+    pub const MIN_BYTES_PER_S: u64 = 100_000;
+    /// A listing is worth one second.
+    pub const LISTING_CREDIT_BYTES: u64 = MIN_BYTES_PER_S;
+    pub const INITIAL_TIMEOUT: Duration = Duration::from_secs(5);
+    pub const MAX_TIMEOUT: Duration = Duration::from_secs(80);
+    /// After a timeout, the pass continues without the holder for this many times as long.
+    pub const SUSPENSION_FACTOR: u32 = 4;
+    /// The time between two passes doubles within these limits while nothing changes.
+    pub const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+    pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+    /// Per holder: the unconfirmed records that are accepted although the starts of their lanes cannot be proven, and the
+    /// time after which one more is. A correct holder needs one per gap in its log, and one per forked lane.
+    pub const UNPROVEN_BLOCK_BURST: u64 = 64;
+    pub const UNPROVEN_BLOCK_INTERVAL_S: u64 = 60;
+    const _: () = assert!(CONFIRMATION_TIMEOUT.as_millis() < INITIAL_TIMEOUT.as_millis());
 }
 
 pub mod download {

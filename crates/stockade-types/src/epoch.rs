@@ -77,6 +77,11 @@ impl Parameters {
         if lane.is_bulk() { BULK_WINDOW_BYTES } else { self.lane_window_bytes }
     }
 
+    /// Returns what remains of `backlog_bytes` after `elapsed_ms` at the group's capacity.
+    pub fn drain_backlog(&self, backlog_bytes: u64, elapsed_ms: u64) -> u64 {
+        backlog_bytes.saturating_sub(self.capacity_bytes_per_s.saturating_mul(elapsed_ms) / 1_000)
+    }
+
     /// Returns the size of the largest frame that a correct member sends: a window of batches and its framing.
     pub fn get_max_frame_bytes(&self) -> usize {
         self.lane_window_bytes.max(BULK_WINDOW_BYTES) as usize + (768 << 10)

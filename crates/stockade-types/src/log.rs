@@ -75,6 +75,11 @@ impl FinalBlock {
         Self { records: [self.get_ordered_records(), &[mark]].concat(), ..self.clone() }
     }
 
+    /// Returns the record without the mark of [`Self::to_unconfirmed`].
+    pub fn to_unmarked(&self) -> Self {
+        Self { records: self.get_ordered_records().to_vec(), ..self.clone() }
+    }
+
     fn get_ordered_records(&self) -> &[(ReplicaId, Bytes)] {
         &self.records[..self.records.len() - usize::from(self.is_unconfirmed())]
     }
@@ -207,12 +212,12 @@ pub struct RecoveredState {
 /// A request for stored history. Storage answers it; the requester verifies the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum HistoryRequest {
-    /// Consecutive headers from `first_height` up to a block that has a certificate, with that certificate.
+    /// Consecutive headers from `first_height` up to a block that has a certificate, with their proof.
     Headers { first_height: u64 },
     /// The batches of `entry_count` consecutive cut entries, starting at entry `first_entry` of the block at
     /// `height` and continuing into later blocks.
     Batches { height: u64, first_entry: u16, entry_count: u16 },
-    /// The stored [`FinalBlock`] at `height`, to repair a damaged record.
+    /// The stored [`FinalBlock`] at `height`, for a replay that lacks one of its entries.
     FinalBlock { height: u64 },
     /// A chunk of the snapshot with this manifest digest; without `chunk_index`, the manifest.
     SnapshotPart { digest: Digest, chunk_index: Option<u32> },
@@ -226,6 +231,16 @@ pub trait HistoryReader {
 
     /// Returns the encodings of the batches at `batch_indexes` in [`FinalBlock::batches`] of the block at `height`.
     fn read_batches(&self, height: u64, batch_indexes: std::ops::Range<usize>) -> Option<Vec<Bytes>>;
+
+    /// Returns the summary at `height`, of which a copy can outlast the record. The copy may be damaged.
+    fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
+        self.read_final_block(height).map(|block| block.summary)
+    }
+
+    /// Returns a proof of the block at `height`, if the reader keeps proofs beside its records' certificates.
+    fn read_proof(&self, _height: u64) -> Option<BlockProof> {
+        None
+    }
 
     /// Answers [`HistoryRequest::SnapshotPart`] with verified data.
     fn read_snapshot_part(&self, _digest: Digest, _chunk_index: Option<u32>) -> Option<Vec<u8>> {

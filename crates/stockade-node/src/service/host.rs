@@ -7,7 +7,7 @@ use stockade_replica::{
     Input, Protocol, ServiceInput, ServiceOutput, StorageInput, StoredHistory, SyncBlocker, SyncStatus,
 };
 use stockade_storage::{Reader, Writer};
-use stockade_types::{Digest, EpochChain, FinalBlock, HistoryReader, Now};
+use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now};
 
 use super::{
     Application, ArtifactEvent, Message, ServiceHandle, ServiceSetupError, ServiceStatus,
@@ -34,7 +34,7 @@ pub(crate) enum ServiceNotification {
 }
 
 impl Notifier {
-    pub(super) fn send_storage_input(&self, input: StorageInput) {
+    pub(crate) fn send_storage_input(&self, input: StorageInput) {
         self.send_notification(Notification::Service(ServiceNotification::Storage(input)));
     }
 
@@ -53,6 +53,14 @@ impl HistoryReader for ServedHistory {
 
     fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
         self.0.read_batches(height, batch_indexes)
+    }
+
+    fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
+        self.0.read_unverified_summary(height)
+    }
+
+    fn read_proof(&self, height: u64) -> Option<BlockProof> {
+        self.0.read_proof(height)
     }
 
     fn read_snapshot_part(&self, digest: Digest, chunk_index: Option<u32>) -> Option<Vec<u8>> {
@@ -108,31 +116,34 @@ impl ServiceHost {
     fn describe_history(&self) -> StoredHistory {
         // In this order, a first height from before a snapshot was installed has a final height from before it too.
         let final_height = self.reader.get_final_height();
-        let (first_height, unconfirmed_count, parent_summary) = self.reader.get_log_start();
         StoredHistory {
-            first_height,
-            unconfirmed_count,
-            parent_summary,
+            first_height: self.reader.get_first_height(),
             final_height,
             stored_height: self.reader.get_stored_height(),
+            // In this order, the findings include those of every block that is reported as held.
+            held_ranges: self.reader.get_held_ranges(),
+            damaged_ranges: self.reader.get_damaged_ranges(),
+            unconfirmed_ranges: self.reader.get_unconfirmed_ranges(),
             expired_height: self.retention.as_ref().map_or(0, Retention::get_expired_height),
             is_space_low: self.reader.get_disk_usage().is_space_low,
         }
     }
 
     fn describe_scrub(&self) -> StorageInput {
-        // In this order, the heights include all damage that a finished scrub has found.
-        let is_pending = !self.reader.has_finished_first_scrub();
-        StorageInput::Scrub { is_pending, damaged_heights: self.reader.get_damaged_heights() }
+        StorageInput::Scrub { is_pending: !self.reader.has_finished_first_scrub() }
+    }
+
+    pub fn count_damaged_blocks(&self) -> usize {
+        self.reader.get_damaged_ranges().count_heights() as usize
     }
 
     /// Also tells the replica which blocks are stored, and which members the service has reported.
     pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
         self.reader.set_scrub_awaited(self.sync.blocker == Some(SyncBlocker::Scrub));
-        // In this order, the damage includes the omitted batches of the blocks in `history`.
-        let history = self.describe_history();
-        protocol.handle_input(now, Input::Storage(self.describe_scrub()));
-        protocol.handle_input(now, Input::Storage(StorageInput::History(history)));
+        // In this order, `history` has all damage that a finished scrub has found, before the replica learns of its end.
+        let (scrub, history) = (self.describe_scrub(), self.describe_history());
+        protocol.handle_input(now, Input::Storage(StorageInput::History(history.clone())));
+        protocol.handle_input(now, Input::Storage(scrub));
         let has_spare_space = self.reader.get_disk_usage().has_spare_space;
         protocol.handle_input(now, Input::Storage(StorageInput::SpareSpace(has_spare_space)));
         let status = ServiceStatus {
@@ -232,9 +243,6 @@ impl ServiceHost {
             }
             (ServiceOutput::ArtifactChanged { slot, body }, Some(attachment)) => {
                 attachment.handle.record_change(ArtifactEvent { slot, body });
-            }
-            (ServiceOutput::PrependBlock(retained), _) => {
-                writer.prepend_block(retained.block, retained.batches)
             }
             (ServiceOutput::AllowPruning { height }, _) => {
                 self.retention.iter().for_each(|retention| retention.allow_pruning(height))

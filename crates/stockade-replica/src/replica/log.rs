@@ -6,8 +6,8 @@ use stockade_accountability::Governance;
 use stockade_consensus::{GroupClock, LeaderMonitor, Orderer, Peer};
 use stockade_sync::{CatchUp, ServiceOutput, SyncEvent, SyncRequest, SyncedBlock};
 use stockade_types::{
-    Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryRequest, LogRecord, MAX_MEMBERS, Member,
-    MemberSet, Now, RecoveredState, ReplicaId,
+    Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LogRecord, MAX_MEMBERS,
+    Member, MemberSet, Now, RecoveredState, ReplicaId,
 };
 
 use super::Replica;
@@ -180,8 +180,10 @@ impl Replica {
             let Some(block) = self.catch_up.poll_block(&self.group.to_sync_context(&self.orderer)) else {
                 return;
             };
-            let (SyncedBlock { header, certificate, batches, record }, parent) =
+            let (SyncedBlock { header, certificate, proof, batches, record }, parent) =
                 (block, self.orderer.get_ledger().get_head());
+            self.outputs
+                .extend(proof.map(|proof| Output::StoreItems(vec![HistoryItem::Proof(Arc::new(proof))])));
             let is_epoch_closed = header.epoch < self.group.known_epochs.get_newest().epoch.number;
             let delivered = self.orderer.finalize_synced_block(
                 &self.group.to_context(),
@@ -290,7 +292,8 @@ impl Replica {
         while let Some(event) = self.catch_up.poll_event() {
             match event {
                 SyncEvent::Service(output) => self.outputs.push_back(Output::Service(output)),
-                SyncEvent::Repaired(block) => self.outputs.push_back(Output::Repair(block)),
+                SyncEvent::StoreItems(items) => self.outputs.push_back(Output::StoreItems(items)),
+                SyncEvent::QueryDisk(query) => self.outputs.push_back(Output::QueryDisk(query)),
                 SyncEvent::EpochProof(proof) => {
                     self.group.known_epochs.append_proof(proof).expect("the proof extends the known chain");
                     self.update_linked_members();

@@ -650,7 +650,6 @@ impl Protocol for Replica {
                 self.group.timing.record_delay(now.instant, now.instant - requested_at);
                 effects.into_iter().for_each(|effect| self.publish_effect(effect));
             }
-            Input::Damage(blocks) => self.catch_up.set_damaged_blocks(&blocks),
             Input::GroupFile(epochs) => {
                 self.catch_up.extend_epochs(&self.group.to_sync_context(&self.orderer), &epochs);
                 self.handle_sync_events();

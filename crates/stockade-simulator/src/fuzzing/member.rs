@@ -11,7 +11,7 @@ use bytes::Bytes;
 use stockade_consensus::{NewView, Phase, Report, ReportStatement};
 use stockade_gossip::CodedBody;
 use stockade_replica::{
-    SyncRequest, build_history_response,
+    BlockContent, BlockRequest, Purpose, SyncRequest, build_history_response,
     wire::{Artifact, BatchRange, BlockArtifact, BlockBody, Control, Frame, Position, Status},
 };
 use stockade_types::{
@@ -339,10 +339,16 @@ impl HostileMember {
     fn draw_artifact(&self, input: &mut Unstructured) -> Result<Artifact> {
         let header = choose_recent(input, &self.observed.borrow().headers)?.clone();
         let (height, digest) = (draw_near(input, header.height)?, header.compute_digest());
-        let (previous_sequence, (first_entry, entry_count)) = (draw_near(input, 0)?, input.arbitrary()?);
+        let (previous_sequence, (first_entry, entry_count)) =
+            (draw_near(input, 0)?, input.arbitrary::<(u16, u16)>()?);
         let ranges =
             header.cut.iter().map(|&tip| BatchRange { tip, previous_sequence, stated_bytes: 0 }).collect();
-        let allows_unconfirmed = entry_count % 2 == 1;
+        let create_block_request = |content| {
+            let first_height = height.saturating_sub(u64::from(entry_count));
+            let request =
+                BlockRequest { purpose: Purpose::Repair, first_height, last_height: height, content };
+            Artifact::Sync(SyncRequest::Blocks(request))
+        };
         let artifacts = [
             Artifact::Block(BlockArtifact::Proposals { height, digest, count: input.arbitrary()? }),
             Artifact::Block(BlockArtifact::Batches { height, digest, ranges }),
@@ -350,16 +356,8 @@ impl HostileMember {
             Artifact::Sync(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
             Artifact::Sync(HistoryRequest::FinalBlock { height }.into()),
             Artifact::Sync(SyncRequest::EpochProof { epoch: draw_near(input, 1)? }),
-            Artifact::Sync(SyncRequest::RecordDigests {
-                last_height: height,
-                holder: self.get_identity().0,
-                allows_unconfirmed,
-            }),
-            Artifact::Sync(SyncRequest::RetainedBlocks {
-                height,
-                first_item: draw_near(input, 0)? as u32,
-                allows_unconfirmed,
-            }),
+            create_block_request(BlockContent::Listing { holder: self.get_identity().0 }),
+            create_block_request(BlockContent::Items { first_item: draw_near(input, 0)? as u32 }),
         ];
         input.choose(&artifacts).cloned()
     }

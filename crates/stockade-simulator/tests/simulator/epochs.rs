@@ -9,7 +9,7 @@ use stockade_replica::{
 };
 use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::LeaderBlock};
 use stockade_types::{
-    BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochChainError, EpochProof, FORMAT_VERSION,
+    BlockHeader, BlockProof, BlockRef, Digest, Epoch, EpochChainError, EpochProof, FORMAT_VERSION,
     HistoryRequest, Parameters, encode, testing::TestGroup,
 };
 
@@ -288,11 +288,14 @@ fn closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary() -> T
     let has_forged = is_forged.clone();
     FrameLog::install(&mut simulation, move |_, _, frame| {
         if let Frame::Response { body: Some(body), .. } = frame
-            && let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body)
-            && certificate.block.epoch == 0
+            && let Ok((headers, mut proof)) = borsh::from_slice::<(Vec<BlockHeader>, BlockProof)>(body)
+            && proof.certificate.block.epoch == 0
         {
-            let block = BlockRef { view: u64::MAX, ..certificate.block };
-            *body = encode(&(headers, retired.create_certificate(block, Digest::ZERO))).into();
+            let block = BlockRef { view: u64::MAX, ..proof.certificate.block };
+            let summary = proof.summaries.last_mut().unwrap();
+            summary.root = Digest([1; 32]);
+            proof.certificate = retired.create_certificate(block, summary.compute_digest());
+            *body = encode(&(headers, proof)).into();
             is_forged.replace(true);
         }
         true

@@ -2,7 +2,7 @@
 
 use stockade_replica::wire::Frame;
 use stockade_simulator::{Config, Fault, MembershipChange};
-use stockade_types::{BlockHeader, BlockRef, Certificate, Digest, HistoryReader, encode, testing::TestGroup};
+use stockade_types::{BlockHeader, BlockProof, BlockRef, Digest, HistoryReader, encode, testing::TestGroup};
 
 use crate::script::*;
 
@@ -17,13 +17,16 @@ fn syncing_replica_gets_the_certificates_that_one_holder_has_replaced() {
     let mut forger = None;
     FrameLog::install(&mut simulation, move |sender, _, frame| {
         if let Frame::Response { body: Some(body), .. } = frame
-            && let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body)
-            && certificate.block.epoch == 0
+            && let Ok((headers, mut proof)) = borsh::from_slice::<(Vec<BlockHeader>, BlockProof)>(body)
+            && proof.certificate.block.epoch == 0
             && headers[0].height == 1
             && *forger.get_or_insert(sender) == sender
         {
-            let block = BlockRef { view: u64::MAX, ..certificate.block };
-            *body = encode(&(headers, retired.create_certificate(block, Digest::ZERO))).into();
+            let block = BlockRef { view: u64::MAX, ..proof.certificate.block };
+            let summary = proof.summaries.last_mut().unwrap();
+            summary.root = Digest([1; 32]);
+            proof.certificate = retired.create_certificate(block, summary.compute_digest());
+            *body = encode(&(headers, proof)).into();
         }
         true
     });

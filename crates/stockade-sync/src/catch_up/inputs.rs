@@ -5,8 +5,7 @@ use stockade_types::{Checkpoint, Digest, EpochChain, Instant, RecoveryId, Replic
 
 use super::CatchUp;
 use crate::{
-    DamagedBlock, HistorySync, Inventory, ServiceInput, SnapshotPolicy, StorageInput, SyncContext, SyncEvent,
-    SyncFrame,
+    HistorySync, Inventory, ServiceInput, SnapshotPolicy, StorageInput, SyncContext, SyncEvent, SyncFrame,
     gap_wait::GapWait,
     inventory::PeerHead,
     plan::{BlockedReason, Mode},
@@ -65,11 +64,6 @@ impl CatchUp {
         self.driver.is_space_low = is_space_low;
     }
 
-    /// Replaces the list of stored blocks that cannot be read.
-    pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
-        self.reconciler.set_damaged_blocks(blocks);
-    }
-
     /// No frame is blamable. The inventory of a learner goes to [`Self::handle_learner_inventory`] instead.
     pub fn handle_frame(&mut self, now: Instant, peer: ReplicaId, frame: SyncFrame) {
         match frame {
@@ -103,10 +97,8 @@ impl CatchUp {
                 // At a start, this input follows the stored snapshots and precedes the service's first block.
                 self.create_recovery_snapshots(context);
             }
-            StorageInput::Scrub { is_pending, damaged_heights } => {
-                self.reconciler.set_damaged_heights(damaged_heights);
-                self.promotion.is_scrub_pending = is_pending;
-            }
+            StorageInput::Scrub { is_pending } => self.promotion.is_scrub_pending = is_pending,
+            StorageInput::Report(report) => self.reconciler.handle_report(context, report),
             StorageInput::SpareSpace(has_spare_space) => self.driver.has_spare_space = has_spare_space,
             StorageInput::SnapshotInProgress(height) => self.driver.written_snapshot_height = height,
             StorageInput::SnapshotStored { id, size_bytes, standing } => {
@@ -155,7 +147,10 @@ impl CatchUp {
 
     pub fn handle_input(&mut self, context: &SyncContext, input: ServiceInput) {
         match input {
-            ServiceInput::FirstNeededHeight(height) => self.driver.first_service_height = Some(height),
+            ServiceInput::FirstNeededHeight(height) => {
+                self.driver.first_service_height = Some(height);
+                self.reconciler.set_service_height(height);
+            }
             ServiceInput::NeedSnapshot(height) => self.downloader.service_height = height,
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(),

@@ -286,8 +286,7 @@ impl CatchUp {
 
     fn update_gap_wait(&mut self, context: &SyncContext) {
         let (gaps, stating_peers) = (self.list_gaps(), self.peers.get_stating_peers());
-        let is_exhausted =
-            |&peer: &ReplicaId| !gaps.is_empty() && self.reconciler.has_exhausted(&self.peers, peer);
+        let is_exhausted = |&peer: &ReplicaId| !gaps.is_empty() && self.reconciler.has_exhausted(peer);
         let progress = GapProgress {
             gaps: &gaps,
             linked: self.peers.get_linked_peers() & context.peers,

@@ -55,7 +55,6 @@ impl CatchUp {
             is_space_low,
             space_report,
             offers: self.certifier.get_own_offers().to_vec(),
-            ..self.reconciler.describe_log()
         };
         self.inventory_sender.set_inventory(inventory, newest.epoch.number);
     }

@@ -19,12 +19,7 @@ impl CatchUp {
         let mut needs: Vec<_> =
             history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
         needs.extend(self.epochs.collect_need(context, &self.peers, self.replay.get_behind_since()));
-        needs.extend(self.reconciler.collect_needs(
-            context,
-            &self.peers,
-            linked,
-            self.mode.is_transferring(),
-        ));
+        needs.extend_from_slice(self.reconciler.collect_needs(context, &self.peers, !is_live));
         if !self.artifacts.is_unused() {
             self.artifacts
                 .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);
@@ -49,13 +44,13 @@ impl CatchUp {
                 self.push_outputs(output);
                 outcome
             }
-            SyncRequest::History(history_request) => (self.replay.history.as_mut())
-                .and_then(|history| history.handle_loss_response(position, peer, history_request, &body))
-                .or_else(|| self.reconciler.handle_response(context, peer, request, &body))
-                .or_else(|| {
-                    Some(self.replay.history.as_mut()?.handle_response(position, peer, history_request, body))
+            SyncRequest::History(request) => {
+                self.replay.history.as_mut().map_or(Outcome::Missing, |history| {
+                    (history.handle_loss_response(position, peer, request, &body))
+                        .unwrap_or_else(|| history.handle_response(position, peer, request, body))
                 })
-                .unwrap_or(Outcome::Missing),
+            }
+            SyncRequest::Blocks(request) => self.reconciler.handle_response(context, peer, request, &body),
             SyncRequest::EpochProof { epoch } => {
                 let (outcome, proof) = self.epochs.handle_response(context, peer, epoch, &body);
                 self.events.extend(proof.map(SyncEvent::EpochProof));
@@ -64,7 +59,6 @@ impl CatchUp {
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.handle_response(now, peer, slot, digest, body)
             }
-            _ => self.reconciler.handle_response(context, peer, request, &body).unwrap_or(Outcome::Missing),
         }
     }
 
@@ -82,7 +76,7 @@ impl CatchUp {
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.serve_artifact(context.now, peer, slot, digest)
             }
-            _ => return SyncResponse::Stored,
+            SyncRequest::History(_) | SyncRequest::Blocks(_) => return SyncResponse::Stored,
         };
         let (channel, body) = response.unzip();
         SyncResponse::Ready { channel: channel.unwrap_or(Channel::Control), body }

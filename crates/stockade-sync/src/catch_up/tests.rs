@@ -36,12 +36,12 @@ fn create_ranges(first_height: u64, damaged_heights: &[u64]) -> HeightRanges {
 fn create_history(final_height: u64, expired_height: u64, is_space_low: bool) -> StorageInput {
     StorageInput::History(StoredHistory {
         first_height: 1,
-        unconfirmed_count: 0,
-        parent_summary: None,
+        held_ranges: (1..=final_height).into(),
         final_height,
         stored_height: final_height,
         expired_height,
         is_space_low,
+        ..StoredHistory::default()
     })
 }
 

@@ -2,20 +2,15 @@
 //!
 //! | Request | Body |
 //! |---|---|
-//! | `Headers` | Borsh `(Vec<BlockHeader>, Certificate)`; the certificate is of the last header |
+//! | `Headers` | Borsh `(Vec<BlockHeader>, BlockProof)`, with one summary per header |
 //! | `Batches` | for each entry: Borsh `(height: u64, entry_index: u16, batches: Vec<Vec<u8>>)`; or [`DAMAGED_ENTRY_BODY`] |
 //! | `FinalBlock` | Borsh `FinalBlock`; for a record of several parts, one with empty lists and then the record's digest |
 //! | `RecordPart` | One part; see [`super::record_parts`] |
-//! | `RecordDigests` | Borsh [`RecordDigests`] |
-//! | `RetainedBlocks` | Borsh `Vec<RetainedItem>`, or [`DAMAGED_ENTRY_BODY`] |
+//! | `Blocks` | See [`super::reconciler::wire`] |
 //!
 //! Entries are split without copying, and without allocating for a count that the sender chose.
 
-use std::{ops::RangeInclusive, sync::Arc};
-
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
-use stockade_types::{Certificate, Digest, MAX_MEMBERS};
 
 /// A `Headers` response normally ends at the first certified block that makes it this long.
 pub(crate) const HEADERS_PER_RANGE: u64 = 32;
@@ -25,15 +20,8 @@ pub const MAX_HEADERS_PER_RESPONSE: u64 = 1024;
 pub(super) const MAX_BLOCKS_PER_CHUNK: u64 = 128;
 /// A `Batches` response ends with the entry that reaches this size.
 pub(crate) const MAX_CHUNK_BYTES: u64 = 512 << 10;
-/// Bound on the blocks of a `RecordDigests` response.
-pub(super) const MAX_RECORD_DIGESTS: u64 = 256;
-/// A `RecordDigests` response has at most one certificate for each aligned run of this many heights.
-pub(super) const BLOCKS_PER_CERTIFICATE: u64 = 16;
-/// A `RetainedBlocks` response ends with the lowest block of an aligned run of this many heights.
-pub(super) const RETAINED_BLOCKS_PER_CHUNK: u64 = 16;
 
-/// The body of a `Batches` or `RetainedBlocks` response whose sender has the block's record, but cannot read the first
-/// requested entry or batch.
+/// The body of a `Batches` response whose sender has the block's record, but cannot read the first requested entry.
 pub(crate) const DAMAGED_ENTRY_BODY: &[u8] = &[0xff];
 
 /// A block's height and an index into its cut.
@@ -57,35 +45,4 @@ pub(super) fn split_entry_prefix(body: &mut Bytes) -> Option<(EntryId, u32)> {
 pub(super) fn split_batch(body: &mut Bytes) -> Option<Bytes> {
     let length = body.try_get_u32_le().ok()? as usize;
     (length <= body.len()).then(|| body.split_to(length))
-}
-
-/// Returns the heights that a `RetainedBlocks` request for `height` covers.
-pub(super) fn get_chunk_heights(height: u64) -> RangeInclusive<u64> {
-    height - height % RETAINED_BLOCKS_PER_CHUNK..=height
-}
-
-/// Describes consecutive stored blocks, in descending order.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct RecordDigests {
-    pub digests: Vec<Digest>,
-    pub certificates: Vec<Arc<Certificate>>,
-}
-
-impl RecordDigests {
-    /// Returns `None` for a body that is malformed or beyond the limits.
-    pub fn decode(body: &[u8]) -> Option<Self> {
-        borsh::from_slice(body).ok().filter(|response: &Self| {
-            response.digests.len() as u64 <= MAX_RECORD_DIGESTS
-                && response.certificates.len() as u64 <= MAX_RECORD_DIGESTS / BLOCKS_PER_CERTIFICATE + 1
-                && response.certificates.iter().all(|certificate| certificate.signatures.len() <= MAX_MEMBERS)
-        })
-    }
-}
-
-/// From `index` 0 the parts of a block's record, and then each of its batches.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct RetainedItem {
-    pub height: u64,
-    pub index: u32,
-    pub encoding: Bytes,
 }

@@ -4,14 +4,16 @@
 //! else in the closing header of its epoch ([`super::anchors`]). Ranges are fetched in parallel and may arrive in any order.
 //! A closed epoch's certificate may state a false summary, which only the delivery shows. Its range is then fetched from
 //! another holder, so a holder of retired keys cannot leave the log without certificates.
+//! A range's summaries are stored before its first block, so a replay that stalls within it leaves no block without a proof.
 //! Memory: the window of [`get_window_length`] headers, plus one response that starts inside it, and one
-//! certificate for each of its ranges.
+//! proof for each of its ranges.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
 use stockade_types::{
-    BlockHeader, Certificate, EpochProof, HistoryRequest, LaneTip, MemberSet, ReceiptError, ReplicaId,
+    BlockHeader, BlockProof, Certificate, EpochProof, HistoryRequest, LaneTip, MemberSet, ReceiptError,
+    ReplicaId,
 };
 
 use super::{
@@ -37,6 +39,8 @@ pub(super) struct HeaderWindow {
     anchors: Anchors,
     /// By height. They came with a range that ends above its anchor, and wait for their header.
     early_certificates: BTreeMap<u64, (Arc<Certificate>, CertificateSource)>,
+    /// By the height of their certificate. Each is taken for the first block that needs it.
+    proofs: BTreeMap<u64, BlockProof>,
     /// Of the certificates in `blocks`, by height.
     sources: BTreeMap<u64, CertificateSource>,
     /// The senders of forged certificates, which are not asked again: at most `f`.
@@ -77,7 +81,14 @@ impl HeaderWindow {
         self.get_block(height).map(|(header, _)| header)
     }
 
+    /// Removes the proof of the range that includes `height`.
+    pub fn take_proof(&mut self, height: u64) -> Option<BlockProof> {
+        let includes_height = |_: &u64, proof: &mut BlockProof| proof.summaries[0].height <= height;
+        self.proofs.extract_if(height.., includes_height).next().map(|(_, proof)| proof)
+    }
+
     pub fn discard_through(&mut self, height: u64) {
+        self.proofs.retain(|&certified_height, _| certified_height > height);
         while let Some(block) = self.blocks.first_entry().filter(|block| *block.key() <= height) {
             block.remove();
         }
@@ -181,34 +192,33 @@ impl HeaderWindow {
             return Outcome::Missing;
         }
         // Blamable: `append_headers` writes this encoding or no body.
-        let Ok((mut headers, mut certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body)
-        else {
+        let Ok((mut headers, mut proof)) = borsh::from_slice::<(Vec<BlockHeader>, BlockProof)>(body) else {
             return Outcome::Invalid;
         };
         // Blamable: a correct member's stored headers are the one final chain, and it ends a response at a certified
         // block, at the latest at a closing one. Neither depends on what this replica has delivered.
-        if !is_chain_to_certificate(first_height, &headers, &certificate)
+        if !is_chain_to_certificate(first_height, &headers, &proof)
             || headers.iter().any(|header| is_branch(position, header))
         {
             return Outcome::Invalid;
         }
-        match position.epochs.verify_certificate(&certificate) {
+        match position.epochs.verify_certificate(&proof.certificate) {
             Ok(()) => {}
             Err(ReceiptError::UnknownEpoch { .. }) => return Outcome::Missing,
             // Blamable: the epoch is known, and a correct member verifies a certificate before it stores it.
             Err(_) => return Outcome::Invalid,
         }
-        let last_height = certificate.block.height;
+        let last_height = proof.certificate.block.height;
         let is_complete = last_height >= get_expected_last_height(first_height, claims)
             || headers.last().is_some_and(|header| header.next_epoch.is_some());
-        if let Some(proof) = find_closing_proof(position, last_height) {
+        if let Some(closing) = find_closing_proof(position, last_height) {
             // Blamable: a correct member stores the ancestors of the closing header.
-            let Ok(anchored_count) = self.anchors.verify_headers(&headers, &proof.closing_header) else {
+            let Ok(anchored_count) = self.anchors.verify_headers(&headers, &closing.closing_header) else {
                 return Outcome::Invalid;
             };
             headers.truncate(anchored_count);
-            if last_height == proof.closing_header.height {
-                certificate = proof.certificate.clone();
+            if last_height == closing.closing_header.height {
+                proof.certificate = closing.certificate.clone();
             }
         }
         self.certified_height = self.certified_height.max(headers.last().map_or(0, |header| header.height));
@@ -221,8 +231,17 @@ impl HeaderWindow {
             for header in headers.into_iter().filter(|header| header.height > position.height) {
                 self.blocks.entry(header.height).or_insert((header, None));
             }
-            self.early_certificates
-                .insert(last_height, (Arc::new(certificate), CertificateSource { peer, first_height }));
+            self.early_certificates.insert(
+                last_height,
+                (Arc::new(proof.certificate.clone()), CertificateSource { peer, first_height }),
+            );
+            if self
+                .proofs
+                .get(&last_height)
+                .is_none_or(|other| is_replacement || first_height < other.summaries[0].height)
+            {
+                self.proofs.insert(last_height, proof);
+            }
             self.attach_certificates(position.epochs.get_newest().thresholds.max_faulty);
         }
         if is_complete { Outcome::Delivered } else { Outcome::Missing }
@@ -254,15 +273,14 @@ fn is_branch(position: &HistoryPosition, header: &BlockHeader) -> bool {
     })
 }
 
-/// Checks that `headers` start at `first_height`, close no epoch before the last one, and hash to the block that
-/// `certificate` names.
-fn is_chain_to_certificate(first_height: u64, headers: &[BlockHeader], certificate: &Certificate) -> bool {
-    let block = certificate.block;
+/// Checks that `headers` start at `first_height`, close no epoch before the last one, and are those of the summaries of
+/// `proof`, which lead to its certificate.
+fn is_chain_to_certificate(first_height: u64, headers: &[BlockHeader], proof: &BlockProof) -> bool {
     headers.len() as u64 <= MAX_HEADERS_PER_RESPONSE
         && headers.first().is_some_and(|first| first.height == first_height)
-        && headers
-            .last()
-            .is_some_and(|last| (last.height, last.compute_digest()) == (block.height, block.digest))
+        && proof.verify_summary_chain().is_ok()
+        && (headers.iter().map(|header| (header.height, header.compute_digest())))
+            .eq(proof.summaries.iter().map(|summary| (summary.height, summary.block)))
         && headers.array_windows().all(|[parent, child]| {
             parent.next_epoch.is_none()
                 && parent.height.checked_add(1) == Some(child.height)

@@ -10,22 +10,20 @@
 //!
 //! Headers are fetched in parallel ranges ([`headers`]). Their cuts are divided into chunks of batches
 //! ([`chunks`]), so a short lag ends after two round trips. [`serving`] answers both kinds of request.
+//! [`reconciler`] fetches what the disk lacks below the head.
 //!
 //! Memory: 28 MiB of batches (more only if one block is larger), and 4 MiB of headers plus one frame.
 //! `journal/state-sync.md` has the measurements.
 
 mod anchors;
-mod backfill;
 mod chunks;
 mod claims;
 pub(crate) mod encoding;
 mod headers;
-mod reconciler;
+pub(crate) mod reconciler;
+mod record_job;
 mod record_parts;
-mod repair;
 mod serving;
-mod single_holder;
-mod single_holder_repair;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -35,17 +33,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{
-    Batch, BlockHeader, Certificate, Digest, EpochChain, FinalBlock, HistoryRequest, LaneTip, ReplicaId,
+    Batch, BlockHeader, BlockProof, Certificate, Digest, EpochChain, FinalBlock, HistoryRequest, LaneTip,
+    ReplicaId,
 };
 
-pub(crate) use self::{backfill::Availability, reconciler::Reconciler};
+pub(crate) use self::reconciler::Reconciler;
 use self::{
     chunks::ChunkWindow, claims::HeightClaims, encoding::DAMAGED_ENTRY_BODY, headers::HeaderWindow,
-    repair::Job,
+    record_job::RecordJob,
 };
 pub use self::{
     encoding::MAX_HEADERS_PER_RESPONSE,
-    repair::{BlockRepair, DamagedBlock, RepairedBlock},
+    reconciler::{BlockContent, BlockRequest, DiskQuery, DiskReport, Purpose},
     serving::build_history_response,
     stored::StoredHistory,
 };
@@ -56,6 +55,8 @@ pub struct SyncedBlock {
     pub header: BlockHeader,
     /// `None` if a later block's certificate proves this one. A closing block always has a certificate.
     pub certificate: Option<Arc<Certificate>>,
+    /// Proves this block and the following ones of its range. The replica stores it before the block.
+    pub proof: Option<BlockProof>,
     /// By lane, then by sequence. Their signatures are not verified, and the digests do not cover them.
     pub batches: Vec<Arc<Batch>>,
     /// The delivery result, if `batches` lacks an entry that the members have lost.
@@ -82,7 +83,7 @@ pub struct HistorySync {
     /// How often the next header of a closed epoch had another parent than the delivered block.
     mismatch_count: usize,
     /// The height of the next block and the fetching of its record, if one of its entries is lost.
-    record_job: Option<(u64, Job)>,
+    record_job: Option<(u64, RecordJob)>,
 }
 
 impl HistorySync {
@@ -99,7 +100,7 @@ impl HistorySync {
         needs.extend(self.chunks.get_needs(position, &self.claims));
         let height = position.height + 1;
         if self.chunks.has_lost_entry(height) {
-            let (_, job) = self.record_job.get_or_insert_with(|| (height, Job::default()));
+            let (_, job) = self.record_job.get_or_insert_with(|| (height, RecordJob::default()));
             let need = || job.get_record_need(height, self.claims.get_holders(height));
             needs.extend(job.get_record().is_none().then(need));
         }
@@ -183,7 +184,8 @@ impl HistorySync {
             false => None,
         };
         let (header, certificate) = self.headers.get_block(height)?.clone();
-        Some(SyncedBlock { header, certificate, batches, record })
+        let proof = certificate.is_none().then(|| self.headers.take_proof(height)).flatten();
+        Some(SyncedBlock { header, certificate, proof, batches, record })
     }
 
     /// Call it instead of delivering a block whose certificate states another summary than the computed one.

@@ -2,7 +2,7 @@
 //!
 //! A part is Borsh `(Option<Digest>, Vec<u8>)`: the digest of the next part, and up to [`MAX_CHUNK_BYTES`] of the
 //! record's encoding. The record's digest is that of its first part.
-//! Invariant: the encoding leaves out the certificate, in which correct members differ.
+//! Invariant: the encoding leaves out the certificate and the unconfirmed mark, in which correct members differ.
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -10,13 +10,13 @@ use stockade_types::{BlockHeader, DeliverySummary, Digest, FinalBlock, encode};
 
 use super::encoding::MAX_CHUNK_BYTES;
 
-fn compute_part_digest(part: &[u8]) -> Digest {
+pub(super) fn compute_part_digest(part: &[u8]) -> Digest {
     Digest::of_parts("stockade/block-record", [part])
 }
 
 /// Returns at least one part.
 pub(super) fn split_record(block: &FinalBlock) -> Vec<Bytes> {
-    let encoding = encode(&FinalBlock { certificate: None, ..block.clone() });
+    let encoding = encode(&FinalBlock { certificate: None, ..block.to_unmarked() });
     let mut parts: Vec<Bytes> = Vec::new();
     for content in encoding.chunks(MAX_CHUNK_BYTES as usize).rev() {
         let next_digest = parts.last().map(|part| compute_part_digest(part));

@@ -106,9 +106,6 @@ pub enum ServiceOutput {
         epoch_proofs: Vec<Arc<EpochProof>>,
         first_index: u64,
     },
-    /// The verified block below the first stored one, or below the previous output of this kind. A confirmed one may
-    /// instead replace the newest unconfirmed block.
-    PrependBlock(crate::RepairedBlock),
     /// Emitted on each change.
     Status(SyncStatus),
     /// At most one validation per slot is outstanding.

@@ -190,11 +190,7 @@ fn new_archive_keeps_its_replayed_blocks_if_their_source_loses_them() {
     assert!(damage_pattern(&group, 3, FIRST_PAYLOAD) > 0);
     [3, 1, 2].into_iter().for_each(|replica| group.start_replica(replica));
     group.wait_until_ready();
-    let mut page = serde_json::Value::Null;
-    wait_until("the read at replica 2 is not `unavailable`", || {
-        page = group.get(2, FIRST_MESSAGE_PATH).1;
-        page["error"]["code"] != "unavailable"
-    });
+    let page = group.get(2, FIRST_MESSAGE_PATH).1;
     assert_eq!(page["messages"][0]["message_id"], serde_json::json!(message_id), "page={page}");
 }
 
@@ -332,7 +328,6 @@ fn only_archive_catches_up_after_the_others_have_pruned_its_next_block() {
 }
 
 #[test]
-#[ignore = "the backfill cannot cross a gap of its holder"]
 fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {
     let (mut group, message_id) = start_group_with_outdated_archive();
     let mut learner = initialize_archive_learner(&group);
@@ -372,15 +367,25 @@ fn learner_fetches_the_blocks_below_a_damaged_batch_of_the_only_archive() {
     );
 }
 
-/// The damage keeps the learner from fetching the archive's first blocks.
+#[test]
+fn learner_fetches_the_blocks_below_a_damaged_record_of_the_only_archive() {
+    let (group, message_id) = start_group_with_damaged_only_archive(true);
+    let mut learner = initialize_archive_learner(&group);
+    for _ in 0..2 {
+        learner.start_replica(0);
+        wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
+        let page = learner.get(0, FIRST_MESSAGE_PATH).1;
+        assert_eq!(page["messages"][0]["message_id"], serde_json::json!(message_id), "page={page}");
+        learner.stop_replica(0, Signal::SIGKILL);
+    }
+}
+
 #[test]
 fn archive_learner_that_lacks_blocks_is_promoted_only_once_the_departing_archive_is_declared_lost() {
-    let (mut group, _) = start_group_with_damaged_only_archive(true);
+    let (mut group, _) = start_pruned_group(3);
     let mut learner = initialize_archive_learner(&group);
-    learner.start_replica(0);
-    assert_learner_is_not_promoted(&group, &learner);
-
     assert!(group.stop_replica(3, Signal::SIGTERM));
+    learner.start_replica(0);
     let setting = "lost_members = [3]";
     wait_until("the learner names the setting", || {
         learner.get(0, "/v1/status").1["problem"]["message"]

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{testing::TestGroup, *};
 
+use crate::SyncRequest;
 use crate::history::{HistoryPosition, HistorySync, build_history_response, serving::RESPONSE_PREFIX_BYTES};
 
 pub const MAX_FRAME_BYTES: usize = 3 << 20;
@@ -22,6 +23,19 @@ fn create_empty_tips() -> Vec<LaneTip> {
     (0..=u8::MAX).map(|lane| LaneTip::empty(LaneId(lane))).collect()
 }
 
+/// Returns a history of seven members whose blocks have a certificate, and two lanes of two batches.
+pub fn create_short_history(block_count: u64) -> History {
+    let mut history = History::new(7);
+    history.append_blocks(block_count, 2, 100, 1);
+    history
+}
+
+/// Returns the body of the response, or `None` for `Missing`.
+pub fn serve_body(reader: &dyn HistoryReader, request: SyncRequest) -> Option<Bytes> {
+    let frame = build_history_response(reader, 0, request, MAX_FRAME_BYTES);
+    Some(frame.slice(RESPONSE_PREFIX_BYTES..)).filter(|body| !body.is_empty())
+}
+
 impl History {
     pub fn new(member_count: usize) -> Self {
         let group = TestGroup::new(member_count);
@@ -32,12 +46,26 @@ impl History {
         self.blocks.len() as u64
     }
 
+    /// Returns the lane tips after the block at `height`.
+    pub fn compute_lane_tips(&self, height: u64) -> Vec<LaneTip> {
+        let mut lane_tips = create_empty_tips();
+        let cuts = self.blocks[..height as usize].iter().flat_map(|(block, _)| &block.header.cut);
+        cuts.for_each(|tip| lane_tips[tip.lane.to_index()] = *tip);
+        lane_tips
+    }
+
     /// Seals `batch_count` batches of one message each on top of `parent`.
     pub fn seal_chain(&self, mut parent: LaneTip, batch_count: usize, payload_bytes: usize) -> Vec<Batch> {
         let (group_id, key) =
             (self.group.epochs.get_group_id(), &self.group.keys[parent.lane.get_owner().to_index()]);
         let seal_batch = |_| {
-            let message = Message::new(group_id, &parent.digest.0, 0, &vec![7; payload_bytes]).unwrap();
+            let message = Message::new(
+                group_id,
+                &Digest::of_value("test/nonce", &parent).0,
+                0,
+                &vec![7; payload_bytes],
+            )
+            .unwrap();
             let batch = Batch::seal(group_id, key, 0, parent, BatchContent::Messages(vec![message]));
             parent = batch.to_tip();
             batch
@@ -65,21 +93,42 @@ impl History {
     }
 
     pub fn change_parameters(&mut self, parameters: stockade_types::Parameters) {
+        self.start_epoch(Epoch { parameters, ..self.group.epochs.get_newest().epoch.clone() });
+    }
+
+    /// Starts an epoch in which every member has a new key. No block can follow.
+    pub fn replace_keys(&mut self) {
+        let mut epoch = self.group.epochs.get_newest().epoch.clone();
+        for (seed, member) in (200..).zip(&mut epoch.members) {
+            member.public_key = SecretKey::from_seed([seed; 32]).get_public_key();
+        }
+        self.start_epoch(epoch);
+    }
+
+    fn start_epoch(&mut self, epoch: Epoch) {
         let newest = self.group.epochs.get_newest();
-        let epoch = Epoch {
-            number: newest.epoch.number + 1,
-            previous: newest.epoch_digest,
-            parameters,
-            ..newest.epoch.clone()
-        };
+        let epoch = Epoch { number: newest.epoch.number + 1, previous: newest.epoch_digest, ..epoch };
         self.append_block(Vec::new(), true, Some(epoch));
         let proof = self.blocks.last().unwrap().0.to_epoch_proof().unwrap();
         self.group.epochs.append_proof(Arc::new(proof)).unwrap();
     }
 
+    /// Appends a block that delivers the message of each batch.
     pub fn append_block(&mut self, chains: Vec<Vec<Batch>>, is_certified: bool, next_epoch: Option<Epoch>) {
         let group_id = self.group.epochs.get_group_id();
         let (height, epoch) = (self.get_height() + 1, self.group.epochs.get_newest().epoch.number);
+        let parent = self.blocks.last().map(|(block, _)| block);
+        let parameters = &self.group.epochs.get_newest().epoch.parameters;
+        let count_added_bytes =
+            |tip: &LaneTip| tip.offset.saturating_sub(self.lane_tips[tip.lane.to_index()].offset);
+        let cut: Vec<_> = chains.iter().map(|chain| chain.last().unwrap().to_tip()).collect();
+        let create_entry = |(batch_index, batch): (u32, &Batch)| DeliveredMessage {
+            id: batch.messages[0].get_id(),
+            expires_at_ms: 0,
+            batch_index,
+            entry_index: 0,
+        };
+        let messages: Vec<_> = (0..).zip(chains.iter().flatten()).map(create_entry).collect();
         let header = BlockHeader {
             format_version: FORMAT_VERSION,
             group_id,
@@ -88,8 +137,10 @@ impl History {
             height,
             parent: self.blocks.last().map_or(group_id, |(block, _)| block.summary.block),
             timestamp_ms: height,
-            backlog_bytes: chains.iter().flatten().map(|batch| batch.charge_bytes).sum(),
-            cut: chains.iter().map(|chain| chain.last().unwrap().to_tip()).collect(),
+            backlog_bytes: parent
+                .map_or(0, |parent| parameters.drain_backlog(parent.header.backlog_bytes, 1))
+                + cut.iter().map(count_added_bytes).sum::<u64>(),
+            cut,
             next_epoch: next_epoch.as_ref().map(Epoch::compute_digest),
         };
         header.cut.iter().for_each(|tip| self.lane_tips[tip.lane.to_index()] = *tip);
@@ -99,9 +150,9 @@ impl History {
             height,
             block: digest,
             timestamp_ms: height,
-            first_index: 0,
-            message_count: 0,
-            root: Digest::ZERO,
+            first_index: parent.map_or(0, |parent| parent.summary.get_end_index()),
+            message_count: messages.len() as u32,
+            root: MerkleTree::from_leaves(messages.iter().map(|message| message.id).collect()).get_root(),
         };
         let block_ref = BlockRef { epoch, view: 0, height, digest };
         let block = FinalBlock {
@@ -110,7 +161,7 @@ impl History {
             certificate: is_certified
                 .then(|| self.group.create_certificate(block_ref, summary.compute_digest()).into()),
             batches: chains.iter().flatten().map(Batch::to_tip).collect(),
-            messages: Vec::new(),
+            messages,
             records: Vec::new(),
             next_epoch,
         };
@@ -146,6 +197,7 @@ pub struct Follower<'a> {
     pub height: u64,
     /// Of the delivered blocks, those that came with a certificate.
     pub certificate_count: u64,
+    pub proofs: Vec<BlockProof>,
     digest: Digest,
     lane_tips: Vec<LaneTip>,
     pub epochs: EpochChain,
@@ -160,6 +212,7 @@ impl<'a> Follower<'a> {
             sync: HistorySync::default(),
             height: 0,
             certificate_count: 0,
+            proofs: Vec::new(),
             digest,
             lane_tips: create_empty_tips(),
             epochs,
@@ -213,6 +266,9 @@ impl<'a> Follower<'a> {
                 synced.certificate == block.certificate
                     || (synced.certificate.is_none() && block.next_epoch.is_none())
             );
+            self.proofs.extend(synced.proof);
+            let is_proven = self.proofs.iter().any(|proof| proof.summaries.contains(&block.summary));
+            assert!(is_proven || synced.certificate.is_some(), "height={}", block.header.height);
             self.certificate_count += u64::from(synced.certificate.is_some());
             self.advance_position();
         }

@@ -12,13 +12,7 @@ use crate::history::{HistoryPosition, HistorySync, SyncedBlock, encoding::DAMAGE
 fn create_history(is_intact: bool) -> History {
     let mut history = History::new(7);
     history.append_blocks(1, 2, 100, 1);
-    let (block, batches) = &mut history.blocks[0];
-    let block = Arc::make_mut(block);
-    block.summary.root = MerkleTree::from_leaves(Vec::new()).get_root();
-    let block_ref = block.certificate.as_ref().unwrap().block;
-    block.certificate =
-        Some(history.group.create_certificate(block_ref, block.summary.compute_digest()).into());
-    batches.truncate(if is_intact { 4 } else { 2 });
+    history.blocks[0].1.truncate(if is_intact { 4 } else { 2 });
     history
 }
 

@@ -1,8 +1,12 @@
 //! Tests of history sync against an in-memory history.
 
+mod backfill;
 mod catch_up;
 mod fixture;
+mod group_model;
 mod lost_batches;
+mod memory_disk;
 mod network;
 mod repair;
+mod replica;
 mod verification;

@@ -49,7 +49,8 @@ fn rejects_a_range_that_omits_the_certificate_of_a_closing_block() {
     history.close_epoch();
     history.append_blocks(1, 1, 100, 1);
     let headers: Vec<_> = history.blocks.iter().map(|(block, _)| &block.header).collect();
-    let body = encode(&(headers, history.blocks[2].0.certificate.as_ref().unwrap()));
+    let summaries: Vec<_> = history.blocks.iter().map(|(block, _)| block.summary).collect();
+    let body = encode(&(headers, summaries, history.blocks[2].0.certificate.as_ref().unwrap()));
     assert_eq!(Follower::new(&history).handle_response(FIRST_HEADERS, body.into()), Outcome::Invalid);
 }
 
@@ -74,6 +75,16 @@ fn rejects_every_changed_byte_except_in_batch_signatures() {
         assert_eq!(follower.handle_response(request, [&body[..], &[0]].concat().into()), Outcome::Invalid);
         follower.run_to_end();
     }
+}
+
+#[test]
+fn first_uncertified_block_of_each_range_comes_with_a_proof_of_the_range() {
+    let history = create_history(64, 100, 1);
+    let mut follower = Follower::new(&history);
+    follower.run_to_end();
+    let list_heights =
+        |proof: &BlockProof| (proof.verify(&follower.epochs).unwrap().height, proof.summaries.len());
+    assert_eq!(Vec::from_iter(follower.proofs.iter().map(list_heights)), [(1, 32), (33, 32)]);
 }
 
 #[test]
@@ -305,7 +316,8 @@ fn holder_that_certifies_a_forged_block_after_the_anchored_headers_is_not_asked_
     fork.append_blocks(1, 1, 10, 1);
     let blocks: Vec<_> = (1..=33).map(|height| fork.read_final_block(height).unwrap()).collect();
     let headers: Vec<_> = blocks.iter().map(|block| block.header.clone()).collect();
-    let forged_body = encode(&(headers, blocks[32].certificate.clone().unwrap()));
+    let summaries: Vec<_> = blocks.iter().map(|block| block.summary).collect();
+    let forged_body = encode(&(headers, summaries, blocks[32].certificate.clone().unwrap()));
 
     let mut follower = Follower::new(&history);
     follower.epochs = history.group.epochs.clone();

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use serde::Deserialize;
 use stockade_replica::{
-    SyncRequest,
+    BlockContent, BlockRequest, Purpose, SyncRequest,
     wire::{Artifact, BlockArtifact, Control},
 };
 use stockade_types::{Digest, HistoryRequest};
@@ -52,16 +52,15 @@ impl Strategy for RequestFlood {
             let old_height = rng.random_range(1..=height.max(1));
             let artifact = match (kind, rng.random_range(0..8)) {
                 (Kind::Queries, _) => None,
-                (Kind::History, 0) => Some(Artifact::Sync(SyncRequest::RecordDigests {
+                (Kind::History, index @ (0 | 1)) => Some(Artifact::Sync(SyncRequest::Blocks(BlockRequest {
+                    purpose: Purpose::Backfill,
+                    first_height: 1,
                     last_height: old_height,
-                    holder: target,
-                    allows_unconfirmed: old_height % 2 == 1,
-                })),
-                (Kind::History, 1) => Some(Artifact::Sync(SyncRequest::RetainedBlocks {
-                    height: old_height,
-                    first_item: 0,
-                    allows_unconfirmed: old_height % 2 == 1,
-                })),
+                    content: [
+                        BlockContent::Listing { holder: target },
+                        BlockContent::Items { first_item: 0 },
+                    ][index],
+                }))),
                 (Kind::History, _) => {
                     let request =
                         HistoryRequest::Batches { height: old_height, first_entry: 0, entry_count: 1_000 };

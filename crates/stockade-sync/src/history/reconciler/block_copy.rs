@@ -1,0 +1,156 @@
+//! A block's record with the batches that are at hand, and the checks of a record that `f + 1` members have not confirmed.
+//!
+//! Invariant: each batch of a copy is the one that its record lists.
+//! Rationale: a summary proves the header and the message ids. It does not prove where a lane's range starts, or which of
+//! two copies of a message was delivered, so those are checked only for consistency.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use stockade_types::{
+    Batch, BlockHeader, DeliveredMessage, Digest, EpochChain, FinalBlock, LaneTip, assemble_message,
+};
+
+use crate::history::{
+    record_job::is_consistent,
+    record_parts::{compute_part_digest, split_record},
+};
+
+#[derive(Clone, Debug)]
+pub(super) struct BlockCopy {
+    /// Without the unconfirmed mark.
+    pub record: Arc<FinalBlock>,
+    pub digest: Digest,
+    pub part_count: u32,
+    pub record_bytes: u64,
+    pub is_confirmed: bool,
+    /// Parallel to `record.batches`. Empty for a stored block that is known to be intact.
+    pub batches: Vec<Option<Arc<Batch>>>,
+}
+
+/// Whether a record lists the batches that the group ordered in its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LaneStarts {
+    Proven,
+    /// The preceding header is unknown, or the sizes disagree with it. Those of a forked lane can, in a true record too.
+    Unproven,
+    Contradicted,
+}
+
+impl BlockCopy {
+    /// Returns a copy without any batch.
+    pub fn new(record: &FinalBlock, is_confirmed: bool) -> Self {
+        let parts = split_record(record);
+        Self {
+            record: Arc::new(record.to_unmarked()),
+            digest: compute_part_digest(&parts[0]),
+            part_count: parts.len() as u32,
+            record_bytes: parts.iter().map(|part| part.len() as u64).sum(),
+            is_confirmed,
+            batches: vec![None; record.batches.len()],
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.batches.iter().all(Option::is_some)
+    }
+
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.batches.iter().flatten()
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.record_bytes + self.iter_batches().map(|batch| batch.encoding.len() as u64).sum::<u64>()
+    }
+
+    /// Takes the absent batches that `other` has, whatever its record.
+    pub fn merge_batches(&mut self, other: &Self) {
+        let batches: BTreeMap<_, _> = other.iter_batches().map(|batch| (batch.to_tip(), batch)).collect();
+        for (batch, tip) in
+            self.batches.iter_mut().zip(&self.record.batches).filter(|(batch, _)| batch.is_none())
+        {
+            *batch = batches.get(tip).copied().cloned();
+        }
+    }
+
+    /// Returns whether each message can be read, as storage reads it. `None` if the header or a batch contradicts the record.
+    pub fn list_readable_messages(&self) -> Option<Vec<bool>> {
+        let (record, group_id) = (&self.record, self.record.header.group_id);
+        // A lane without an absent batch is then the digest chain of its tip, so no peer blames this replica for serving it.
+        let is_linked = |(parent, batch): (&LaneTip, &Option<Arc<Batch>>)| {
+            (batch.as_ref())
+                .is_none_or(|batch| batch.header.lane != parent.lane || batch.header.parent == parent.digest)
+        };
+        let is_valid = is_consistent(record)
+            && record.batches.iter().zip(self.batches.iter().skip(1)).all(is_linked)
+            && (!self.is_complete()
+                || record.verify_content(&Vec::from_iter(self.iter_batches().cloned()), group_id).is_ok());
+        is_valid.then_some(())?;
+        let check_message = |entry: &DeliveredMessage| {
+            let (batch_index, entry_index) = (entry.batch_index as usize, entry.entry_index as usize);
+            let is_fragmented = record.get_message_lane(entry)?.is_bulk();
+            let batches =
+                self.batches.get(batch_index..)?.get(..if is_fragmented { entry_index } else { 1 })?;
+            let Some(batches) = batches.iter().cloned().collect::<Option<Vec<_>>>() else {
+                return Some(false);
+            };
+            let message = match is_fragmented {
+                true => assemble_message(group_id, &batches)?,
+                false => batches[0].messages.get(entry_index)?.clone(),
+            };
+            ((message.get_id(), message.get_expiry_ms()) == (entry.id, entry.expires_at_ms)).then_some(true)
+        };
+        record.messages.iter().map(check_message).collect()
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.is_confirmed || self.list_readable_messages().is_some()
+    }
+
+    /// Returns whether this valid copy, which has the batches of `other`, should replace its different record.
+    /// Unless it is confirmed, it must keep every message of `other` readable, and add one.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        if other.is_confirmed || self.is_confirmed || other.is_complete() {
+            return self.is_confirmed && !other.is_confirmed;
+        }
+        let [own, previous] = [self, other].map(|copy| copy.list_readable_messages().unwrap_or_default());
+        self.is_complete()
+            || (own != previous && own.iter().zip(&previous).all(|(own, previous)| own >= previous))
+    }
+
+    /// Compares the lanes' ranges with the backlog that the block adds to that of `parent`, its preceding header.
+    /// Without this check, a holder could repeat the earlier batches of a lane in each block, and fill the disk.
+    pub fn check_lane_starts(&self, parent: Option<&BlockHeader>, epochs: &EpochChain) -> LaneStarts {
+        let (header, tips) = (&self.record.header, &self.record.batches);
+        let (mut charged_bytes, mut index) = (0u64, 0);
+        let mut is_exact = true;
+        for lane in tips.chunk_by(|left, right| left.lane == right.lane) {
+            let (first, last) = (lane[0], lane[lane.len() - 1]);
+            let previous = parent.and_then(|parent| parent.cut.iter().find(|tip| tip.lane == first.lane));
+            let start_offset = match (previous, &self.batches[index]) {
+                (Some(tip), _) if last.sequence.saturating_sub(tip.sequence) != lane.len() as u64 => {
+                    return LaneStarts::Contradicted;
+                }
+                (Some(tip), _) => tip.offset,
+                (None, Some(batch)) => first.offset - batch.charge_bytes,
+                (None, None) => {
+                    is_exact = false;
+                    first.offset
+                }
+            };
+            charged_bytes = charged_bytes.saturating_add(last.offset.saturating_sub(start_offset));
+            index += lane.len();
+        }
+        let carried_bytes = match (parent, epochs.get_membership(header.epoch)) {
+            _ if tips.is_empty() => return LaneStarts::Proven,
+            _ if header.height == 1 => 0,
+            (Some(parent), Some(membership)) => (membership.epoch.parameters)
+                .drain_backlog(parent.backlog_bytes, header.timestamp_ms.saturating_sub(parent.timestamp_ms)),
+            _ => return LaneStarts::Unproven,
+        };
+        let added_bytes = header.backlog_bytes.saturating_sub(carried_bytes);
+        match charged_bytes == added_bytes || (!is_exact && charged_bytes < added_bytes) {
+            true => LaneStarts::Proven,
+            false => LaneStarts::Unproven,
+        }
+    }
+}

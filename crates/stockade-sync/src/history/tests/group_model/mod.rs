@@ -1,0 +1,224 @@
+//! Four to seven [`crate::CatchUp`] instances on real storage, with a virtual clock and seeded faults.
+//!
+//! The model replaces consensus: while a quorum is at the head, those members receive the next block directly. Everything else
+//! is fetched. `STOCKADE_MODEL_SEEDS=first..end` selects other seeds.
+//!
+//! Invariants:
+//! - A correct archive loses no item except by an injected fault, stores no false one, and can prove each stored block.
+//! - No correct member is blamed, and no promotion removes the last copy of an item.
+//! - Once the faults end, the head advances, every member reaches it and is ready, and each correct member has every item
+//!   that it requires and that another correct member can read.
+
+mod checks;
+mod hostile;
+mod member;
+mod network;
+mod process;
+
+use std::time::Duration;
+
+use stockade_types::{Instant, MemberSet, ReplicaId};
+
+use self::{hostile::Strategy, member::Member, network::Network};
+use super::fixture::History;
+
+const STEP_DURATION: Duration = Duration::from_millis(50);
+const STEPS_PER_BLOCK: u64 = 2;
+const FAULT_COUNT: usize = 14;
+/// It exceeds the longest timeout for a silent holder, at each of two hostile members.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(400);
+
+struct Model {
+    seed: u64,
+    random: fastrand::Rng,
+    now: Instant,
+    history: History,
+    /// Indexed by replica id. The last one is no member, and runs only as a learner.
+    members: Vec<Member>,
+    network: Network,
+    /// The archive that the learner replaces.
+    departing_index: Option<usize>,
+    damaged_height: Option<u64>,
+}
+
+impl Model {
+    /// Member 0 is an archive, and so is one in three of the others. Up to `f` of the last ones are hostile.
+    fn new(seed: u64) -> Self {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let member_count = [4, 4, 5, 7][random.usize(..4)];
+        let history = History::new(member_count);
+        let first_hostile_index = member_count - random.usize(..=(member_count - 1) / 3);
+        let create_member = |index| {
+            let is_archive = index == 0 || index == member_count || random.usize(..3) == 0;
+            let strategy =
+                (first_hostile_index..member_count).contains(&index).then(|| Strategy::draw(&mut random));
+            Member::new(ReplicaId::from_index(index), (!is_archive).then_some(60), strategy)
+        };
+        let members = (0..=member_count).map(create_member).collect();
+        let (now, network, departing_index, damaged_height) = Default::default();
+        let mut model =
+            Self { seed, random, now, history, members, network, departing_index, damaged_height };
+        (0..member_count).for_each(|index| model.start_member(index));
+        model
+    }
+
+    fn get_learner_index(&self) -> usize {
+        self.members.len() - 1
+    }
+
+    fn start_member(&mut self, index: usize) {
+        if self.members[index].process.is_none() {
+            let departing = self.departing_index.filter(|_| index == self.get_learner_index());
+            let departing: MemberSet = departing.map(ReplicaId::from_index).into_iter().collect();
+            self.members[index].start_process(self.now, &self.history, departing);
+            self.reset_links(index, true);
+        }
+    }
+
+    fn stop_member(&mut self, index: usize) {
+        self.check_member(index);
+        self.reset_links(index, false);
+        self.members[index].stop_process();
+    }
+
+    fn reset_links(&mut self, index: usize, is_connected: bool) {
+        self.network.drop_packets(ReplicaId::from_index(index));
+        for other in (0..self.members.len()).filter(|&other| other != index) {
+            if let Ok([Member { process: Some(left), .. }, Member { process: Some(right), .. }]) =
+                self.members.get_disjoint_mut([index, other])
+            {
+                left.reset_link(self.now, ReplicaId::from_index(other), is_connected);
+                right.reset_link(self.now, ReplicaId::from_index(index), is_connected);
+            }
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f64(STEP_DURATION) as u64 {
+            self.now = self.now + STEP_DURATION;
+            if (self.now.0 / STEP_DURATION.as_micros() as u64).is_multiple_of(STEPS_PER_BLOCK) {
+                self.finalize_block();
+            }
+            for packet in self.network.take_due_packets(self.now) {
+                let is_sender_correct = self.members[packet.sender.to_index()].strategy.is_none();
+                let recipient = &mut self.members[packet.recipient.to_index()];
+                let is_blamed = recipient.handle_packet(self.now, &self.history, &mut self.network, packet);
+                assert!(!(is_blamed && is_sender_correct), "a correct member is blamed, seed={}", self.seed);
+            }
+            self.members
+                .iter_mut()
+                .for_each(|member| member.run_step(self.now, &self.history, &mut self.network));
+            self.promote_learner();
+        }
+    }
+
+    fn finalize_block(&mut self) {
+        let (height, learner_index) = (self.history.get_height(), self.get_learner_index());
+        let voters: Vec<_> =
+            (0..learner_index).filter(|&index| self.members[index].get_height() == Some(height)).collect();
+        if voters.len() >= self.history.group.membership.thresholds.quorum {
+            // Some blocks are final only through the next one, so they come in pairs.
+            let block_count = 1 + u64::from(self.random.usize(..4) == 0);
+            self.history.append_blocks(block_count, self.random.usize(..3), self.random.usize(1..2_000), 2);
+            for index in voters {
+                (0..block_count)
+                    .for_each(|_| self.members[index].deliver_live_block(self.now, &self.history));
+            }
+        }
+    }
+
+    /// The learner's disk takes the place of the departing member's, so the keys and the epoch stay the same.
+    fn promote_learner(&mut self) {
+        let (Some(departing_index), learner_index) = (self.departing_index, self.get_learner_index()) else {
+            return;
+        };
+        if self.members[learner_index].is_ready(&self.history) {
+            self.check_promotion(departing_index);
+            [departing_index, learner_index].into_iter().for_each(|index| self.stop_member(index));
+            let [departing, learner] =
+                self.members.get_disjoint_mut([departing_index, learner_index]).unwrap();
+            departing.disk = std::mem::take(&mut learner.disk);
+            self.departing_index = None;
+            self.start_member(departing_index);
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        let learner_index = self.get_learner_index();
+        // Member 0 may be the only archive, so it gets more faults.
+        let index = if self.random.usize(..3) == 0 { 0 } else { self.random.usize(..learner_index) };
+        let voter_count =
+            self.members[..learner_index].iter().filter(|member| member.is_ready(&self.history)).count();
+        let fault = self.random.usize(..10);
+        tracing::info!(now = ?self.now, height = self.history.get_height(), index, fault, "injecting a fault");
+        match fault {
+            0 | 1 => self.stop_member(index),
+            2 | 3 => (0..learner_index).for_each(|index| self.start_member(index)),
+            // The group survives an empty disk only while the others are a quorum.
+            4 if voter_count == learner_index => {
+                self.stop_member(index);
+                self.members[index].disk = Default::default();
+                self.start_member(index);
+            }
+            4..=6 => {
+                self.stop_member(index);
+                let height = self.damaged_height.filter(|_| self.random.bool());
+                self.damaged_height =
+                    self.members[index].disk.flip_bit(&self.history, height, &mut self.random);
+                self.start_member(index);
+            }
+            7 => self
+                .network
+                .set_uplink(ReplicaId::from_index(index), [30_000, 300_000][self.random.usize(..2)]),
+            _ if self.departing_index.is_none() && self.members[index].is_correct_archive() => {
+                self.departing_index = Some(index);
+                self.start_member(learner_index);
+            }
+            _ => {}
+        }
+    }
+
+    fn run_to_end(&mut self) {
+        for _ in 0..FAULT_COUNT {
+            let duration = Duration::from_millis([300, 2_000, 12_000][self.random.usize(..3)]);
+            self.run_for(duration);
+            self.inject_fault();
+        }
+        (0..self.get_learner_index()).for_each(|index| self.start_member(index));
+        let (deadline, last_height) = (self.now + SETTLING_TIMEOUT, self.history.get_height());
+        while let Err(difference) = self.check_convergence(last_height) {
+            assert!(self.now < deadline, "{difference}, seed={}\n{}", self.seed, self.describe_members());
+            self.run_for(Duration::from_secs(5));
+        }
+        (0..self.members.len()).for_each(|index| self.check_member(index));
+    }
+}
+
+/// Runs every fourth seed from `offset` on.
+fn run_seeds(offset: usize) {
+    let seeds = std::env::var("STOCKADE_MODEL_SEEDS").unwrap_or("0..24".into());
+    let (first, end) = seeds.split_once("..").expect("STOCKADE_MODEL_SEEDS is first..end");
+    for seed in (first.parse::<u64>().unwrap()..end.parse().unwrap()).skip(offset).step_by(4) {
+        Model::new(seed).run_to_end();
+    }
+}
+
+#[test]
+fn group_converges_on_first_quarter_of_seeds() {
+    run_seeds(0);
+}
+
+#[test]
+fn group_converges_on_second_quarter_of_seeds() {
+    run_seeds(1);
+}
+
+#[test]
+fn group_converges_on_third_quarter_of_seeds() {
+    run_seeds(2);
+}
+
+#[test]
+fn group_converges_on_fourth_quarter_of_seeds() {
+    run_seeds(3);
+}

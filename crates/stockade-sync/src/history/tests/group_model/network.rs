@@ -1,0 +1,59 @@
+//! Ordered links with a fixed delay. Responses also queue for their sender's uplink.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use stockade_types::{Instant, ReplicaId};
+
+use crate::{SyncFrame, SyncRequest};
+
+pub const DELAY: Duration = Duration::from_millis(20);
+const DEFAULT_BYTES_PER_S: u64 = 10_000_000;
+
+pub enum Payload {
+    Head(u64),
+    Frame(SyncFrame),
+    Request(u64, SyncRequest),
+    Response(u64, Option<Bytes>),
+}
+
+pub struct Packet {
+    pub sender: ReplicaId,
+    pub recipient: ReplicaId,
+    pub payload: Payload,
+}
+
+#[derive(Default)]
+pub struct Network {
+    /// With their arrival times, in the order of sending.
+    packets: Vec<(Instant, Packet)>,
+    bytes_per_s: BTreeMap<ReplicaId, u64>,
+    /// By sender and recipient: when the last response has left.
+    idle_times: BTreeMap<(ReplicaId, ReplicaId), Instant>,
+}
+
+impl Network {
+    pub fn set_uplink(&mut self, sender: ReplicaId, bytes_per_s: u64) {
+        self.bytes_per_s.insert(sender, bytes_per_s);
+    }
+
+    pub fn send_packet(&mut self, now: Instant, sender: ReplicaId, recipient: ReplicaId, payload: Payload) {
+        let mut sent_at = now;
+        if let Payload::Response(_, Some(body)) = &payload {
+            let bytes_per_s = self.bytes_per_s.get(&sender).copied().unwrap_or(DEFAULT_BYTES_PER_S);
+            let idle_at = self.idle_times.entry((sender, recipient)).or_default();
+            *idle_at = now.max(*idle_at) + Duration::from_micros(body.len() as u64 * 1_000_000 / bytes_per_s);
+            sent_at = *idle_at;
+        }
+        self.packets.push((sent_at + DELAY, Packet { sender, recipient, payload }));
+    }
+
+    pub fn take_due_packets(&mut self, now: Instant) -> Vec<Packet> {
+        self.packets.extract_if(.., |(arrival, _)| *arrival <= now).map(|(_, packet)| packet).collect()
+    }
+
+    pub fn drop_packets(&mut self, replica: ReplicaId) {
+        self.packets.retain(|(_, packet)| packet.sender != replica && packet.recipient != replica);
+        self.idle_times.retain(|&(sender, recipient), _| sender != replica && recipient != replica);
+    }
+}
