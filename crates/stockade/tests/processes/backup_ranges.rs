@@ -129,8 +129,15 @@ fn pruning_members_get_only_the_retained_blocks_from_the_backup_of_an_archive() 
     back_up_replica(&group, ARCHIVE, "archive");
     (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
     run_command(group.get_path(), &format_plan("archive"));
-    let report = complete_recovery(&group, "archive");
-    assert!(report["first_height"].as_u64() > reply["height"].as_u64(), "{report}");
+    for replica in [0, 1, 2, 0, 1, 2] {
+        run_command(group.get_path(), &format_step("sign", replica, "archive"));
+    }
+    for replica in 0..REPLICA_COUNT {
+        // Without the option, a member that may embed a service gets the whole log if that fits.
+        let arguments = format_step("apply", replica, "archive --embedded-service false");
+        let first_height = run_json_command(group.get_path(), &arguments)["first_height"].as_u64();
+        assert_eq!(first_height > reply["height"].as_u64(), replica != ARCHIVE, "replica={replica}");
+    }
     group.start_all();
     wait_until_served(&group, ARCHIVE, &reply);
 }
