@@ -179,9 +179,12 @@ pub struct ReplicaMeasurements {
     pub peer_bytes_per_s_limit: u64,
     pub disk_bytes: u64,
     pub log_bytes: u64,
-    /// For some lengths, the digest of the log's message ids up to that length. The last is the whole log.
-    /// Empty if the replica was not audited.
+    /// The length of the log, with its pruned part. `None` if the replica was not audited.
+    pub audited_message_count: Option<u64>,
+    /// For some lengths, the digest of the log's message ids up to that length. Empty if the log is pruned.
     pub history_digests: BTreeMap<u64, Digest>,
+    /// In a group that prunes, the digests of the newest equal ranges of indexes, by their first index.
+    pub range_digests: BTreeMap<u64, Digest>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -65,6 +66,13 @@ def records(fault_run_directory, tmp_path):
 @pytest.fixture
 def membership_records(membership_run_directory, tmp_path):
     return Records(shutil.copytree(membership_run_directory, tmp_path / "copy"))
+
+
+@pytest.fixture
+def create_retention_records(tmp_path):
+    """Each call returns a new copy of one run's records."""
+    directory = run_scenario(Path(__file__).with_name("retention.toml"), Path(tempfile.mkdtemp(dir=tmp_path)))
+    return lambda: Records(shutil.copytree(directory, Path(tempfile.mkdtemp(dir=tmp_path)), dirs_exist_ok=True))
 
 
 @pytest.fixture(scope="session")

@@ -260,7 +260,7 @@ fn create_group_report(scenario: &Scenario, group: usize, run_set: RunSet<'_>) -
         view_change_count: measurements.views.iter().filter(|&&(_, view)| view > 0).count() as u64,
         leaders: measurements.leaders.clone(),
         newest_epoch: measurements.views.last().map_or(0, |&(epoch, _)| epoch),
-        audited_replica_count: replicas().filter(|replica| !replica.history_digests.is_empty()).count(),
+        audited_replica_count: replicas().filter(|replica| replica.audited_message_count.is_some()).count(),
         windows: create_window_reports(scenario, std::slice::from_ref(run)),
         comparisons,
         disturbances,

@@ -41,17 +41,19 @@ fn check_histories(group: &GroupMeasurements) -> Vec<String> {
     let (mut messages, mut first_digests) = (Vec::new(), BTreeMap::new());
     for (id, replica) in group.iter_measured_replicas() {
         let end_index = group.load.end_index;
-        if let Some(length) = replica.history_digests.keys().next_back().filter(|&&length| length < end_index)
-        {
+        if let Some(length) = replica.audited_message_count.filter(|&length| length < end_index) {
             messages.push(format!(
                 "replica {id} has {length} messages, but a receipt has index {}",
                 end_index - 1
             ));
         }
-        let conflict = replica.history_digests.iter().find_map(|(&length, &digest)| {
-            let &mut (other_id, other_digest) = first_digests.entry(length).or_insert((id, digest));
-            (digest != other_digest)
-                .then(|| format!("replicas {other_id} and {id} differ in their first {length} messages"))
+        let prefixes = (replica.history_digests.iter())
+            .map(|(length, digest)| (format!("in their first {length} messages"), digest));
+        let ranges = (replica.range_digests.iter())
+            .map(|(index, digest)| (format!("in the messages from index {index}"), digest));
+        let conflict = prefixes.chain(ranges).find_map(|(part, digest)| {
+            let &mut (other_id, other_digest) = first_digests.entry(part.clone()).or_insert((id, digest));
+            (digest != other_digest).then(|| format!("replicas {other_id} and {id} differ {part}"))
         });
         messages.extend(conflict);
     }

@@ -28,7 +28,9 @@ fn create_run(
     for index in 0..4 {
         let replica = ReplicaMeasurements {
             bins: vec![ResourceBin { cpu_ms: 100, running_ms: 1000, ..Default::default() }; 100],
+            audited_message_count: Some(8),
             history_digests: [(8, Digest::ZERO)].into(),
+            range_digests: [(4, Digest::ZERO)].into(),
             ..Default::default()
         };
         group.replicas.insert(ReplicaId::from_index(index), Some(replica));
@@ -101,7 +103,12 @@ fn reports_a_late_recovery_a_slow_window_and_a_slow_entry_replica() {
 #[test]
 fn reports_planted_violations_of_the_other_promises() {
     type Change = fn(&mut GroupMeasurements);
-    let cases: [(Change, Promise, &str); 6] = [
+    let cases: [(Change, Promise, &str); 7] = [
+        (
+            |group| get_replica(group).range_digests = [(4, Digest([1; 32]))].into(),
+            Promise::Durability,
+            "0 and 2 differ in the messages from index 4",
+        ),
         (|group| group.load.end_index = 9, Promise::Durability, "a receipt has index 8"),
         (
             |group| get_replica(group).history_digests = [(8, Digest([1; 32]))].into(),

@@ -130,6 +130,52 @@ fn summarize_groups(run: &RunReport) -> Vec<Vec<String>> {
     rows
 }
 
+fn describe_machine(run: &RunReport) -> String {
+    let machine = &run.machine;
+    let mut detail = format!(
+        "generator lag p99 {:.1} ms, CPU pressure {:.0}%, steal {:.1}% (worst host {:.1}%), CPU busy {:.0}% (worst host {:.0}%)",
+        machine.generator_lag_p99_ms,
+        machine.cpu_pressure_percent.unwrap_or(f64::NAN),
+        machine.steal_percent,
+        machine.max_steal_percent,
+        machine.cpu_busy_percent,
+        machine.max_cpu_busy_percent
+    );
+    if let Some(emulator) = &machine.emulator {
+        detail += &format!(
+            ", emulator {:.0} packets/s, p99 {:.2} ms late",
+            emulator.packets_per_s, emulator.lateness_p99_ms
+        );
+    }
+    detail
+}
+
+fn describe_group(report: &Report, group: &GroupReport) -> impl Iterator<Item = String> {
+    let summary = format!(
+        "longest gap {} ms, {} view changes, epoch {}, {} logs audited, disk {} MiB, log output {} KiB",
+        group.longest_receipt_gap_ms,
+        group.view_change_count,
+        group.newest_epoch,
+        group.audited_replica_count,
+        group.peak_disk_bytes >> 20,
+        group.peak_log_bytes >> 10
+    );
+    let sanctions: Vec<_> = group.sanctions.iter().map(|(id, state)| format!("{id} {state}")).collect();
+    let counters: Vec<_> =
+        group.adversary_counters.iter().map(|(name, value)| format!("{name} {value:.0}")).collect();
+    let artifacts = report.scenario.artifacts.as_ref().map_or(String::new(), |_| {
+        format!("artifacts: p50 {:.0} ms, p99 {:.0} ms", group.artifact_p50_ms, group.artifact_p99_ms)
+    });
+    let mut leaders = group.leaders.clone();
+    leaders.dedup_by_key(|observed| observed.leader);
+    let leaders: Vec<_> = (leaders.iter().take(MAX_LIST_ROWS))
+        .map(|observed| format!("leader {} from {} s", observed.leader, observed.second))
+        .collect();
+    [summary, artifacts, leaders.join(", "), sanctions.join(", "), counters.join(", ")]
+        .into_iter()
+        .filter(|line| !line.is_empty())
+}
+
 pub(super) fn create_tables(report: &Report) -> Vec<Table> {
     let create_table = |title, text_headers: &[&'static str], number_headers: &[&'static str]| Table {
         title,
@@ -162,24 +208,8 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
                 .rows
                 .extend(summarize_groups(run).into_iter().map(|row| [vec![kind.to_string()], row].concat()));
         }
-        let machine = &run.machine;
-        let mut detail = format!(
-            "generator lag p99 {:.1} ms, CPU pressure {:.0}%, steal {:.1}% (worst host {:.1}%), CPU busy {:.0}% (worst host {:.0}%)",
-            machine.generator_lag_p99_ms,
-            machine.cpu_pressure_percent.unwrap_or(f64::NAN),
-            machine.steal_percent,
-            machine.max_steal_percent,
-            machine.cpu_busy_percent,
-            machine.max_cpu_busy_percent
-        );
-        if let Some(emulator) = &machine.emulator {
-            detail += &format!(
-                ", emulator {:.0} packets/s, p99 {:.2} ms late",
-                emulator.packets_per_s, emulator.lateness_p99_ms
-            );
-        }
-        details.rows.push(vec![kind.to_string(), detail]);
-        if machine.host_count > 1 {
+        details.rows.push(vec![kind.to_string(), describe_machine(run)]);
+        if run.machine.host_count > 1 {
             hosts
                 .rows
                 .extend(summarize_hosts(run).into_iter().map(|row| [vec![kind.to_string()], row].concat()));
@@ -220,30 +250,7 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
                 .into(),
             ]
         }));
-        let summary = format!(
-            "longest gap {} ms, {} view changes, epoch {}, {} logs audited, disk {} MiB, log output {} KiB",
-            group.longest_receipt_gap_ms,
-            group.view_change_count,
-            group.newest_epoch,
-            group.audited_replica_count,
-            group.peak_disk_bytes >> 20,
-            group.peak_log_bytes >> 10
-        );
-        let sanctions: Vec<_> = group.sanctions.iter().map(|(id, state)| format!("{id} {state}")).collect();
-        let counters: Vec<_> =
-            group.adversary_counters.iter().map(|(name, value)| format!("{name} {value:.0}")).collect();
-        let artifacts = report.scenario.artifacts.as_ref().map_or(String::new(), |_| {
-            format!("artifacts: p50 {:.0} ms, p99 {:.0} ms", group.artifact_p50_ms, group.artifact_p99_ms)
-        });
-        let mut leaders = group.leaders.clone();
-        leaders.dedup_by_key(|observed| observed.leader);
-        let leaders: Vec<_> = (leaders.iter().take(MAX_LIST_ROWS))
-            .map(|observed| format!("leader {} from {} s", observed.leader, observed.second))
-            .collect();
-        let lines = [summary, artifacts, leaders.join(", "), sanctions.join(", "), counters.join(", ")]
-            .into_iter()
-            .filter(|line| !line.is_empty());
-        details.rows.extend(lines.map(|line| vec![label.clone(), line]));
+        details.rows.extend(describe_group(report, group).map(|line| vec![label.clone(), line]));
     }
     [figures, groups, hosts, ratios, faults, details]
         .into_iter()

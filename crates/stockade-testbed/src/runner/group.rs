@@ -15,8 +15,15 @@ use stockade_node::{NodeConfig, initialize_replica, write_group_file, write_key_
 use stockade_types::{Digest, Epoch, EpochChain, FORMAT_VERSION, GroupFile, Member, MemberSet, ReplicaId};
 
 use super::{
-    POLL_INTERVAL, Run, Timeline, disk, faults, hostile, load::LoadRecorder, lock, members::derive_key,
-    placement::GroupPlacement, process::ReplicaProcess, records, resume, upgrade,
+    POLL_INTERVAL, Run, Timeline, disk, faults, hostile,
+    load::LoadRecorder,
+    lock,
+    members::derive_key,
+    placement::GroupPlacement,
+    process::ReplicaProcess,
+    records, resume,
+    retention::{LogStart, RetentionCheck},
+    upgrade,
 };
 use crate::{
     artifact_service::read_arrivals,
@@ -55,6 +62,7 @@ pub(super) struct Status {
     pub epoch: u64,
     pub view: u64,
     pub leader: ReplicaId,
+    pub first_index: u64,
     pub message_count: u64,
     pub members: Vec<records::MemberStatus>,
 }
@@ -119,13 +127,14 @@ impl Group {
             hostile: layout.hostile.iter().collect(),
             ..Default::default()
         };
-        let mut replicas = BTreeMap::new();
+        let (mut replicas, retention) = (BTreeMap::new(), RetentionCheck::new(scenario, layout)?);
         for (id, member) in layout.members.iter().zip(&placement.members) {
             let Some(address) = member.listen_address else { continue };
-            let config = apply_config_overrides(
+            let mut config = apply_config_overrides(
                 scenario,
                 NodeConfig::new(group_file.epochs.get_group_id(), id, address, address),
             )?;
+            config.snapshots.retention_s.take_if(|_| retention.archives.contains(id));
             let replica = ReplicaProcess::new(
                 id,
                 directory.join(format!("replica-{id}")),
@@ -180,6 +189,7 @@ impl Group {
             load: Mutex::new(LoadRecorder::new(
                 run.bin_edges_s.clone(),
                 (run.network.is_some() && scenario.load.charges_failover).then(|| scenario.network.clone()),
+                retention,
             )),
             measurements: Mutex::new(measurements),
             samples: Mutex::default(),
@@ -203,6 +213,11 @@ impl Group {
     pub fn record_violation(&self, promise: Promise, message: String) {
         eprintln!("{}: group {}: {message}", self.run.kind, self.placement.index);
         lock(&self.measurements).violations.push((promise, message));
+    }
+
+    pub fn check_retention(&self, id: ReplicaId, start: LogStart) {
+        let violation = lock(&self.load).retention.check_start(id, start);
+        violation.into_iter().for_each(|message| self.record_violation(Promise::Durability, message));
     }
 
     /// Changes the measurements of `id`, unless it is hostile or on another host.

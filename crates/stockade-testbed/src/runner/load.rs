@@ -14,7 +14,7 @@ use rand::{
     rngs::SmallRng,
 };
 use stockade_client::{
-    Client, ClientConfig, ClientError, ErrorCode, SubmitOptions,
+    Client, ClientConfig, ClientError, ErrorCode, SavedMessage, SubmitOptions,
     load::{MessageOutcome, ScheduledMessage, start_load},
 };
 use stockade_types::{Digest, ReplicaId};
@@ -26,6 +26,7 @@ use super::{
     lock,
     records::{MessageLog, MessageRecord},
     resume,
+    retention::RetentionCheck,
 };
 use crate::{
     emulator::Network,
@@ -51,6 +52,7 @@ pub(super) struct LoadRecorder {
     pub receipts: Vec<Digest>,
     /// Messages that the group declared to be expired, and so never saved.
     pub expired_ids: Vec<Digest>,
+    pub retention: RetentionCheck,
     /// Describes the first pair of receipts that share an index.
     pub conflict: Option<String>,
     /// Outcomes since the last progress line.
@@ -62,8 +64,13 @@ pub(super) struct LoadRecorder {
 }
 
 impl LoadRecorder {
-    pub fn new(bin_edges_s: Vec<u64>, emulated_network: Option<Network>) -> Self {
-        Self { bin_edges_s, emulated_network, ..Self::default() }
+    pub fn new(bin_edges_s: Vec<u64>, emulated_network: Option<Network>, retention: RetentionCheck) -> Self {
+        Self { bin_edges_s, emulated_network, retention, ..Self::default() }
+    }
+
+    pub fn record_message(&mut self, saved: &SavedMessage) {
+        self.record_receipt(saved.index, saved.message_id);
+        self.retention.record_message(saved);
     }
 
     /// `index` comes from a verified receipt, so it is bounded by the length of the log.
@@ -132,7 +139,7 @@ impl LoadRecorder {
         self.generator_lag.record_us(message.lateness.as_micros() as u64);
         match &outcome.result {
             Ok(saved) => {
-                self.record_receipt(saved.index, saved.message_id);
+                self.record_message(saved);
                 if self.progress_filter.accept_receipt(saved.height, scheduled_s, completed_s) {
                     self.measurements.receipt_times.record_receipt((completed_s * 1000.0) as u64);
                 }
@@ -241,7 +248,7 @@ pub(super) async fn preload_history(group: Arc<Group>) -> anyhow::Result<()> {
         }
         let saved =
             pending.pop_front().expect("a message is pending").await.context("cannot preload the history")?;
-        lock(&group.load).record_receipt(saved.index, saved.message_id);
+        lock(&group.load).record_message(&saved);
         if saved_count % 8192 == 0 {
             eprintln!("{}: preloaded {}% of the history", group.run.kind, 100 * saved_count / message_count);
         }

@@ -8,6 +8,7 @@ mod audit;
 mod disk;
 mod faults;
 mod group;
+mod history;
 mod hostile;
 mod load;
 mod machine;
@@ -18,6 +19,7 @@ mod placement;
 mod process;
 mod records;
 mod resume;
+mod retention;
 mod upgrade;
 
 use std::{

@@ -12,6 +12,7 @@ use super::{
     lock,
     machine::MachineCounters,
     resume,
+    retention::LogStart,
 };
 use crate::{
     emulator::EmulatorSecond,
@@ -35,6 +36,25 @@ pub(super) struct Monitor {
     /// Read a second ago.
     previous_counters: Option<MachineCounters>,
     status_requests: JoinSet<()>,
+}
+
+async fn sample_status(group: Arc<Group>, id: ReplicaId, second: u64) {
+    let Ok(Status { is_ready, epoch, view, leader, first_index, members, .. }) = group.fetch_status(id).await
+    else {
+        return;
+    };
+    let log_start = is_ready.then(|| LogStart::new(first_index));
+    log_start.into_iter().for_each(|start| group.check_retention(id, start));
+    {
+        let mut measurements = lock(&group.measurements);
+        members.iter().for_each(|member| measurements.record_sanction_second(member.replica, second));
+        if (second as f64) < group.run.scenario.duration_s {
+            measurements.record_leader(ObservedLeader { epoch, view, second, leader });
+        }
+    }
+    let mut samples = lock(&group.samples);
+    let sample = samples.entry((second, id)).or_default();
+    (sample.sanctioned, sample.log_start) = (Some(members), log_start);
 }
 
 impl Monitor {
@@ -128,22 +148,7 @@ impl Monitor {
             (recorded.rss_bytes, recorded.cpu_cores) =
                 (sample.peak_rss_bytes, cpu_ms as f64 / running_ms.max(1000) as f64);
             if replica.is_active() {
-                let group = group.clone();
-                self.status_requests.spawn(async move {
-                    let sanctioned = group.fetch_status(id).await.ok().map(
-                        |Status { epoch, view, leader, members, .. }| {
-                            let mut measurements = lock(&group.measurements);
-                            members.iter().for_each(|member| {
-                                measurements.record_sanction_second(member.replica, second)
-                            });
-                            if (second as f64) < group.run.scenario.duration_s {
-                                measurements.record_leader(ObservedLeader { epoch, view, second, leader });
-                            }
-                            members
-                        },
-                    );
-                    lock(&group.samples).entry((second, id)).or_default().sanctioned = sanctioned;
-                });
+                self.status_requests.spawn(sample_status(group.clone(), id, second));
             }
         }
         Ok(())

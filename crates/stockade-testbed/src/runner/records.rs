@@ -19,7 +19,9 @@ use stockade_client::{ClientError, ErrorCode, SubmitOutcome, proto::encode_diges
 use stockade_types::{BlockProof, Digest, ReplicaId, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{Timeline, audit::list_audited_replicas, group::Group, lock};
+use super::{
+    Timeline, audit::list_audited_replicas, group::Group, history::History, lock, retention::LogStart,
+};
 use crate::{measurements::MemberState, report::list_compared_windows};
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -36,6 +38,8 @@ pub(super) struct Sample {
     pub cpu_cores: f64,
     pub peer_bytes_per_s: Option<u64>,
     pub sanctioned: Option<Vec<MemberStatus>>,
+    /// Of a ready replica.
+    pub log_start: Option<LogStart>,
 }
 
 pub(super) struct MessageRecord {
@@ -177,14 +181,15 @@ async fn fetch_body(address: &str, path: &str) -> anyhow::Result<String> {
 pub(super) async fn write_replica_records(
     group: &Group,
     id: ReplicaId,
-    history: &[Digest],
+    history: &History,
 ) -> anyhow::Result<()> {
     let Some(directory) = get_directory(group).map(|directory| directory.join(format!("replica-{id}")))
     else {
         return Ok(());
     };
     fs::create_dir(&directory)?;
-    fs::write(directory.join("history.bin"), encode_digests(history))?;
+    fs::write(directory.join("history.bin"), encode_digests(&history.ids))?;
+    fs::write(directory.join("log_start.json"), serde_json::to_vec(&history.start)?)?;
     for name in ["status", "evidence", "epochs"] {
         let body =
             fetch_body(&group.placement.members[id.to_index()].api_address, &format!("/v1/{name}")).await;
@@ -210,6 +215,11 @@ pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Resul
     samples.flush()?;
 
     let audited: Vec<_> = list_audited_replicas(group).iter().map(|replica| replica.id).collect();
+    let retention = {
+        let retention = &lock(&group.load).retention;
+        let archives: Vec<_> = retention.archives.iter().collect();
+        retention.min_age_ms.map(|min_age_ms| json!({"min_age_ms": min_age_ms, "archives": archives}))
+    };
     let (scenario, measurements) = (&group.run.scenario, lock(&group.measurements));
     let windows = list_compared_windows(scenario, group.run.kind, &measurements).into_iter().filter(|window| !window.is_control).map(|window| {
         json!({"name": window.name, "start_s": window.interval.start_s, "end_s": window.interval.end_s})
@@ -226,6 +236,7 @@ pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Resul
         "scenario_hostile": measurements.hostile,
         "replaced_leader": measurements.get_replaced_leader(),
         "audited": audited,
+        "retention": retention,
         "removed_by_operators": measurements.get_removed_by_operators(),
         "faults": measurements.faults.values().collect::<Vec<_>>(),
         "windows": windows.collect::<Vec<_>>(),

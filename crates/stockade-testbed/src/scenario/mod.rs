@@ -57,6 +57,8 @@ pub struct Scenario {
     pub parameters: Parameters,
     /// Merged into every replica's `config.toml`.
     pub config: toml::Table,
+    /// The members that omit `config.snapshots.retention_s`, and so must hold the whole log.
+    pub archives: Selection,
     pub load: Load,
     pub artifacts: Option<ArtifactLoad>,
     pub hostile: Option<Hostile>,
@@ -83,6 +85,7 @@ impl Default for Scenario {
             network: Network::default(),
             parameters: Parameters::for_new_group(),
             config: toml::Table::new(),
+            archives: OneOrMany(Vec::new()),
             load: Load::default(),
             artifacts: None,
             hostile: None,
@@ -219,6 +222,10 @@ impl Scenario {
         self.replicas.0[group % self.replicas.0.len()]
     }
 
+    pub fn get_retention_s(&self) -> Option<i64> {
+        self.config.get("snapshots")?.get("retention_s")?.as_integer()
+    }
+
     pub fn get_strategies(&self) -> &[Strategy] {
         self.hostile.as_ref().map_or(&[], |hostile| &hostile.strategies)
     }
@@ -273,6 +280,11 @@ impl Scenario {
         check_range("expect.recovery_s", self.expect.recovery_s, 0.0, MAX_DURATION_S)?;
         self.network.validate()?;
         self.load.validate()?;
+        self.archives.validate(self).context("archives")?;
+        ensure!(
+            self.archives.0.is_empty() || self.get_retention_s().is_some(),
+            "archives needs config.snapshots.retention_s; without it every member keeps the whole log"
+        );
         self.artifacts.iter().try_for_each(ArtifactLoad::validate)?;
         for (index, phase) in self.load.phases.iter().enumerate() {
             self.check_times(&format!("load.phases.{index}"), phase.start_s, Some(phase.end_s))?;
@@ -309,6 +321,7 @@ mod tests {
         for (text, expected) in [
             ("replica = 4", "unknown field `replica`"),
             ("replicas = 3", "replicas 3 is outside"),
+            ("archives = 0", "archives needs config.snapshots.retention_s"),
             ("load.rate = 1", "unknown field `rate`"),
             ("load.rate_per_s = nan", "load.rate_per_s NaN"),
             ("network = { emulated = false, rtt_ms = 5 }", "network.emulated is false"),

@@ -31,7 +31,7 @@ def check_group(directory: Path) -> GroupResult:
         raise RecordError(f"{directory / 'group.toml'}: {error!r}") from error
     samples = [item for item in read_json_lines(directory / "samples.jsonl", Sample) if item.replica not in run.hostile]
     durability = DurabilityChecker(directory, run, chain)
-    durability.check_records()
+    durability.check_records(samples)
     verdicts = {
         "durability": durability.verdict,
         "resources": check_resources(run, samples),

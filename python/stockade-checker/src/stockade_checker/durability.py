@@ -1,11 +1,13 @@
 """Promise 1: a receipt proves a quorum, and its message is never lost, reordered or duplicated.
 
-Memory: the submissions without their payloads, one summary per block, and two histories.
+Memory: the submissions without their payloads, one summary per block, and the histories that no other contains.
 """
 
 import math
-from collections import Counter
+from bisect import bisect_left
+from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 from .crypto import DIGEST_BYTES, VerificationError, compute_path_root, compute_tree_root
 from .epochs import EpochChain
@@ -15,7 +17,9 @@ from .records import (
     EncodedProof,
     Epochs,
     Inclusion,
+    LogStart,
     Run,
+    Sample,
     Submission,
     find_honest_replicas,
     read_file,
@@ -30,6 +34,29 @@ def verify_inclusion(message_id: bytes, index: int, path: list[bytes], summary: 
         raise VerificationError(f"path of index {index} does not lead to the root of height {summary.height}")
 
 
+class History(NamedTuple):
+    """The concatenated ids that a replica retains."""
+
+    replica: int
+    first_index: int
+    content: bytes
+
+    @property
+    def end_index(self) -> int:
+        return self.first_index + len(self.content) // DIGEST_BYTES
+
+    def covers_history(self, other: "History") -> bool:
+        return self.first_index <= other.first_index and other.end_index <= self.end_index
+
+    def find_difference(self, other: "History") -> int | None:
+        """Return the first index at which both have an id, and those differ."""
+        first_index = max(self.first_index, other.first_index)
+        own, others = (item.content[(first_index - item.first_index) * DIGEST_BYTES :] for item in (self, other))
+        if own.startswith(others) or others.startswith(own):
+            return None
+        return first_index + next(offset for offset, byte in enumerate(own) if byte != others[offset]) // DIGEST_BYTES
+
+
 class DurabilityChecker:
     def __init__(self, directory: Path, run: Run, chain: EpochChain) -> None:
         self.directory, self.run, self.chain = directory, run, chain
@@ -41,15 +68,17 @@ class DurabilityChecker:
         self.submissions: list[Submission] = []
         self.ids_by_index: dict[int, bytes] = {}
         self.indexes_by_id: dict[bytes, int] = {}
-        self.logged_ids: set[bytes] = set()
+        # The index of each id in a history.
+        self.logged_ids: dict[bytes, int] = {}
         self.lost_indexes: set[int] = set()
 
-    def check_records(self) -> None:
+    def check_records(self, samples: list[Sample]) -> None:
         self.check_epochs()
         self.check_proofs()
         self.check_submissions()
         self.check_real_time_order()
         self.check_histories()
+        self.check_log_starts((sample.replica, sample.log_start) for sample in samples if sample.log_start)
         signature_count = sum(map(len, self.chain.verified_votes.values()))
         self.verdict.is_exercised = bool(self.ids_by_index and self.run.audited)
         self.verdict.notes.append(
@@ -142,56 +171,87 @@ class DurabilityChecker:
             if scheduled_s[key] > latest_scheduled_s:
                 latest_scheduled_s, latest_index = scheduled_s[key], index
 
+    def check_log_starts(self, starts: Iterable[tuple[int, LogStart]]) -> None:
+        """Each start is that of a ready replica, which must hold every block of the retention period."""
+        if self.run.retention is None:
+            return
+        summaries = [summary for _, summary in sorted(self.summaries_by_height.items())]
+        violations: dict[int, str] = {}
+        for replica, start in starts:
+            # An empty block at `first_index` may be held.
+            pruned_count = bisect_left(summaries, start.first_index, key=lambda summary: summary.first_index)
+            if pruned_count == 0:
+                continue
+            summary, min_age_ms = summaries[pruned_count - 1], self.run.retention.min_age_ms
+            if (age_ms := start.unix_ms - summary.timestamp_ms) < min_age_ms:
+                violations.setdefault(
+                    replica,
+                    f"pruned early: replica {replica} starts at index {start.first_index}, but block {summary.height} "
+                    f"is only {age_ms} ms old; expected at least {min_age_ms} ms",
+                )
+        for violation in violations.values():
+            self.verdict.add_violation(violation)
+
     def check_histories(self) -> None:
         for replica in sorted(self.run.audited - self.replica_directories.keys()):
             self.verdict.add_violation(f"audited replica {replica} has no history")
-        paths = {replica: directory / "history.bin" for replica, directory in self.replica_directories.items()}
-        if not paths:
-            return
-        # Only the longest history, and those that are not a prefix of it, need the checks per message.
-        reference_replica = max(paths, key=lambda replica: len(read_file(paths[replica])))
-        reference = read_file(paths[reference_replica])
-        self.check_history_content(reference_replica, reference)
         required_count = max(self.ids_by_index, default=-1) + 1
-        for replica, path in paths.items():
-            history = read_file(path)
-            message_count, remainder = divmod(len(history), DIGEST_BYTES)
-            if remainder:
-                self.verdict.add_violation(f"history of replica {replica} ends with a partial id of {remainder} bytes")
-            if not reference.startswith(history):
-                offset = next(offset for offset, byte in enumerate(history) if byte != reference[offset])
+        # Only the ids that no earlier history has at their index need the checks per message.
+        checked: list[History] = []
+        for replica, directory in self.replica_directories.items():
+            history = self.read_history(replica, directory)
+            if replica in self.run.audited and history.end_index < required_count:
+                self.lost_indexes.update(index for index in self.ids_by_index if index >= history.end_index)
                 self.verdict.add_violation(
-                    f"histories of replicas {replica} and {reference_replica} differ at index {offset // DIGEST_BYTES}"
-                )
-                self.check_history_content(replica, history)
-            if replica in self.run.audited and message_count < required_count:
-                self.lost_indexes.update(index for index in self.ids_by_index if index >= message_count)
-                self.verdict.add_violation(
-                    f"lost: history of replica {replica} has {message_count} messages, "
+                    f"lost: history of replica {replica} has {history.end_index} messages, "
                     f"but index {required_count - 1} has a receipt"
                 )
+            differences = [(other, index) for other in checked if (index := history.find_difference(other)) is not None]
+            for other, index in differences[:1]:
+                self.verdict.add_violation(
+                    f"histories of replicas {replica} and {other.replica} differ at index {index}"
+                )
+            if differences or not any(other.covers_history(history) for other in checked):
+                self.check_history_content(history)
+                checked = [history, *(other for other in checked if not history.covers_history(other))]
         for submission in self.submissions:
             if submission.outcome == "expired" and bytes.fromhex(submission.message_id) in self.logged_ids:
                 self.verdict.add_violation(f"message {submission.message_id} is in a history, but was declared expired")
 
-    def check_history_content(self, replica: int, history: bytes) -> None:
-        message_ids = split_chunks(history, DIGEST_BYTES)
-        counts = Counter(message_ids)
-        self.logged_ids.update(counts)
-        if len(counts) != len(message_ids):
-            message_id, count = counts.most_common(1)[0]
-            self.verdict.add_violation(f"duplicated: replica {replica} has message {message_id.hex()} {count} times")
-        for index, message_id in self.ids_by_index.items():
-            if index < len(message_ids) and message_ids[index] != message_id:
-                if message_id not in counts:
+    def read_history(self, replica: int, directory: Path) -> History:
+        start_path, content = directory / "log_start.json", read_file(directory / "history.bin")
+        start = read_json(start_path, LogStart) if start_path.exists() else LogStart(0, 0)
+        if remainder := len(content) % DIGEST_BYTES:
+            self.verdict.add_violation(f"history of replica {replica} ends with a partial id of {remainder} bytes")
+        if start.first_index > 0 and (self.run.retention is None or replica in self.run.retention.archives):
+            self.lost_indexes.update(index for index in self.ids_by_index if index < start.first_index)
+            self.verdict.add_violation(f"lost: replica {replica} keeps every block, but starts at {start.first_index}")
+        self.check_log_starts([(replica, start)])
+        return History(replica, start.first_index, content[: len(content) - remainder])
+
+    def check_history_content(self, history: History) -> None:
+        replica, first_index = history.replica, history.first_index
+        message_ids = split_chunks(history.content, DIGEST_BYTES)
+        held_ids = set(message_ids)
+        for index, message_id in enumerate(message_ids, first_index):
+            # The other occurrence may be pruned, and known only from its receipt.
+            earlier_index = self.logged_ids.setdefault(message_id, self.indexes_by_id.get(message_id, index))
+            if earlier_index != index:
+                self.verdict.add_violation(
+                    f"duplicated: replica {replica} has message {message_id.hex()} at index {index}, "
+                    f"which also has index {earlier_index}"
+                )
+            if (expected_id := self.ids_by_index.get(index, message_id)) != message_id:
+                if expected_id not in held_ids:
                     self.lost_indexes.add(index)
                 self.verdict.add_violation(
-                    f"{'reordered' if message_id in counts else 'lost'}: replica {replica} does not have message "
-                    f"{message_id.hex()} at index {index} of its receipt"
+                    f"{'reordered' if expected_id in held_ids else 'lost'}: replica {replica} does not have message "
+                    f"{expected_id.hex()} at index {index} of its receipt"
                 )
         for summary in self.summaries_by_height.values():
-            leaves = message_ids[summary.first_index : summary.first_index + summary.message_count]
-            if len(leaves) == summary.message_count and compute_tree_root(leaves) != summary.root:
+            offset = summary.first_index - first_index
+            leaves = message_ids[offset : offset + summary.message_count]
+            if offset >= 0 and len(leaves) == summary.message_count and compute_tree_root(leaves) != summary.root:
                 self.verdict.add_violation(
                     f"replica {replica} contradicts the certified root of block {summary.height}"
                 )

@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import Counter
+from collections.abc import Container
 from itertools import accumulate, product
 
 from .performance import compute_p99
@@ -65,7 +66,7 @@ def check_overload_latency(verdict: Verdict, run: Run, submissions: list[Submiss
             )
 
 
-def check_overload(run: Run, submissions: list[Submission], logged_ids: set[bytes], lost_count: int) -> Verdict:
+def check_overload(run: Run, submissions: list[Submission], logged_ids: Container[bytes], lost_count: int) -> Verdict:
     verdict = Verdict()
     line_counts = Counter(submission.message_id for submission in submissions)
     busy_intervals = BusyIntervals(run, submissions)

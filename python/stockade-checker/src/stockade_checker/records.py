@@ -46,6 +46,17 @@ class Overload(Struct):
     end_s: float
 
 
+class Retention(Struct):
+    # The least age of a pruned block by the testbed's clock.
+    min_age_ms: int
+    archives: set[int]
+
+
+class LogStart(Struct):
+    first_index: Unsigned
+    unix_ms: int
+
+
 class Run(Struct):
     format_version: Literal[1]
     run: Literal["baseline", "attack", "control"]
@@ -62,6 +73,8 @@ class Run(Struct):
     # The first leader, if another member led later.
     replaced_leader: int | None = None
     overloads: list[Overload] = msgspec.field(default_factory=list)
+    # None if no replica prunes.
+    retention: Retention | None = None
 
 
 class Reply(Struct, gc=False):
@@ -111,6 +124,7 @@ class Sample(Struct):
     rss_bytes: int
     peer_bytes_per_s: int | None
     sanctioned: list[MemberState] | None
+    log_start: LogStart | None = None
 
 
 class Status(Struct):
