@@ -1,5 +1,7 @@
 # A replica that is no member of a recovered group served abandoned messages
 
+The [read lease](../read-lease.md) has since closed the three cases that are marked as open below, and lets learners serve reads.
+
 A model tester of the operator's tools suspected it, and a model developer reproduced it on real processes. A learner kept running during a recovery from an old backup.
 Afterwards it returned lost messages and their receipts, while the members had other messages at those indexes.
 

@@ -1,7 +1,11 @@
 # Misleading reports at a removed replica that missed its closing block
 
-Open. Found by model testers of membership changes and of the operator's tools, on real processes. No fix was attempted.
+Found by model testers of membership changes and of the operator's tools, on real processes.
 
-- After `group update`, it reports `no_quorum`: `RemovedStatement` names the newest known epoch, which then has no successor. It also does if at most `f` members of its epoch run.
-  Expected failure: `removed_replica_reports_its_removal_after_a_group_update`.
-- Two such replicas stay linked, so `drain` does not ask the members' APIs, and refuses until `group update` has run on their hosts. It has no test: two of the process harness's four members cannot be down during an adoption.
+- After `group update`, it reported `no_quorum`: `RemovedStatement` names the newest known epoch, which then has no successor, and the health check looked only at the delivered epoch.
+- Two such replicas stay linked, so `drain` did not ask the members' APIs, and refused until `group update` had run on their hosts.
+
+**Fix.** The replica reports `not_voter` whenever its newest known epoch lacks its key. `drain` asks the APIs unless the replica has links to a quorum, and then yields to no other drain.
+A replica with an old group file that reaches at most `f` members cannot know of its removal, and truthfully reports `no_quorum`.
+
+**Tests.** `removed_replica_reports_its_removal_after_a_group_update` and `two_removed_replicas_report_not_voter_and_drain`.

@@ -5,6 +5,10 @@ use std::{io, path::PathBuf, sync::Arc};
 use clap::Parser;
 use stockade_key_value::KeyValueStore;
 use stockade_node::{NodeConfig, ServiceHandle, run_service};
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    prelude::*,
+};
 
 /// Run one replica of a replicated key-value store until standard input is closed
 ///
@@ -28,7 +32,9 @@ fn answer_query(store: &KeyValueStore, line: &str) -> String {
 
 fn main() -> anyhow::Result<()> {
     let config = NodeConfig::read_from(&Arguments::parse().config)?;
-    tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).init();
+    // A client can make the HTTP library warn once per connection.
+    let targets = Targets::new().with_target("stockade", LevelFilter::INFO);
+    tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).finish().with(targets).init();
     let (store, handle) = (Arc::new(KeyValueStore::default()), ServiceHandle::default());
     std::thread::spawn({
         let (store, handle) = (store.clone(), handle.clone());

@@ -12,7 +12,7 @@ use std::time::Duration;
 use stockade_consensus::select_largest;
 use stockade_types::{
     EpochChain, Instant, MAX_MEMBERS, Member, Membership, PublicKey, READ_LEASE_DURATION, RECOVERY_VIEW,
-    RecoveryId, ReplicaId, SigningState,
+    RecoveryId, ReplicaId, SigningState, is_bug_planted,
 };
 
 /// Covers the rounding of stamps, and clocks whose rates differ by up to 2%.
@@ -63,6 +63,7 @@ impl ReadLease {
         last_recovery: Option<RecoveryId>,
         age: Duration,
     ) {
+        let age = if is_bug_planted("lease_from_arrival") { Duration::ZERO } else { age };
         let remainder = (now + READ_LEASE_DURATION) - (Instant(0) + age + CLOCK_TOLERANCE);
         self.grants[peer.to_index()] =
             Some(Grant { public_key, last_recovery, expiry: Instant(0) + remainder });
@@ -93,8 +94,11 @@ impl ReadLease {
             }
             _ => None,
         };
-        select_largest(membership.epoch.members.iter().filter_map(get_expiry), membership.thresholds.quorum)
-            .unwrap_or_default()
+        select_largest(
+            membership.epoch.members.iter().filter_map(get_expiry),
+            membership.thresholds.quorum - usize::from(is_bug_planted("lease_without_quorum")),
+        )
+        .unwrap_or_default()
     }
 }
 

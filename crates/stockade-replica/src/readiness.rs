@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use stockade_consensus::select_largest;
-use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
+use stockade_types::{Instant, MAX_MEMBERS, ReplicaId, is_bug_planted};
 
 use crate::{
     KeyState, Role, UnreadyCause,
@@ -106,8 +106,10 @@ impl Readiness {
     }
 
     pub fn record_progress(&mut self, final_sequence: u64, has_retained_history: bool) {
-        self.has_caught_up =
-            has_retained_history && self.barrier_sequence.is_some_and(|barrier| final_sequence >= barrier);
+        self.has_caught_up = has_retained_history
+            && self
+                .barrier_sequence
+                .is_some_and(|barrier| final_sequence >= barrier || is_bug_planted("ready_without_barrier"));
     }
 
     /// Returns `None` if the replica is ready at `now`, which may be long after its rules last ran.

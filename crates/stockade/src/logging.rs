@@ -13,6 +13,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tracing_subscriber::{filter::Targets, prelude::*};
+
 const MAX_QUEUED_LINES: usize = 1024;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -42,10 +44,13 @@ impl LogQueue {
             .log_internal_errors(false)
             .with_max_level(max_level)
             .with_target(false);
+        // Libraries warn about each bad frame of a client or peer, so they log only while debugging.
+        let library_level = Some(max_level).filter(|&level| level >= tracing::Level::DEBUG);
+        let targets = Targets::new().with_default(library_level).with_target("stockade", max_level);
         if is_json {
-            subscriber.json().flatten_event(true).init()
+            subscriber.json().flatten_event(true).finish().with(targets).init()
         } else {
-            subscriber.init()
+            subscriber.finish().with(targets).init()
         }
         std::panic::set_hook(Box::new(move |panic| {
             tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");

@@ -306,6 +306,25 @@ def test_believes_pruning_only_if_no_member_has_the_history(create_mocked_client
         pruned_client.lookup_message(client.create_message(b"pruned"))
 
 
+def test_reads_the_union_of_logs_with_gaps(create_mocked_client):
+    def create_handlers(replica):
+        def read_page(forward, request, context):
+            if request.from_index // 3 % 4 != replica:
+                abort_call(context, "pruned", "the index is in a gap")
+            return forward(pb.ReadRequest(from_index=request.from_index, limit=3 - request.from_index % 3))
+
+        def stream_pages(forward, request, context):
+            yield next(read_page(forward, request, context))
+            abort_call(context, "pruned", "the index is in a gap")
+
+        return {"Read": read_page, "Subscribe": stream_pages}
+
+    client = create_mocked_client({replica: create_handlers(replica) for replica in range(4)}, replicas=range(4))
+    assert [client.read_messages(index, 1)[0].index for index in range(12)] == list(range(12))
+    with client.subscribe() as subscription:
+        assert [next(subscription).index for _ in range(30)] == list(range(30))
+
+
 def test_subscription_exposes_outage(create_mocked_client):
     def handle_subscription(forward, request, context):
         if is_down:

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::Write,
+    io::{Read, Write},
     net::TcpStream,
     process::{Command, Stdio},
     time::{Duration, Instant},
@@ -16,10 +16,12 @@ const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const WINDOW_UPDATE: u8 = 8;
 /// A receiver ignores frames of an unknown type.
 const UNKNOWN: u8 = 0x77;
 const END_STREAM: u8 = 1;
+const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
 const MAX_WINDOW_BYTES: u32 = (1 << 31) - 1;
 const SUBMIT_STREAM_PATH: &str = "/stockade.v1.Stockade/SubmitStream";
@@ -172,6 +174,25 @@ fn no_brief_http2_attack_grows_the_replica() {
 fn no_http2_attack_grows_the_replica() {
     let growths_mib = ATTACKS.map(|attack| run_attack(attack, 500, 30));
     assert!(growths_mib.iter().all(|&growth_mib| growth_mib < 192), "growths_mib are {growths_mib:?}");
+}
+
+/// The HTTP/2 library warns about each answer to a ping that it has not sent.
+#[test]
+fn client_cannot_raise_the_log_rate() {
+    let group = Group::start("");
+    let mut stream = TcpStream::connect(("127.0.0.1", group.base_port)).unwrap();
+    let (answers, ping) =
+        (encode_frame(PING, ACK, 0, &[1; 8]).repeat(500), encode_frame(PING, 0, 0, b"sentinel"));
+    stream.write_all(&[encode_preface(0), answers, ping].concat()).unwrap();
+    let mut received = Vec::new();
+    while !received.ends_with(b"sentinel") {
+        let mut byte = [0];
+        stream.read_exact(&mut byte).unwrap();
+        received.extend(byte);
+    }
+    group.save_message(0, &create_request(b"after the frames"));
+    let log = fs::read_to_string(group.get_path().join("replica-0.log")).unwrap();
+    assert!(log.contains("ready") && log.lines().count() < 50, "{log}");
 }
 
 #[test]

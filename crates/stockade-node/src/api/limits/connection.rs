@@ -3,7 +3,10 @@
 //! Invariant: every state in which a connection waits for its client has a timeout.
 
 use std::{
-    sync::{Arc, Mutex, Weak, atomic::AtomicUsize},
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -13,6 +16,8 @@ use super::{error::ApiError, mutex::lock, quota::ClientQuota, role::ClientRole};
 
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const UNREAD_RESPONSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Oversized connections are replaced while a limit of HTTP/2 state is used beyond this share.
+const REPLACEMENT_PERCENT: usize = 50;
 
 /// The state that the chunks of one response frame share.
 pub struct UnsentFrame {
@@ -40,6 +45,8 @@ pub struct Connection {
     pub read_allowance_bytes: AtomicUsize,
     /// Streams whose request body waits in the HTTP library until the client takes their responses.
     pub unread_body_count: AtomicUsize,
+    /// Whether most of the charge for its HTTP/2 streams is for ones that have ended.
+    pub is_oversized: AtomicBool,
 }
 
 impl Connection {
@@ -52,6 +59,7 @@ impl Connection {
             large_frames: Mutex::default(),
             read_allowance_bytes: AtomicUsize::default(),
             unread_body_count: AtomicUsize::default(),
+            is_oversized: AtomicBool::default(),
         })
     }
 
@@ -59,6 +67,11 @@ impl Connection {
         let mut activity = lock(&self.activity);
         update(&mut activity);
         activity.changed_at = Some(Instant::now());
+    }
+
+    /// Returns whether the client should move to a new connection, because only closing this one releases its charge.
+    pub fn needs_replacement(&self) -> bool {
+        self.is_oversized.load(Relaxed) && self.client.http2_bytes.is_used_beyond(REPLACEMENT_PERCENT)
     }
 
     pub fn register_large_frame(&self, frame: &Arc<UnsentFrame>) {

@@ -6,6 +6,7 @@
 //!
 //! Invariant: until it closes, a connection is charged for its receive window and for the most streams that it ever had
 //! open at once. A charge that does not fit closes the connection, because a refusal would be one more response to hold.
+//! Before that, connections whose charge far exceeds their use are replaced, which loses no reply.
 //! Memory: one id per charged stream.
 
 use std::{
@@ -29,10 +30,15 @@ use super::{
 const STREAM_BYTES: usize = 3 << 10;
 /// The library closes a connection that has about 130 unconsumed DATA frames below this size.
 const SMALL_FRAME_BYTES: usize = 256;
-/// The handlers run after this many small frames.
+/// The handlers run after this many small frames or cancellations.
 const SMALL_FRAMES_PER_POLL: usize = 16;
 /// How far one read extends beyond the current frame, which bounds the small frames in it.
 const MAX_READ_AHEAD_BYTES: usize = 1 << 10;
+/// The most requests that can be cancelled before a handler has taken them. The library closes a connection with more.
+pub const MAX_PENDING_RESET_STREAMS: usize =
+    SMALL_FRAMES_PER_POLL + MAX_READ_AHEAD_BYTES / FRAME_HEADER_BYTES + 1;
+/// A connection is worth replacing if that releases this many streams, and most of its charged ones.
+const MIN_RELEASED_STREAMS: usize = 16;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
@@ -88,6 +94,7 @@ pub struct MeteredStream<S> {
     is_write_blocked: bool,
     /// Streams that the client has reset while writes were blocked, which stay in the library's send queue.
     reset_stream_count: usize,
+    charged_stream_count: usize,
     stream_charge: Charge,
     /// The bytes received since some request body was last left unread.
     pinned_charge: Charge,
@@ -104,6 +111,7 @@ impl<S> MeteredStream<S> {
             open_stream_ids: HashSet::default(),
             is_write_blocked: false,
             reset_stream_count: 0,
+            charged_stream_count: 0,
             stream_charge: connection.client.http2_bytes.force_charge(0),
             pinned_charge: connection.client.http2_bytes.force_charge(0),
             connection,
@@ -126,21 +134,32 @@ impl<S> MeteredStream<S> {
             self.reset_stream_count = 0;
         }
         while let Some(FrameHeader { kind, stream_id, .. }) = self.received.find_header(&mut bytes) {
-            if kind == HEADERS && stream_id > self.newest_stream_id {
-                self.newest_stream_id = stream_id;
-                self.open_stream_ids.insert(stream_id);
-            } else if kind == RST_STREAM && self.open_stream_ids.remove(&stream_id) {
-                self.reset_stream_count += 1;
-            } else if kind == DATA && self.received.remaining_payload_bytes < SMALL_FRAME_BYTES {
+            if kind == RST_STREAM
+                || (kind == DATA && self.received.remaining_payload_bytes < SMALL_FRAME_BYTES)
+            {
                 let allowance = &self.connection.read_allowance_bytes;
                 allowance.store(
                     allowance.load(Relaxed).saturating_sub(READ_BYTES_PER_POLL / SMALL_FRAMES_PER_POLL),
                     Relaxed,
                 );
             }
+            if kind == HEADERS && stream_id > self.newest_stream_id {
+                self.newest_stream_id = stream_id;
+                self.open_stream_ids.insert(stream_id);
+            } else if kind == RST_STREAM && self.open_stream_ids.remove(&stream_id) {
+                self.reset_stream_count += 1;
+            }
         }
         let stream_count = self.open_stream_ids.len() + self.reset_stream_count;
+        self.charged_stream_count = self.charged_stream_count.max(stream_count);
+        self.publish_use();
         self.stream_charge.try_raise_to(HTTP2_CONNECTION_BYTES + stream_count * STREAM_BYTES, 100)
+    }
+
+    fn publish_use(&self) {
+        let open_count = self.open_stream_ids.len();
+        let is_oversized = self.charged_stream_count - open_count >= MIN_RELEASED_STREAMS.max(open_count);
+        self.connection.is_oversized.store(is_oversized, Relaxed);
     }
 
     fn record_sent(&mut self, mut bytes: &[u8]) {
@@ -149,6 +168,7 @@ impl<S> MeteredStream<S> {
                 self.open_stream_ids.remove(&stream_id);
             }
         }
+        self.publish_use();
     }
 }
 

@@ -17,7 +17,7 @@ pub use config::{ApiConfig, ServeError, TlsConfig};
 pub use connection::Connection;
 pub(crate) use error::ApiError;
 pub use live_counts::LiveCounts;
-pub use metered_stream::MeteredStream;
+pub use metered_stream::{MAX_PENDING_RESET_STREAMS, MeteredStream};
 pub use mutex::lock;
 pub use quota::{Budget, Charge, ClientKey, ClientQuota, Quotas};
 pub use role::ClientRole;

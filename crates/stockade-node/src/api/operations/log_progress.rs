@@ -12,7 +12,7 @@ use std::{
 use stockade_proto::ErrorCode;
 use stockade_replica::Role;
 use stockade_storage::Reader;
-use stockade_types::{DeliverySummary, FinalBlock, READ_LEASE_DURATION};
+use stockade_types::{DeliverySummary, FinalBlock, READ_LEASE_DURATION, is_bug_planted};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
@@ -137,7 +137,7 @@ impl LogProgress {
     pub async fn wait_for_lease(&self, mode: ReadMode) -> Result<(), ApiError> {
         let (arrived_at, mut expiry) = (get_boot_time(), self.get_snapshot().read_lease_expiry);
         let (started_at, mut renewed_at) = (Instant::now(), Instant::now());
-        while mode == ReadMode::Confirmed && expiry <= arrived_at {
+        while mode == ReadMode::Confirmed && expiry <= arrived_at && !is_bug_planted("read_without_lease") {
             if renewed_at.elapsed() >= LEASE_RENEWAL_TIMEOUT
                 || started_at.elapsed() >= Duration::from_millis(self.submit_timeout_ms)
             {

@@ -35,8 +35,8 @@ use crate::{
     api::{
         limits::{
             ApiError, BUFFER_BYTES, Charge, ClientKey, ClientQuota, ClientRole, Connection,
-            LARGE_WINDOW_BYTES, MeteredStream, READ_BYTES_PER_POLL, RECEIVE_WINDOW_BYTES, ServeError,
-            TlsContext, find_earliest_expiry_ms, lock,
+            LARGE_WINDOW_BYTES, MAX_PENDING_RESET_STREAMS, MeteredStream, READ_BYTES_PER_POLL,
+            RECEIVE_WINDOW_BYTES, ServeError, TlsContext, find_earliest_expiry_ms, lock,
         },
         operations::{Api, ApiResources},
     },
@@ -238,6 +238,7 @@ impl Server {
             .max_frame_size(BUFFER_BYTES)
             // A response is polled only once its previous chunk is written, so a stream queues at most two.
             .max_send_buf_size(1)
+            .max_pending_accept_reset_streams(MAX_PENDING_RESET_STREAMS)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
         let connection = Connection::new(client, role, refusal);
         let service = service_fn(|request: Request<Incoming>| {
@@ -249,9 +250,17 @@ impl Server {
         });
         let stream = TokioIo::new(MeteredStream::new(stream, connection.clone()));
         let mut serving = pin!(builder.serve_connection(stream, service));
+        let mut has_sent_goaway = false;
+        // The timer of `wait_for_blocking_response` also polls an idle connection once per second.
         let serving = poll_fn(|context| {
             connection.read_allowance_bytes.store(READ_BYTES_PER_POLL, Relaxed);
-            serving.as_mut().poll(context)
+            let result = serving.as_mut().poll(context);
+            if result.is_pending() && !has_sent_goaway && connection.needs_replacement() {
+                has_sent_goaway = true;
+                serving.as_mut().graceful_shutdown();
+                context.waker().wake_by_ref();
+            }
+            result
         });
         tokio::select! {
             result = serving => if let Err(error) = result {

@@ -6,7 +6,10 @@ use tonic_reflection::pb::v1::{
     server_reflection_request::MessageRequest,
 };
 
-use super::*;
+use super::{
+    http2::{PREFACE, encode_frame},
+    *,
+};
 
 #[tokio::test]
 async fn reflection_quotes_no_large_request() {
@@ -54,19 +57,10 @@ async fn stalled_subscribers_of_several_addresses_leave_the_reserve() {
 #[tokio::test]
 async fn burst_of_small_batches_does_not_end_the_stream() {
     let server = TestServer::start(ApiConfig::default());
-    let encode_frame = |kind: u8, flags: u8, stream_id: u32, payload: &[u8]| {
-        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream_id.to_be_bytes(), payload]
-            .concat()
-    };
     // The first eight connections of a client have a larger window, which tolerates more frames.
     let _connections = futures_util::future::join_all((0..8).map(|_| server.connect_from(1))).await;
     let head = b"\x83\x86\x04\x22/stockade.v1.Stockade/SubmitStream\x0f\x10\x10application/grpc";
-    let mut bytes = [
-        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
-        encode_frame(4, 0, 0, &[]),
-        encode_frame(1, 4, 1, head),
-    ]
-    .concat();
+    let mut bytes = [PREFACE.to_vec(), encode_frame(4, 0, 0, &[]), encode_frame(1, 4, 1, head)].concat();
     for tag in 0..2000u16 {
         let submission = proto::Submission {
             nonce: Some(tag.to_be_bytes().to_vec().into()),

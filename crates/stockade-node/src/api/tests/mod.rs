@@ -4,6 +4,7 @@ mod access;
 mod evidence;
 mod exhaustion;
 mod gaps;
+mod http2;
 mod lease;
 mod limits;
 mod protocols;
