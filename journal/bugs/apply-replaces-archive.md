@@ -9,4 +9,4 @@ Found by a model tester of storage and recovery. A member without `retention_s` 
 
 **Cost.** The operator of such a member must set `retention_s` and repeat the command. The member keeps its vote.
 
-**Test.** `keeps_the_log_of_a_member_without_retention_if_the_backup_lacks_its_first_blocks`.
+**Test.** `keeps_the_blocks_of_a_disk_that_the_backup_lacks`. The refusal was later removed: `apply` [keeps those blocks below a gap](../union-of-backups.md).

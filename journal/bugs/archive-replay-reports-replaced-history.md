@@ -27,4 +27,4 @@ all that the members hold is consistent with both outcomes. `Epoch::kept_blocks`
 A model tester rolled back all disks before the recovery, and the subscription continued on the replaced history without an error. The attempt also rarely helped, since a live subscriber's newest block is above the backup.
 Tests: `subscription_at_a_pruned_block_does_not_accept_an_empty_block_of_a_fork_as_proof` and `test_subscription_at_a_block_that_every_member_has_pruned_is_unverifiable_even_if_a_later_block_is_kept`.
 
-**Open.** `subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block` is expected to fail.
+**Stated limit.** `subscription_is_unverifiable_after_a_lossless_recovery_if_every_member_has_pruned_its_block` tests the error and the resumption at `next_index`.

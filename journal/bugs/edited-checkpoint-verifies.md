@@ -14,11 +14,11 @@ ledger, the number of live messages and the governance state. If damage or pruni
 gave the `f` hostile members the signature that they lacked. A restore now omits such a snapshot, and the service waits for a download. A recovery keeps one only in place of
 missing blocks. If `f + 1` backups have the same one, the plan uses it with the checkpoint of one of those backups, which can cost a merged copy.
 
-**Still open.** With at most `f` backups of a pruned log, an edited service state is indistinguishable from an intact one: nothing signed covers it, and the blocks from which it
+**Undetectable.** With at most `f` backups of a pruned log, an edited service state is indistinguishable from an intact one: nothing signed covers it, and the blocks from which it
 could be computed are gone. Refusing both would lose the state of every such group, so `plan` prints `Unverified` and uses it. A second model tried to refute this, and could not.
 
 Another model tried again after the second fix, and could not. The summaries cover only message ids, so a backup with an edited state is the intact backup of a group whose service computes that state.
 
 **Test.** `refuses_a_checkpoint_that_omits_live_messages`, `uses_only_a_snapshot_that_a_correct_member_has_signed`, `replaces_an_edited_checkpoint_that_the_longest_backup_cannot_refute`,
 `refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote`, `replaces_an_unsigned_snapshot_by_one_that_f_plus_one_backups_have` and
-`recovers_no_unsigned_snapshot_of_a_log_that_has_every_block`. `refuses_an_edited_snapshot_in_the_only_backup_of_an_earlier_release` is expected to fail.
+`recovers_no_unsigned_snapshot_of_a_log_that_has_every_block`. `refuses_an_edited_snapshot_in_the_only_backup_of_an_earlier_release` passes since `plan` [refuses unverified data](../union-of-backups.md) by default.

@@ -27,4 +27,4 @@ A model developer then read the merge for siblings, and compared it with a model
 
 **Tests.** `merges_a_backup_whose_damage_is_below_its_first_certificate`, and `recovers_every_message_from_two_backups_of_which_one_lacks_its_first_block` on real processes.
 The siblings' tests are in `tests/random_merges.rs`, with `completes_a_block_of_which_each_backup_lacks_another_batch` and `continues_from_a_snapshot_above_a_closing_block_that_every_backup_has_lost`.
-`merge_keeps_every_provable_intact_block_of_randomly_damaged_backups` runs 40 seeds, and passed with `MERGE_SEED_COUNT=3000`.
+The model test in `random_merges.rs` runs 40 seeds, and passed with `MERGE_SEED_COUNT=3000`.

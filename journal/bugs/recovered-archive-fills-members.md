@@ -42,7 +42,8 @@ Omitting blocks in `apply`, with snapshots that the signers compute and sign, wa
 embed a service, and in the other they do not. `sign` and `apply` have equal inputs in both. The first group's state exists only as the whole log, so omitting a block leaves its services `restoring` for good.
 A fix therefore needs a new input from the operator, or a replay that fetches the log from the archive while it prunes.
 
-**Test.** `gives_a_pruning_member_only_the_retained_blocks_if_no_backup_has_a_snapshot` is expected to fail.
+**Test.** `gives_a_pruning_member_the_whole_log_if_no_backup_has_a_snapshot`. An archive now inherits the snapshot interval of a group without a service, so its backups have snapshots:
+`pruning_members_get_only_the_retained_blocks_from_the_backup_of_an_archive`.
 
 **Review.** A model refuted the argument in part. Its first group runs the service on only some members, which `docs/services.md` advises against. If every member runs it, the archive's configuration or its file `embedded-service` distinguishes the two groups.
 The argument holds for a group with a service, whose state exists only as the log, and for disks of earlier releases, which lack that file.

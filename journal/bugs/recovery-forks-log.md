@@ -27,4 +27,4 @@ Another model tried again after the second fix, and could not. The signers hold 
 **Test.** `gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan` and `signs_only_one_plan_while_an_epoch_change_is_pending_and_after_a_restore`.
 `signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable` and `signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoch_number` show the second fix,
 with `signs_no_second_plan_from_an_abandoned_epoch_while_a_recovered_member_is_reachable`.
-`signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file` is expected to fail.
+`reports_a_second_plan_as_lossy_whichever_disks_remain` tests the stated limit.

@@ -28,4 +28,4 @@ A fourth model tried to refute this, and could not. The survivor stops before th
 a client's receipt for B, or its proof of the block that replaced B.
 
 **Test.** `counts_only_the_disks_that_are_intact_when_they_close_the_epoch`, `does_not_count_a_disk_whose_incarnation_the_tail_ends` and
-`does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it`. `omits_a_prepared_block_that_the_lost_disks_replaced` is expected to fail.
+`does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it`. `saves_a_prepared_block_as_uncertain_and_changes_the_signing_id` tests the stated limit.

@@ -8,4 +8,4 @@ A model tester of the operator's tools killed it after the installation. The rep
 
 **Cost.** A repetition reads both logs.
 
-**Test.** `repeated_restore_succeeds_only_if_the_directory_has_the_intact_content_of_the_backup`.
+**Test.** `restore_changes_no_block_and_no_signing_state_of_a_directory_with_a_log`. A restore now [adds blocks to any log](../union-of-backups.md), so a repetition is no special case.

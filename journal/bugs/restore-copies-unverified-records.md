@@ -53,7 +53,7 @@ If the lost batch delivers no message, every message is readable. A service then
 
 **Cost.** An honest backup that lost a batch of only duplicates, expired messages or a record can need `--allow-unverified-state`.
 
-**Still open.** If the lost batch has a message, the restored block keeps its unverified batches and record fields until its repair. No service applies it, and returned messages are verified.
+**What remained.** If the lost batch has a message, the restored block keeps its unverified batches and record fields until its repair. No service applies it, and returned messages are verified.
 A recovery keeps both kinds of block unless another backup has them whole, since a refusal would lose the log. Two fixes were implemented and removed.
 
 - *Omit the batches below a lost one.* An honest backup's intact message became `Damaged`. The backup of an only archive has its last copy.
@@ -62,7 +62,7 @@ A recovery keeps both kinds of block unless another backup has them whole, since
 No check separates the two cases: a lane's hostile owner can sign a batch with the same delivered messages and other duplicates, and only the lost batch names the true one.
 
 **Test.** `refuses_a_forged_batch_in_an_incomplete_block_that_a_service_could_apply`. `restores_the_messages_and_the_confirmed_record_beside_a_lost_batch` fails under both attempts.
-`restores_no_forged_batch_below_a_lost_batch_with_a_message` is expected to fail.
+`restores_no_forged_batch_below_a_lost_batch_with_a_message` passes since `restore` and `plan` [refuse both kinds of block](../union-of-backups.md) by default.
 
 ## A false `first_index` passed without the first record
 

@@ -36,3 +36,6 @@ Keys that evolve do not help, since the member's last key can still sign for its
 `closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary`,
 `certificate_of_a_closed_epoch_does_not_make_correct_records_invalid`, `refuses_evidence_that_a_retired_key_signs_against_a_current_member`, and
 `certificate_of_retired_keys_needs_confirmation_by_current_members` in both clients.
+
+**Online check.** Offline, such evidence is identical to evidence that the log ordered, so `stockade verify` only names the retired keys. `verify --confirm` asks the current members.
+`confirms_no_evidence_that_a_removed_members_key_signs_later` replaces the expected failure.

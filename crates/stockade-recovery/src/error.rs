@@ -54,12 +54,13 @@ pub enum RecoveryError {
     RefutedBackup { directories: Vec<PathBuf>, height: u64, cause: String },
     #[error(
         "backup {directory} has no certified block at or above its checkpoint at height {height}, as when its replica \
-         has just restored a snapshot; use another member's backup, or create it again once that replica is ready"
+         has just restored a snapshot; keep it, since `recovery plan` and a restore onto an existing log use its \
+         blocks, and create another once that replica is ready"
     )]
     NoCertifiedBlock { directory: PathBuf, height: u64 },
     #[error(
-        "backup {directory} has data that its member could have edited: {}. Use the backups of other members, or pass \
-         --allow-unverified-state if you trust that member",
+        "backup {directory} has data that a member could have edited: {}. Use the backups of other members, or pass \
+         --allow-unverified-state if you trust the member whose backup has that data",
         join_items(parts, "; ")
     )]
     Unverified { directory: PathBuf, parts: Vec<UnverifiedPart> },

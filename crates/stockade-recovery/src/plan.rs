@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Change, Digest, EpochChain, HeightRanges, RecoveryId, ReplicaId, Signature};
 
 use crate::{
-    Backup, RecoveryError, UnverifiedPart, UnverifiedPolicy,
+    Backup, BackupReport, RecoveryError, UnverifiedPart, UnverifiedPolicy,
     document::{DocumentFormat, read_document, write_document},
     proven_log::rank_damage,
     tail::{Candidates, StoredTail},
@@ -53,6 +53,7 @@ pub struct Plan {
 /// What the planner has seen in the backup. Other backups can have the same head.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PlannedBackup {
+    held_heights: HeightRanges,
     verified_heights: HeightRanges,
     /// Those that the operator has allowed.
     unverified_parts: Vec<UnverifiedPart>,
@@ -93,14 +94,12 @@ impl Plan {
     pub(crate) fn check_backup(&self, backup: &Backup) -> Result<(), RecoveryError> {
         let Some(planned) = &self.backup else { return Ok(()) };
         let missing_heights = planned.verified_heights.compute_difference(&backup.verify()?.verified_ranges);
-        let is_planned =
-            |part: &_| planned.unverified_parts.contains(part) || planned.confirmed_parts.contains(part);
-        // A group file with later epochs retires more keys, so the verified heights stand for the unanchored ones.
         let is_allowed = |part: &UnverifiedPart| match part {
+            // A group file that already has the plan's epoch can retire more keys than the planner's did.
             UnverifiedPart::Blocks { heights } => {
-                is_planned(part) || heights.compute_difference(&planned.verified_heights).is_empty()
+                heights.compute_difference(&planned.held_heights).is_empty()
             }
-            _ => is_planned(part),
+            _ => planned.unverified_parts.contains(part) || planned.confirmed_parts.contains(part),
         };
         let cause = if !missing_heights.is_empty() {
             format!("it lacks the blocks at heights {missing_heights}")
@@ -190,11 +189,9 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
     unverified_policy.check_parts(selected, &unverified_parts)?;
     let mut confirmed_parts = selected.list_unverified_plan_parts(&[])?;
     confirmed_parts.retain(|part| !unverified_parts.contains(part));
-    let backup = PlannedBackup {
-        verified_heights: selected.verify()?.verified_ranges,
-        unverified_parts,
-        confirmed_parts,
-    };
+    let BackupReport { held_ranges: held_heights, verified_ranges: verified_heights, .. } =
+        selected.verify()?;
+    let backup = PlannedBackup { held_heights, verified_heights, unverified_parts, confirmed_parts };
     let mut candidates = Candidates::default();
     backups.iter().for_each(|backup| candidates.add_disk(&backup.recovered, backup.prepared.clone()));
     let tail = candidates.select_tail(state.ledger.get_state(), membership);

@@ -14,7 +14,7 @@ use crate::{Backup, BackupReport, RecoveryError, block_check::has_unlinked_batch
 /// What a command does with an [`UnverifiedPart`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UnverifiedPolicy {
-    /// The command fails, and writes nothing.
+    /// The command fails before it stores a block.
     Refuse,
     /// The operator trusts the backup's member.
     Allow,

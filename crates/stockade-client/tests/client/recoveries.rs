@@ -226,9 +226,9 @@ async fn subscription_at_a_pruned_block_does_not_accept_an_empty_block_of_a_fork
     assert_eq!(result, Err(ClientError::HistoryUnverifiable { height: 1, next_index: 1 }));
 }
 
+/// No member has the summaries that would link the subscription's block to the closing block.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the recovery kept the block: HistoryUnverifiable")]
-async fn subscription_continues_after_a_lossless_recovery_if_every_member_has_pruned_its_block() {
+async fn subscription_is_unverifiable_after_a_lossless_recovery_if_every_member_has_pruned_its_block() {
     let group = MockGroup::start(&[]);
     group.lock_log().append_block(1, &[]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
@@ -240,5 +240,11 @@ async fn subscription_continues_after_a_lossless_recovery_if_every_member_has_pr
         log.append_block(2, &[]);
         log.pruned_replicas = (0..4).collect();
     }
-    assert_eq!(subscription.receive_messages().await.expect("the recovery kept the block").len(), 2);
+    for _repetition in 0..2 {
+        let result = subscription.receive_messages().await.map(|messages| messages.len());
+        assert_eq!(result, Err(ClientError::HistoryUnverifiable { height: 1, next_index: 1 }));
+    }
+    let mut resumed = group.create_client(ClientConfig::default()).subscribe(subscription.get_next_index());
+    let messages = resumed.receive_messages().await.unwrap();
+    assert_eq!(Vec::from_iter(messages.iter().map(|message| message.index)), [1, 2]);
 }

@@ -70,10 +70,20 @@ fn open_backups(
         if !canonical_paths.insert(fs::canonicalize(directory).unwrap_or_else(|_| directory.clone())) {
             continue;
         }
+        print_progress(format_args!("Verifying backup {}", directory.display()));
         match OpenedBackup::open(directory, epochs)
             .with_context(|| format!("--backup {}", directory.display()))?
         {
-            OpenedBackup::Usable(backup) => backups.push(backup),
+            OpenedBackup::Usable(backup) => {
+                let report = backup.verify()?;
+                let damage = describe_damage(&report).map(|damage| format!("; damaged: {damage}"));
+                print_progress(format_args!(
+                    "It holds blocks {}{}",
+                    report.held_ranges,
+                    damage.unwrap_or_default()
+                ));
+                backups.push(backup);
+            }
             OpenedBackup::Stateless(backup) => {
                 print_progress(format_args!("Used only to add blocks to another backup: {}", backup.cause));
                 stateless_backups.push(backup);
