@@ -18,7 +18,7 @@ use stockade_types::{Digest, EpochProof, PublicKey, RecoveredState, SigningState
 
 use crate::{
     Reader, Replay, Shared, StorageConfig, StorageError,
-    block_store::{BlockStore, StoredBlock},
+    block_store::BlockStore,
     commit::{self, COMMIT_AREA_BYTES, Commit},
     disk::{self, AttachedFile, Disk, IDENTITY_FILE, LOG_DIRECTORY, PAGE_BYTES, SECTOR_BYTES},
     earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
@@ -132,10 +132,11 @@ fn copy_directory(
     for segments in [&blocks.earlier_segments, &blocks.segments] {
         segments.set_end_position(u64::MAX);
         // A later record of a height is a repair.
-        let update_findings =
-            |stored: &StoredBlock| blocks.update_findings(&stored.block, stored.has_all_locations());
         for segment in segments.list_segments() {
-            blocks.index_segment(segment, |_, _| true, update_findings)?;
+            blocks.scan_blocks(segment, |stored, entry| {
+                blocks.update_findings(&stored.block, stored.has_all_locations());
+                blocks.heights.write_entry(stored.block.header.height, entry)
+            })?;
         }
     }
     for height in Findings::open(source.clone()).get_damaged_ranges().iter_ranges().flatten() {

@@ -67,23 +67,23 @@ pub struct EarlierLog {
 }
 
 impl EarlierLog {
+    /// Returns the earlier log of a directory that has none.
+    pub fn new(blocks: Arc<BlockStore>, segment_bytes: u64) -> Self {
+        blocks.earlier_segments.set_end_position(FIRST_EARLIER_POSITION);
+        let gaps = Gaps::from_start(RangeStart::UNBOUNDED);
+        Self { blocks, segment_bytes, active: None, gaps, unpublished_blocks: Vec::new() }
+    }
+
     /// Scans from the newest segment with an intact manifest, and adds to `suspects` the heights for
     /// [`BlockStore::restore_findings`].
     pub fn recover(
         blocks: Arc<BlockStore>,
         segment_bytes: u64,
+        main_gaps: &Gaps,
         suspects: &mut HeightRanges,
     ) -> Result<Self, StorageError> {
-        let gaps = Gaps::from_start(RangeStart::UNBOUNDED);
-        let mut log = Self {
-            blocks: blocks.clone(),
-            segment_bytes,
-            active: None,
-            gaps,
-            unpublished_blocks: Vec::new(),
-        };
+        let mut log = Self::new(blocks.clone(), segment_bytes);
         let segments = blocks.earlier_segments.list_segments();
-        blocks.earlier_segments.set_end_position(FIRST_EARLIER_POSITION);
         let Some(&newest) = segments.last() else { return Ok(log) };
         let (file_length, commit) = blocks.earlier_segments.recover_commit(newest)?;
         let length = commit.map_or(file_length.max(COMMIT_AREA_BYTES as u64), |commit| commit.synced_length);
@@ -105,7 +105,7 @@ impl EarlierLog {
             blocks.disk.check_reads()?;
         }
         for (segment, manifest) in scanned_segments.into_iter().rev() {
-            log.scan_segment(segment, manifest, segments[0].previous_height, suspects)?;
+            log.scan_segment(segment, manifest, segments[0].previous_height, main_gaps, suspects)?;
             blocks.disk.find_bad_sector()?;
         }
         Ok(log)
@@ -117,6 +117,7 @@ impl EarlierLog {
         segment: Segment,
         manifest: EarlierManifest,
         run_end_height: u64,
+        main_gaps: &Gaps,
         suspects: &mut HeightRanges,
     ) -> Result<(), StorageError> {
         let (blocks, is_one_run) = (&self.blocks, matches!(manifest, EarlierManifest::Empty));
@@ -131,7 +132,7 @@ impl EarlierLog {
             stored.location != entry.location
                 && (position < pruning_position || !blocks.segments.contains_position(position))
         };
-        blocks.index_segment(segment, is_outdated, |stored| {
+        blocks.scan_blocks(segment, |stored, entry| {
             suspects.extend(blocks.select_suspect(stored));
             if is_one_run {
                 self.gaps = Gaps::from_start(stored.get_start());
@@ -139,6 +140,12 @@ impl EarlierLog {
             } else {
                 add_record(blocks, &mut self.gaps, segment, stored.get_start());
             }
+            // If the main log has the height too, its record is the newer one.
+            let height = stored.block.header.height;
+            if !main_gaps.contains_height(height) {
+                return Ok(());
+            }
+            blocks.heights.restore_entry(height, entry, |old_entry| is_outdated(old_entry, entry))
         })?;
         // The scan skips a damaged record. Its index entry shows that the height is held.
         let is_in_segment = |entry: &HeightEntry| {

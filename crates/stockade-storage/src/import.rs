@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use stockade_types::{EpochProof, HeightRanges, LogRecord};
+use stockade_types::{EpochProof, LogRecord};
 
 use crate::{
     Reader, StorageConfig, StorageError,
@@ -123,7 +123,7 @@ impl LogImport {
         manifest.skip_heights_below(RangeStart { height: first_height, index: first_index });
         epoch_proofs.iter().for_each(|proof| manifest.add_epoch_proof(proof.clone()));
         blocks.segments.set_end_position(0);
-        let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes, &mut HeightRanges::default())?;
+        let earlier_log = EarlierLog::new(blocks.clone(), segment_bytes);
         let mut appender = Appender::new(blocks.clone(), segment_bytes, manifest, None, earlier_log)?;
         for (height, records) in records_by_height {
             let follows_gap = height > appender.manifest.stored_height + 1;

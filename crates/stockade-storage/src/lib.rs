@@ -78,7 +78,7 @@ pub use import::{LogImport, delete_id_runs_above, finish_import, list_replaced_l
 pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;
-use stockade_types::{Checkpoint, HeightRanges, PublicKey, RecoveredState, SigningState};
+use stockade_types::{Checkpoint, PublicKey, RecoveredState, SigningState};
 pub use stored_epochs::read_epoch_proofs;
 pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
 
@@ -158,7 +158,7 @@ pub fn initialize(config: &StorageConfig) -> Result<(), StorageError> {
     }
     let signing_state = Some(SigningState::default());
     let segment_bytes = config.get_segment_bytes();
-    let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes, &mut HeightRanges::default())?;
+    let earlier_log = EarlierLog::new(blocks.clone(), segment_bytes);
     Appender::new(blocks, segment_bytes, Manifest::default(), signing_state, earlier_log).map(drop)
 }
 

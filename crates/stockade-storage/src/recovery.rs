@@ -87,7 +87,8 @@ pub fn recover_log_with_snapshots(
     if manifest.lacks_tail {
         convert_partial_replay(blocks, &segments, &mut manifest)?;
     }
-    let earlier_log = EarlierLog::recover(blocks.clone(), config.get_segment_bytes(), &mut suspects)?;
+    let earlier_log =
+        EarlierLog::recover(blocks.clone(), config.get_segment_bytes(), &manifest.tail.gaps, &mut suspects)?;
     let stored_height = manifest.stored_height;
     blocks.update_extent(|extent| {
         extent.gaps = Arc::new(manifest.tail.gaps.compute_intersection(&earlier_log.gaps));

@@ -3,7 +3,7 @@
 //! Invariant: the newest intact record of a height wins. A height's first record is in the segment that the names and
 //! manifests select, and any later one is in a segment that [`Rewrites`] lists. No record in the earlier log is newer than
 //! an unpruned record of the same height in the main log.
-//! Memory: twice [`MAX_REWRITE_SEGMENTS`] entries.
+//! Memory: twice [`MAX_REWRITE_SEGMENTS`] entries. A rebuild holds 32 bytes per block of the segments that it reads.
 
 use std::{
     collections::BTreeMap,
@@ -18,7 +18,7 @@ use crate::{
     block_store::{BlockStore, StoredBlock},
     earlier_log::{self, EarlierManifest, FIRST_EARLIER_POSITION},
     height_index::HeightEntry,
-    record::RecordKind,
+    record::{Location, RecordKind},
     segments::Segment,
 };
 
@@ -44,10 +44,14 @@ impl Rewrites {
         self.0.retain(|_, (_, highest)| *highest >= height);
     }
 
-    pub fn overlaps_heights(&self, segment: Segment, heights: &RangeInclusive<u64>) -> bool {
-        (self.0.get(&segment.base))
-            .is_some_and(|(lowest, highest)| lowest <= heights.end() && highest >= heights.start())
+    fn get_heights(&self, segment: Segment) -> Option<RangeInclusive<u64>> {
+        self.0.get(&segment.base).map(|&(lowest, highest)| lowest..=highest)
     }
+}
+
+/// Orders the records of one height from the oldest to the newest.
+fn get_write_order(entry: &HeightEntry) -> (bool, Location) {
+    (entry.location.position < FIRST_EARLIER_POSITION, entry.location)
 }
 
 impl BlockStore {
@@ -55,35 +59,44 @@ impl BlockStore {
     pub fn rebuild_entries(&self, height: u64) {
         let mut rebuild_times = self.rebuild_times.lock();
         rebuild_times.retain(|_, time| time.elapsed() < REBUILD_INTERVAL);
-        let get_age = |entry: HeightEntry| (entry.location.position < FIRST_EARLIER_POSITION, entry.location);
-        let mut heights = height..=height;
-        let mut index_once = |segment: Segment, heights: &mut RangeInclusive<u64>| {
+        // No entry is written before all segments are read, so that no reader or crash keeps a superseded record.
+        let mut entries = BTreeMap::new();
+        let mut read_once = |segment: Segment, entries: &mut BTreeMap<u64, HeightEntry>| {
             if rebuild_times.contains_key(&segment.base) {
                 return;
             }
             rebuild_times.insert(segment.base, Instant::now());
-            let add_height = |stored: &StoredBlock| {
-                let height = stored.block.header.height;
-                *heights = height.min(*heights.start())..=height.max(*heights.end());
-            };
-            let is_older = |stored, entry| get_age(stored) < get_age(entry);
-            if let Err(error) = self.index_segment(segment, is_older, add_height) {
-                tracing::warn!(%error, height, "cannot rebuild the height index");
+            let result = self.scan_blocks(segment, |stored, entry| {
+                let newest = entries.entry(stored.block.header.height).or_insert(entry);
+                *newest = std::cmp::max_by_key(*newest, entry, get_write_order);
+                Ok(())
+            });
+            if let Err(error) = result {
+                tracing::warn!(%error, height, "cannot read a segment to rebuild the height index");
             }
         };
         for segment in
             self.find_earlier_segments(height).into_iter().chain(self.segments.find_segment(height))
         {
-            index_once(segment, &mut heights);
+            read_once(segment, &mut entries);
         }
-        // Every entry that was just restored can name a superseded record.
         for segments in [&self.earlier_segments, &self.segments] {
             let rewrites = segments.rewrites.lock().clone();
             for segment in segments.list_segments() {
-                if rewrites.overlaps_heights(segment, &heights) {
-                    index_once(segment, &mut heights);
+                let heights = rewrites.get_heights(segment);
+                if heights.is_some_and(|heights| {
+                    heights.contains(&height) || entries.range(heights).next().is_some()
+                }) {
+                    read_once(segment, &mut entries);
                 }
             }
+        }
+        let result = entries.into_iter().try_for_each(|(height, entry)| {
+            self.heights
+                .restore_entry(height, entry, |stored| get_write_order(&stored) < get_write_order(&entry))
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, height, "cannot rebuild the height index");
         }
     }
 
@@ -121,13 +134,11 @@ impl BlockStore {
         (first_height, segments.get(index).map_or(0, |segment| segment.base))
     }
 
-    /// Visits each unpruned block in `segment` and writes its index entry, unless `should_replace`, given the stored
-    /// entry and the new one, keeps a valid stored entry.
-    pub fn index_segment(
+    /// Visits each unpruned block in `segment` with its index entry, and restores the copy of its summary.
+    pub fn scan_blocks(
         &self,
         segment: Segment,
-        should_replace: impl Fn(HeightEntry, HeightEntry) -> bool,
-        mut visit: impl FnMut(&StoredBlock),
+        mut visit: impl FnMut(&StoredBlock, HeightEntry) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let mut result = Ok(());
         let (first_height, pruning_position) = self.find_pruning_boundary();
@@ -137,10 +148,7 @@ impl BlockStore {
                 && (stored.block.header.height >= first_height || location.position >= pruning_position)
             {
                 self.summaries.restore_summary(&stored.block.summary);
-                let (height, entry) = (stored.block.header.height, HeightEntry::new(&stored.block, location));
-                result =
-                    self.heights.restore_entry(height, entry, |old_entry| should_replace(old_entry, entry));
-                visit(&stored);
+                result = visit(&stored, HeightEntry::new(&stored.block, location));
             }
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

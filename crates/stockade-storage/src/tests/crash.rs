@@ -79,15 +79,19 @@ impl PowerLoss {
 
     fn write_image(&mut self) {
         let loss_probability = [0.0, 0.02, 0.1, 0.5, 1.0][self.rng.usize(0..5)];
-        for path in list_paths(&self.directory) {
+        // A listing can miss a file that is replaced meanwhile.
+        for path in list_paths(&self.directory).into_iter().chain([self.directory.join("findings")]) {
             let Ok(mut content) = fs::read(&path) else { continue };
             let mut synced = self.synced_content.get(&path.with_extension("")).cloned().unwrap_or_default();
+            if is_findings_file(&path) {
+                synced = content.clone();
+            }
             if synced.len() > content.len() && self.rng.bool() {
                 content.extend_from_slice(&synced[content.len()..]);
             }
             synced.resize(content.len(), 0);
             for (sector, synced_sector) in content.chunks_mut(SECTOR_BYTES).zip(synced.chunks(SECTOR_BYTES)) {
-                if self.rng.f64() < loss_probability && !is_findings_file(&path) {
+                if self.rng.f64() < loss_probability {
                     sector.copy_from_slice(synced_sector);
                 }
             }
