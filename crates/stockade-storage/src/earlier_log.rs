@@ -33,6 +33,7 @@ const SLACK_HEIGHTS: u64 = if cfg!(test) { 16 } else { 1024 };
 pub enum EarlierManifest {
     Current {
         gaps: Gaps,
+        pruned_height: u64,
         rewrites: Rewrites,
     },
     /// Format version 2. The segments then hold one descending run, from below the height in the oldest one's name.
@@ -41,10 +42,13 @@ pub enum EarlierManifest {
 }
 
 pub fn read_manifest(blocks: &BlockStore, segment: Segment) -> Result<EarlierManifest, StorageError> {
-    let manifest = blocks.earlier_segments.decode_manifest(segment, |body| match body {
-        [] => Some(EarlierManifest::Empty),
-        _ => borsh::from_slice(body).ok().map(|(gaps, rewrites)| EarlierManifest::Current { gaps, rewrites }),
-    })?;
+    let manifest =
+        blocks.earlier_segments.decode_manifest(segment, |body| match body {
+            [] => Some(EarlierManifest::Empty),
+            _ => borsh::from_slice(body).ok().map(|(gaps, pruned_height, rewrites)| {
+                EarlierManifest::Current { gaps, pruned_height, rewrites }
+            }),
+        })?;
     Ok(manifest.unwrap_or(EarlierManifest::Damaged))
 }
 
@@ -63,6 +67,8 @@ pub struct EarlierLog {
     active: Option<(Segment, ActiveSegment)>,
     /// The heights without a record in this log, including the unpublished records.
     pub gaps: Gaps,
+    /// Segments can still have the pruned records of the heights below it.
+    pruned_height: u64,
     unpublished_blocks: Vec<UnpublishedBlock>,
 }
 
@@ -71,7 +77,7 @@ impl EarlierLog {
     pub fn new(blocks: Arc<BlockStore>, segment_bytes: u64) -> Self {
         blocks.earlier_segments.set_end_position(FIRST_EARLIER_POSITION);
         let gaps = Gaps::from_start(RangeStart::UNBOUNDED);
-        Self { blocks, segment_bytes, active: None, gaps, unpublished_blocks: Vec::new() }
+        Self { blocks, segment_bytes, active: None, gaps, pruned_height: 0, unpublished_blocks: Vec::new() }
     }
 
     /// Scans from the newest segment with an intact manifest, and adds to `suspects` the heights for
@@ -120,9 +126,9 @@ impl EarlierLog {
         main_gaps: &Gaps,
         suspects: &mut HeightRanges,
     ) -> Result<(), StorageError> {
-        let (blocks, is_one_run) = (&self.blocks, matches!(manifest, EarlierManifest::Empty));
-        if let EarlierManifest::Current { gaps, rewrites } = manifest {
-            self.gaps = gaps;
+        let (blocks, is_one_run) = (&self.blocks.clone(), matches!(manifest, EarlierManifest::Empty));
+        if let EarlierManifest::Current { gaps, pruned_height, rewrites } = manifest {
+            (self.gaps, self.pruned_height) = (gaps, pruned_height);
             *blocks.earlier_segments.rewrites.lock() = rewrites;
         }
         // An entry that points into the main log belongs to a newer record, unless that record precedes the pruning.
@@ -138,7 +144,7 @@ impl EarlierLog {
                 self.gaps = Gaps::from_start(stored.get_start());
                 self.gaps.insert_gap(run_end_height, RangeStart::UNBOUNDED);
             } else {
-                add_record(blocks, &mut self.gaps, segment, stored.get_start());
+                self.add_record(segment, stored.get_start());
             }
             // If the main log has the height too, its record is the newer one.
             let height = stored.block.header.height;
@@ -163,6 +169,13 @@ impl EarlierLog {
         Ok(())
     }
 
+    fn add_record(&mut self, segment: Segment, block: RangeStart) {
+        if !self.gaps.contains_height(block.height) || block.height < self.pruned_height {
+            self.blocks.earlier_segments.rewrites.lock().add_record(segment.base, block.height);
+        }
+        self.gaps.remove_height(block);
+    }
+
     pub fn has_unpublished_block(&self, height: u64) -> bool {
         self.unpublished_blocks.iter().any(|block| block.stored.block.header.height == height)
     }
@@ -172,7 +185,7 @@ impl EarlierLog {
         self.sync_records()?;
         let segments = &self.blocks.earlier_segments;
         let segment = Segment { base: segments.get_end_position(), previous_height: end_height };
-        let manifest = encode(&(&self.gaps, &*segments.rewrites.lock()));
+        let manifest = encode(&(&self.gaps, self.pruned_height, &*segments.rewrites.lock()));
         self.active = Some((segment, self.blocks.start_segment(segment, &manifest, None, record_bytes)?));
         Ok(())
     }
@@ -215,7 +228,7 @@ impl EarlierLog {
         let start = stored.get_start();
         let location = self.append_body(start.height, RecordKind::Final, &[&encode(&stored)], main_gaps)?;
         if let Some((segment, _)) = self.active {
-            add_record(&self.blocks, &mut self.gaps, segment, start);
+            self.add_record(segment, start);
         }
         self.unpublished_blocks.push(UnpublishedBlock { stored, location, is_complete, is_appended: false });
         Ok(())
@@ -249,6 +262,7 @@ impl EarlierLog {
         }
         self.publish_blocks()?;
         self.gaps.insert_gap(1, start);
+        self.pruned_height = self.pruned_height.max(start.height);
         self.blocks.earlier_segments.rewrites.lock().remove_heights_below(start.height);
         self.switch_segment(1, 0)
     }
@@ -264,17 +278,9 @@ impl EarlierLog {
             segments.measure_deleted_bytes();
         }
         if lowest == RangeStart::UNBOUNDED {
-            self.active = None;
+            (self.active, self.pruned_height) = (None, 0);
             segments.delete_last_segment()?;
         }
         Ok(())
-    }
-}
-
-fn add_record(blocks: &BlockStore, gaps: &mut Gaps, segment: Segment, block: RangeStart) {
-    if gaps.contains_height(block.height) {
-        gaps.remove_height(block);
-    } else {
-        blocks.earlier_segments.rewrites.lock().add_record(segment.base, block.height);
     }
 }
