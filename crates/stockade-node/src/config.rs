@@ -5,7 +5,7 @@
 use std::{
     io,
     net::SocketAddr,
-    num::NonZeroUsize,
+    num::{NonZeroU64, NonZeroUsize},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -57,6 +57,9 @@ pub struct NodeConfig {
     /// Size of the log at which the replica replies busy. `None` leaves only the file system's limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_disk_bytes: Option<u64>,
+    /// Read rate of the background check of the log. `None` selects a rate that keeps up with the log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_bytes_per_s: Option<NonZeroU64>,
     #[serde(default = "get_default_peer_bytes_per_s", skip_serializing_if = "is_default_peer_bytes_per_s")]
     pub peer_bytes_per_s: u64,
     #[serde(
@@ -183,6 +186,7 @@ impl NodeConfig {
             api_thread_count: get_default_api_thread_count(),
             max_memory_bytes: get_default_max_memory_bytes(),
             max_disk_bytes: None,
+            scrub_bytes_per_s: None,
             peer_bytes_per_s: get_default_peer_bytes_per_s(),
             uplink_bytes_per_s: get_default_uplink_bytes_per_s(),
             transport: TransportOverrides::default(),
@@ -283,6 +287,7 @@ impl NodeConfig {
         let default = StorageConfig::new(&self.data_directory, self.group_id, public_key);
         StorageConfig {
             max_disk_bytes: self.max_disk_bytes.unwrap_or(default.max_disk_bytes),
+            scrub_bytes_per_s: self.scrub_bytes_per_s.map(u64::from),
             segment_bytes: self.snapshots.segment_bytes.unwrap_or(default.segment_bytes),
             ..default
         }
@@ -425,6 +430,7 @@ mod tests {
         for (line, expected) in [
             ("max_disc_bytes = 1", "max_disc_bytes"),
             ("max_disk_bytes = 1", "max_disk_bytes 1"),
+            ("scrub_bytes_per_s = 0", "scrub_bytes_per_s"),
             ("transport.windows_bytes = 1", "windows_bytes"),
             ("transport.window_bytes = 1", "window_bytes is 1"),
             ("api.submit_timeout_ms = 1", "api.submit_timeout_ms 1"),

@@ -37,6 +37,13 @@ const THROTTLE_DURATION: Duration = Duration::from_secs(600);
 /// Each one may have a lookup thread.
 const MAX_EARLIER_ADDRESSES: usize = 3;
 
+/// Why the event loop has ended without an error.
+pub(crate) enum LoopEnd {
+    Stop,
+    /// The replica continues its log only after a new start.
+    Restart,
+}
+
 /// Input from other threads. Each source has a bounded number outstanding.
 pub(crate) enum Notification {
     Storage(StorageEvent),
@@ -132,7 +139,7 @@ fn get_max_frame_bytes(epochs: &EpochChain) -> usize {
 
 impl<P: Protocol> Driver<P> {
     /// Runs until a stop request or a failure of storage or the API.
-    pub fn run_event_loop(mut self) -> Result<(), NodeError> {
+    pub fn run_event_loop(mut self) -> Result<LoopEnd, NodeError> {
         self.state.progressed_at = self.clock.get_now();
         self.state.max_frame_bytes = get_max_frame_bytes(&self.epochs);
         loop {
@@ -150,6 +157,12 @@ impl<P: Protocol> Driver<P> {
             }
             while let Ok(notification) = self.notifications.try_recv() {
                 match notification {
+                    // A restart would cancel the stop that follows a drain.
+                    Notification::Storage(StorageEvent::CheckpointRepaired)
+                        if !self.protocol.get_status(now).is_draining =>
+                    {
+                        return Ok(LoopEnd::Restart);
+                    }
                     Notification::Storage(event) => self.handle_storage_event(now, event)?,
                     Notification::History(response) => {
                         self.history.send_response(&mut self.transport, response)
@@ -166,7 +179,7 @@ impl<P: Protocol> Driver<P> {
                         self.protocol.handle_input(now, Input::Drain(is_draining));
                         self.state.snapshot_deadline = now.instant;
                     }
-                    Notification::Stop(result) => return result,
+                    Notification::Stop(result) => return result.map(|()| LoopEnd::Stop),
                 }
             }
             if self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES || self.api.is_event_queue_full() {
@@ -248,6 +261,7 @@ impl<P: Protocol> Driver<P> {
                     );
                 }
             }
+            StorageEvent::CheckpointRepaired => {}
             StorageEvent::Failed(error) => return Err(NodeError::StorageFailed(error)),
         }
         Ok(())

@@ -266,6 +266,11 @@ fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cau
             };
             (Cause::NotVoter, format!("the replica is not a member; {progress}"))
         }
+        _ if status.is_file_copy => (
+            Cause::NotVoter,
+            "the data directory is a file copy, so the replica votes only after a rejoin, which needs a quorum without it; \
+             if the copy has the replica's last state, stop the replica and run `stockade replica adopt-directory`".into(),
+        ),
         (cause, _) if cause == UnreadyCause::NoQuorum || is_alone => {
             let detail =
                 describe_missing_votes(snapshot).unwrap_or("the members' answers are outdated".into());

@@ -24,7 +24,7 @@ use crate::{
     admin::{AdminSocket, drain_before_stop},
     api::{ApiResources, TlsContext, serve_api},
     descriptors::limit_connections,
-    driver::{Clock, Driver, DriverState, Notification, Notifier},
+    driver::{Clock, Driver, DriverState, LoopEnd, Notification, Notifier},
     generate_seed,
     group_file_monitor::start_group_file_monitor,
     handle::create_handles,
@@ -86,10 +86,11 @@ pub enum NodeError {
 /// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails. SIGTERM drains
 /// the replica first. SIGHUP reloads the TLS files.
 ///
-/// `wrap_replica` lets a program put its own [`Protocol`] around the started replica.
+/// `wrap_replica` lets a program put its own [`Protocol`] around the started replica. It is called again if the replica
+/// starts again after the repair of a checkpoint.
 pub fn run_node<P: Protocol>(
     config: &NodeConfig,
-    wrap_replica: impl FnOnce(Replica, &ReplicaConfig) -> P,
+    wrap_replica: impl FnMut(Replica, &ReplicaConfig) -> P,
 ) -> Result<(), NodeError> {
     run_wrapped_service(config, None, wrap_replica)
 }
@@ -113,8 +114,25 @@ fn is_bound_to_key(data_directory: &Path) -> bool {
 pub fn run_wrapped_service<P: Protocol>(
     config: &NodeConfig,
     service: Option<(Arc<dyn Application>, ServiceHandle)>,
-    wrap_replica: impl FnOnce(Replica, &ReplicaConfig) -> P,
+    mut wrap_replica: impl FnMut(Replica, &ReplicaConfig) -> P,
 ) -> Result<(), NodeError> {
+    let result = loop {
+        match run_replica(config, service.clone(), &mut wrap_replica) {
+            Ok(LoopEnd::Restart) => {
+                tracing::warn!("the newest checkpoint is usable again, so the replica starts from it")
+            }
+            result => break result.map(|_| tracing::info!("stopped")),
+        }
+    };
+    service.inspect(|(_, handle)| handle.close_subscriptions());
+    result
+}
+
+fn run_replica<P: Protocol>(
+    config: &NodeConfig,
+    service: Option<(Arc<dyn Application>, ServiceHandle)>,
+    wrap_replica: impl FnOnce(Replica, &ReplicaConfig) -> P,
+) -> Result<LoopEnd, NodeError> {
     config.validate()?;
     let (key, mut epochs) = read_key_and_group(config)?;
     // Opening creates a missing directory and binds it to the key, so a wrong key must be refused first.
@@ -257,7 +275,7 @@ pub fn run_wrapped_service<P: Protocol>(
     {
         tracing::warn!(%error, path = %abandoned_path.display(), "cannot mark the data directory as abandoned");
     }
-    result.inspect(|()| tracing::info!("stopped"))
+    result
 }
 
 /// Starts the API's threads and the signal handlers. A signal during start-up takes effect when that has finished.

@@ -49,6 +49,7 @@ mod cadence;
 mod checkpoint;
 mod conduct;
 mod durability;
+mod file_copy;
 mod group;
 mod join_sender;
 mod lag;

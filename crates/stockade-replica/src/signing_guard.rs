@@ -10,6 +10,7 @@
 //! start. Other votes repeat an honest leader's digest, and so are no proof either.
 //! A new group's first view is granted by `q - 1` members, each to one start of its leader, so two starts never share it.
 //! A lost own batch ends only the lanes: the replica votes until the epoch that restarts them.
+//! These checks can miss a signature beside `f` hostile members, so a detected file copy rejoins; see [`FileCopy`].
 
 use stockade_consensus::{Orderer, select_largest};
 use stockade_types::{
@@ -19,6 +20,7 @@ use stockade_types::{
 
 use crate::{
     Role,
+    file_copy::{FileCopy, has_other_quorum},
     group::Group,
     tuning::*,
     wire::{Control, NewestStatements},
@@ -38,8 +40,8 @@ pub(crate) enum RoleStep {
     },
     Observe,
     DiscardState,
-    /// Keeps voting, and requests a rejoin with this nonce.
-    RestartLanes(Digest),
+    /// Keeps the role and the signing state, and requests a rejoin with this nonce.
+    RequestRejoin(Digest),
 }
 
 /// The views in which the key may have proposed before the start. Later ones remain open, so a leader is always found.
@@ -74,6 +76,7 @@ pub(crate) struct SigningGuard {
     granted_nonce: Option<Digest>,
     /// The members that have granted it to this start.
     first_view_grantors: MemberSet,
+    file_copy: FileCopy,
 }
 
 impl SigningGuard {
@@ -91,12 +94,32 @@ impl SigningGuard {
             awaited_batch: None,
             start_epoch: None,
             gap_since: None,
+            file_copy: FileCopy::None,
         }
+    }
+
+    pub fn with_file_copy(mut self, is_file_copy: bool) -> Self {
+        if is_file_copy && !is_bug_planted("file_copy_votes") {
+            tracing::warn!(
+                "the data directory is a file copy; the replica signs only after a rejoin, unless f + 1 other members are on copies too"
+            );
+            self.file_copy = FileCopy::Unaccepted { copied_peers: MemberSet::EMPTY };
+        }
+        self
+    }
+
+    pub fn get_file_copy(&self) -> FileCopy {
+        self.file_copy
+    }
+
+    pub fn record_copied_peer(&mut self, peer: ReplicaId) {
+        self.file_copy.record_copied_peer(peer);
     }
 
     /// Forgets what the disk has signed, and returns the nonce of the rejoin request.
     pub fn discard_state(&mut self) -> Digest {
-        *self = Self::new(&self.nonce.0, None, false);
+        self.file_copy.accept_copy();
+        *self = Self { file_copy: self.file_copy, ..Self::new(&self.nonce.0, None, false) };
         self.nonce
     }
 
@@ -122,7 +145,7 @@ impl SigningGuard {
 
     pub fn record_final_block(&mut self, block: &FinalBlock) {
         if self.awaited_batch.take_if(|awaited| block.batches.contains(awaited)).is_some() {
-            self.start_epoch = Some(block.header.epoch);
+            (self.start_epoch, self.file_copy) = (Some(block.header.epoch), FileCopy::None);
         }
     }
 
@@ -226,8 +249,16 @@ impl SigningGuard {
         let state = orderer.get_signing_state();
         let Some(tips) = get_signed_tips(orderer, member) else {
             let is_rejoining = state.rejoin_nonce.is_some() && state.incarnation != Some(member.incarnation);
-            return if is_rejoining { RoleStep::Observe } else { RoleStep::DiscardState };
+            // The original of a copy can use the stored nonce too.
+            let is_nonce_shared = self.file_copy.is_unaccepted() && state.rejoin_nonce != Some(self.nonce);
+            return if is_rejoining && !is_nonce_shared { RoleStep::Observe } else { RoleStep::DiscardState };
         };
+        if member.rejoin_nonce == Some(self.nonce) || self.file_copy.is_rejoin_impossible(group) {
+            self.file_copy.accept_copy();
+        }
+        if self.file_copy.is_unaccepted() {
+            return self.choose_copy_step(group, state);
+        }
         let (unanswered, query) = (group.peers.members - self.answered, Control::Query { nonce: self.nonce });
         let is_resumed = state.incarnation == Some(member.incarnation);
         if group.role == Role::Voter {
@@ -240,7 +271,10 @@ impl SigningGuard {
                 // The lanes of the previous incarnation end.
                 RoleStep::Observe
             } else if self.gap_since.is_some_and(|since| now - since > OWN_LANE_GAP_TIMEOUT) {
-                RoleStep::RestartLanes(Digest::of_value(
+                tracing::warn!(
+                    "an unordered own batch is lost; the replica votes, and rejoins to restart its lanes"
+                );
+                RoleStep::RequestRejoin(Digest::of_value(
                     "stockade/lane-nonce",
                     &(self.nonce, member.incarnation),
                 ))
@@ -261,6 +295,17 @@ impl SigningGuard {
             return RoleStep::Vote { incarnation: member.incarnation, tips };
         }
         RoleStep::Confirm(unanswered, query)
+    }
+
+    fn choose_copy_step(&self, group: &Group, state: &SigningState) -> RoleStep {
+        if state.rejoin_nonce == Some(self.nonce) || !has_other_quorum(group) {
+            // A member that has answered may be restarted on a copy later, so all are asked again.
+            RoleStep::Confirm(group.peers.members, Control::Query { nonce: self.nonce })
+        } else if state.incarnation.is_some() {
+            RoleStep::RequestRejoin(self.nonce)
+        } else {
+            RoleStep::DiscardState
+        }
     }
 }
 

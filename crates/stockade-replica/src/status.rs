@@ -54,6 +54,9 @@ pub struct ReplicaStatus {
     /// No recovery that abandons a delivered block is complete before this time.
     #[serde(skip)]
     pub read_lease_expiry: Instant,
+    /// Whether the replica does not vote because its data directory is a file copy.
+    #[serde(default)]
+    pub is_file_copy: bool,
     pub is_draining: bool,
     pub epoch: u64,
     pub view: u64,

@@ -78,6 +78,8 @@ pub enum Control {
         statements: Box<NewestStatements>,
         /// The receiver leads view 0 of epoch 0, and the sender grants that view to no other nonce.
         grants_first_view: bool,
+        /// The sender has started on a file copy of its data directory, and no batch of that start is final.
+        is_file_copy: bool,
     },
     /// A governance record for the receiver's lane, from a member that cannot use its own.
     Record(Bytes),

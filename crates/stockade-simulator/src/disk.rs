@@ -37,6 +37,8 @@ pub struct Disk {
     pending_sync: Option<PendingSync>,
     /// A process has run on this disk. It is durable at once.
     pub(crate) has_started: bool,
+    /// The progress digest of the signing state with which the disk's files were copied.
+    pub(crate) copied_progress: Option<Digest>,
     pub(crate) snapshots: SnapshotStore,
     /// The heights that are pruned, or that an installed checkpoint has skipped.
     missing_heights: HeightRanges,
@@ -233,6 +235,8 @@ impl Disk {
         }
         let mut state = RecoveredState {
             signing_state: self.signing_state.clone(),
+            is_file_copy: (self.signing_state.as_ref())
+                .is_some_and(|state| self.copied_progress == Some(state.compute_progress_digest())),
             checkpoint: self.find_checkpoint().cloned(),
             epoch_proofs: self.installed_epoch_proofs.clone(),
             ..Default::default()

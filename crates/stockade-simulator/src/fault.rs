@@ -28,12 +28,14 @@ pub enum Fault {
     EraseSigningState(HostId),
     /// Copies the host's disk, as a snapshot of a running machine would.
     BackUpDisk(HostId),
-    /// Crashes the host and restores its backup. It may then contradict what it forgot unless `is_exposed`, which
+    /// Crashes the host and rolls its device back to the backup. It may then contradict what it forgot unless `is_exposed`, which
     /// asserts that enough peers remember its newer signatures.
     RestoreDisk {
         host: HostId,
         is_exposed: bool,
     },
+    /// Crashes the host and restores its backup as a file copy, which a start detects.
+    RestoreFileCopy(HostId),
     /// Reports the newest blocks of the host as damaged, so that it fetches replacements.
     ReportDamage(HostId),
     SetDraining {
@@ -171,6 +173,13 @@ impl Simulation {
                         host.is_honest = false;
                         host.first_blameless_incarnation = host.first_blameless_incarnation.max(next_epoch);
                     }
+                }
+            }
+            Fault::RestoreFileCopy(host) => {
+                if let Some(mut backup) = self.hosts[host].backup.clone() {
+                    backup.copied_progress =
+                        backup.signing_state.as_ref().map(|state| state.compute_progress_digest());
+                    self.replace_disk(host, backup);
                 }
             }
             Fault::ReportDamage(host) => {

@@ -12,9 +12,10 @@ use crate::{
     StorageError,
     active_segment::ActiveSegment,
     block_store::{BlockStore, StoredBlock, UnpublishedBlock},
-    disk::{PAGE_BYTES, SECTOR_BYTES},
+    disk::{self, PAGE_BYTES, SECTOR_BYTES},
     earlier_log::EarlierLog,
     eviction::{self, EVICTION_INTERVAL_BYTES, REWRITE_DISTANCE_BYTES},
+    file_identity::FileId,
     gaps::{Gaps, RangeStart},
     item_merge::{PendingBlock, merge_records},
     manifest::{CheckpointLocation, CheckpointPrefix, Manifest, get_batch_key},
@@ -36,6 +37,8 @@ pub struct Appender {
     pub earlier_log: EarlierLog,
     /// No batch is evicted before the log reaches this position.
     next_eviction_position: u64,
+    /// Whether new manifests state the identity of their file.
+    pub records_file_ids: bool,
 }
 
 impl Appender {
@@ -57,6 +60,7 @@ impl Appender {
             pending_blocks: BTreeMap::new(),
             earlier_log,
             next_eviction_position: 0,
+            records_file_ids: false,
         };
         if appender.blocks.segments.list_segments().is_empty() {
             appender.switch_segment(0)?;
@@ -83,6 +87,11 @@ impl Appender {
             Segment { base: self.get_written_position(), previous_height: self.manifest.stored_height };
         let (state, record_bytes) =
             (self.get_signing_state().cloned(), self.segment_bytes.max(next_body_bytes as u64));
+        // The segment is written under this name, and the rename keeps the file's identity.
+        let path = disk::get_temporary_path(&self.blocks.segments.get_path(segment));
+        let create_file = || disk::open_or_create(&path).and_then(|_| FileId::read_from(&path));
+        self.manifest.tail.provenance.file_id =
+            self.records_file_ids.then(|| self.blocks.disk.retry_while_exhausted(create_file)).transpose()?;
         self.manifest.tail.rewrites = self.blocks.segments.rewrites.lock().clone();
         self.active =
             Some(self.blocks.start_segment(segment, &self.manifest.to_bytes(), state, record_bytes)?);

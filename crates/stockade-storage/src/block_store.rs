@@ -29,6 +29,7 @@ use crate::{
     gaps::RangeStart,
     height_index::{self, HeightEntry, HeightIndex},
     record::{LOCATION_BYTES, Location, RecordKind},
+    replay_start::AwaitedRepairs,
     segments::{Segment, Segments},
     summary_copies::{self, SummaryCopies},
 };
@@ -86,6 +87,7 @@ pub struct BlockStore {
     pub heights: HeightIndex,
     pub summaries: SummaryCopies,
     pub findings: Findings,
+    pub awaited_repairs: Mutex<Option<AwaitedRepairs>>,
     /// See [`crate::Reader::has_finished_first_scrub`].
     pub has_finished_first_scrub: AtomicBool,
     /// See [`crate::Reader::set_scrub_awaited`].
@@ -109,6 +111,7 @@ impl BlockStore {
             heights: HeightIndex::open(disk.clone())?,
             summaries: SummaryCopies::open(&disk),
             findings: Findings::open(disk.clone()),
+            awaited_repairs: Mutex::default(),
             disk,
             has_finished_first_scrub: AtomicBool::new(false),
             is_scrub_awaited: AtomicBool::new(false),

@@ -34,6 +34,7 @@ mod earlier_log;
 mod error;
 mod eviction;
 mod extent;
+mod file_identity;
 mod findings;
 mod gaps;
 mod height_index;
@@ -106,6 +107,9 @@ pub enum StorageEvent {
     SpaceLow(bool),
     /// Reported on each change. While `true`, the reserve is nearly used and the caller must not append.
     SpaceExhausted(bool),
+    /// Damage has set the start back below a gap, and the blocks that the newest checkpoint needs are now repaired. Opening
+    /// the directory again continues the log. Repeated until then, or until the final height reaches that checkpoint.
+    CheckpointRepaired,
     /// A write or a sync failed, or the directory was deleted or moved. Nothing is written or reported as synced afterwards, so the process must stop.
     Failed(StorageError),
 }
@@ -178,6 +182,20 @@ pub fn rebind_key(config: &StorageConfig, former_keys: &[PublicKey]) -> Result<b
     }
 }
 
+/// Makes a directory that [`RecoveredState::is_file_copy`] count as the original, and returns whether it was a copy.
+pub fn adopt_directory(config: &StorageConfig) -> Result<bool, StorageError> {
+    // A directory that is missing, or of another group, is refused before anything is created.
+    Disk::open_read_only(&config.directory, config.group_id)?;
+    let _lock = import::lock_and_finish_import(&config.directory)?;
+    let blocks = Arc::new(BlockStore::open(Disk::open(config)?)?);
+    let (recovered, _, mut appender) = recovery::recover_log(&blocks, config)?;
+    if recovered.is_file_copy {
+        (appender.records_file_ids, appender.manifest.tail.provenance.copied_progress) = (true, None);
+        appender.switch_segment(0)?;
+    }
+    Ok(recovered.is_file_copy)
+}
+
 /// Locks and recovers a directory. A missing or empty directory is created, without a signing state.
 pub fn open(
     config: &StorageConfig,
@@ -196,7 +214,9 @@ pub fn open_with_snapshots(
     let lock = import::lock_and_finish_import(&config.directory)?;
     SpaceMonitor::new(config).prepare_ballast();
     let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
-    let (recovered, replay, appender) = recovery::recover_log_with_snapshots(&blocks, config, read_snapshot)?;
+    let (recovered, replay, mut appender) =
+        recovery::recover_log_with_snapshots(&blocks, config, read_snapshot)?;
+    appender.records_file_ids = true;
     if !blocks.findings.has_file() {
         blocks.find_unconfirmed_prefix();
     }

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
-    Shared, StorageError,
+    Shared, StorageError, StorageEvent,
     error::IoContext,
     scrub::{AutomaticRate, Scrub},
 };
@@ -54,6 +54,11 @@ impl Maintenance {
         maintenance.spawn_periodic("storage-index", shared, INDEX_INTERVAL, move |shared, should_stop| {
             check_directory();
             shared.update_space();
+            if (shared.blocks.awaited_repairs.lock().as_mut())
+                .is_some_and(|repairs| repairs.is_checkpoint_usable(&shared.blocks))
+            {
+                (shared.on_event)(StorageEvent::CheckpointRepaired);
+            }
             let deadline = Instant::now() + 4 * INDEX_INTERVAL;
             shared.ids.index_new_blocks(&|| should_stop() || Instant::now() > deadline);
         })?;

@@ -12,6 +12,7 @@ use stockade_types::{Batch, Digest, EpochProof, FinalBlock, LaneId, LaneTip, Pro
 use crate::{
     block_store::StoredBlock,
     detached_proofs::DetachedProofs,
+    file_identity::Provenance,
     gaps::{Gaps, RangeStart},
     record::{Location, RecordKind},
     reindex::Rewrites,
@@ -57,6 +58,7 @@ pub struct ManifestTail {
     pub gaps: Gaps,
     pub proofs: Arc<DetachedProofs>,
     pub rewrites: Rewrites,
+    pub provenance: Provenance,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -27,7 +27,7 @@ use crate::{
     height_index::HeightEntry,
     manifest::Manifest,
     record::RecordKind,
-    replay_start::{choose_replay_start, has_epoch_proofs, is_certified, read_checkpoint},
+    replay_start::{AwaitedRepairs, choose_replay_start, has_epoch_proofs, is_certified, read_checkpoint},
     segments::Segment,
 };
 
@@ -83,7 +83,10 @@ pub fn recover_log_with_snapshots(
     };
     blocks.segments.set_end_position(end_position);
     let mut suspects = HeightRanges::default();
-    let mut manifest = scan_newest_segments(blocks, &segments, &mut suspects)?;
+    let (mut manifest, manifest_segment) = scan_newest_segments(blocks, &segments, &mut suspects)?;
+    let is_file_copy = manifest_segment.map_or(Ok(false), |segment| {
+        manifest.tail.provenance.detect_copy(&blocks.segments.get_path(segment), signing_state.as_ref())
+    })?;
     if manifest.lacks_tail {
         convert_partial_replay(blocks, &segments, &mut manifest)?;
     }
@@ -101,17 +104,18 @@ pub fn recover_log_with_snapshots(
         tracing::warn!(final_height, stored_height, "damage in the log sets the start back to final_height");
         restore_reverted_records(blocks, &segments, final_height, &mut manifest)?;
     }
-    let last_range_height = manifest.get_last_range_height();
     // The reader of a copy can still continue from a snapshot.
-    if final_height + 1 < last_range_height && !blocks.disk.is_read_only {
+    if final_height + 1 < manifest.get_last_range_height() && !blocks.disk.is_read_only {
         blocks.disk.check_reads()?;
-        let replay_height = manifest.checkpoints.last().map_or(0, |stored| stored.replay_from_height);
-        suspects.insert_range(replay_height.max(last_range_height)..=stored_height);
+        let awaited_repairs = AwaitedRepairs::from_manifest(blocks, &manifest);
+        suspects.extend(awaited_repairs.heights.iter_ranges());
         tracing::warn!(
-            first_height = last_range_height,
+            first_height = manifest.get_last_range_height(),
+            awaited_heights = %awaited_repairs.heights,
             "the blocks from first_height on have no usable checkpoint or snapshot; the replica restores a peer's \
-             snapshot, or continues them once they are repaired"
+             snapshot, or continues them once awaited_heights are repaired"
         );
+        *blocks.awaited_repairs.lock() = Some(awaited_repairs).filter(|repairs| !repairs.heights.is_empty());
     }
     blocks.restore_findings(&suspects);
     blocks.disk.find_bad_sector()?;
@@ -151,6 +155,7 @@ pub fn recover_log_with_snapshots(
     let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height, error: None };
     let recovered = RecoveredState {
         signing_state,
+        is_file_copy,
         checkpoint,
         epoch_proofs,
         batches,
@@ -230,12 +235,12 @@ fn recover_synced_state(
 }
 
 /// Scans from the newest segment that has an intact manifest, and rewrites the index entries of the scanned blocks.
-/// Adds to `suspects` the heights for [`BlockStore::restore_findings`].
+/// Adds to `suspects` the heights for [`BlockStore::restore_findings`]. Also returns that segment.
 fn scan_newest_segments(
     blocks: &BlockStore,
     segments: &[Segment],
     suspects: &mut HeightRanges,
-) -> Result<Manifest, StorageError> {
+) -> Result<(Manifest, Option<Segment>), StorageError> {
     let mut first_index = segments.len().saturating_sub(1);
     while first_index > 0 && blocks.segments.read_manifest(segments[first_index])?.is_none() {
         blocks.disk.check_reads()?;
@@ -261,7 +266,7 @@ fn scan_newest_segments(
         blocks.disk.find_bad_sector()?;
     }
     *blocks.segments.rewrites.lock() = manifest.tail.rewrites.clone();
-    Ok(manifest)
+    Ok((manifest, segments.get(first_index).copied()))
 }
 
 /// Adds to `manifest` the batches and proposals that blocks above `final_height` had made obsolete.

@@ -6,7 +6,7 @@
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
-use stockade_types::Checkpoint;
+use stockade_types::{Checkpoint, HeightRanges};
 
 use crate::{
     StorageError,
@@ -63,6 +63,38 @@ pub fn choose_replay_start(
         "no later checkpoint is usable, so the replay starts from a snapshot"
     );
     Ok((Some(Arc::new(snapshot)), reached_height))
+}
+
+/// The blocks that keep the newest checkpoint unusable, in a log that has started below its last range.
+pub struct AwaitedRepairs {
+    checkpoint_height: u64,
+    pub heights: HeightRanges,
+}
+
+impl AwaitedRepairs {
+    pub fn from_manifest(blocks: &BlockStore, manifest: &Manifest) -> Self {
+        let checkpoint = (manifest.checkpoints.iter().rev())
+            .filter(|stored| {
+                (manifest.get_last_range_height()..=manifest.stored_height).contains(&stored.height)
+            })
+            .find(|stored| read_checkpoint(blocks, stored).is_some());
+        let replay_heights =
+            checkpoint.into_iter().flat_map(|stored| stored.replay_from_height.max(1)..=stored.height);
+        Self {
+            checkpoint_height: checkpoint.map_or(0, |stored| stored.height),
+            heights: replay_heights.filter(|&height| !is_replayable(blocks, manifest, height)).collect(),
+        }
+    }
+
+    /// Returns whether a new start would use the checkpoint, and the replica has not reached it in another way.
+    pub fn is_checkpoint_usable(&mut self, blocks: &BlockStore) -> bool {
+        while let Some(height) = self.heights.get_first_height()
+            && blocks.read_uncached_block(height).is_ok_and(|stored| !stored.block.is_unconfirmed())
+        {
+            self.heights.remove_range(height..=height);
+        }
+        self.heights.is_empty() && blocks.get_extent().final_height < self.checkpoint_height
+    }
 }
 
 /// Returns whether the state at `height` borders on a held range, and the proof of its epoch is stored.

@@ -31,6 +31,15 @@ pub struct SigningState {
     pub lane_tips: Vec<LaneTip>,
 }
 
+impl SigningState {
+    /// Returns a digest that changes when the disk signs a batch or gives up its incarnation, and not while it only
+    /// follows the log or asks to rejoin.
+    pub fn compute_progress_digest(&self) -> Digest {
+        let nonce = self.rejoin_nonce.filter(|_| self.incarnation.is_none());
+        Digest::of_value("stockade/signing-progress", &(self.incarnation, nonce, &self.lane_tips))
+    }
+}
+
 /// Locates a delivered message in its block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DeliveredMessage {
@@ -193,6 +202,8 @@ impl HistoryItem {
 pub struct RecoveredState {
     /// `None` if the disk was never initialized or both copies are damaged; the replica then rejoins.
     pub signing_state: Option<SigningState>,
+    /// The files were copied since the disk last signed a batch, so the original may have signed more than `signing_state`.
+    pub is_file_copy: bool,
     /// The newest checkpoint whose replay range is intact.
     pub checkpoint: Option<Arc<Checkpoint>>,
     /// The proofs of every epoch change in the intact log, in order.

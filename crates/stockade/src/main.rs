@@ -1,5 +1,6 @@
 //! The `stockade` command line. Results go to standard output; progress and errors go to standard error.
 
+mod adopt_directory;
 mod adopt_key;
 mod backup;
 mod check;
@@ -96,6 +97,7 @@ enum GroupCommand {
 enum ReplicaCommand {
     Init(Box<replica_init::ReplicaInitArguments>),
     AdoptKey(adopt_key::AdoptKeyArguments),
+    AdoptDirectory(adopt_directory::AdoptDirectoryArguments),
 }
 
 #[derive(Subcommand)]
@@ -136,6 +138,9 @@ fn run_command() -> anyhow::Result<ExitCode> {
         Command::Verify(arguments) => verify::run_verify(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),
         Command::Recovery(arguments) => recovery::run_recovery(arguments),
+        Command::Replica(ReplicaCommand::AdoptDirectory(arguments)) => {
+            adopt_directory::run_adopt_directory(arguments)
+        }
         Command::Replica(ReplicaCommand::AdoptKey(arguments)) => adopt_key::run_adopt_key(arguments),
     };
     result.map(|()| ExitCode::SUCCESS)

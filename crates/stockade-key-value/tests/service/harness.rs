@@ -150,7 +150,11 @@ impl Group {
         let (config, handle) = (self.configs[replica].clone(), ServiceHandle::default());
         let service = Some((application, handle.clone()));
         let run = move || {
-            run_wrapped_service(&config, service, |replica, _| FilteredReplica { replica, filter_output })
+            let mut filter_output = Some(filter_output);
+            run_wrapped_service(&config, service, |replica, _| FilteredReplica {
+                replica,
+                filter_output: filter_output.take().expect("the replica starts once"),
+            })
         };
         Node { handle, thread: Some(thread::spawn(run)) }
     }

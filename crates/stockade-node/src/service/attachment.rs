@@ -191,7 +191,6 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         self.progress.stop_applier();
         self.progress.wait_for_applied_block();
-        self.handle.close_subscriptions();
         self.joined_thread.take().map(JoinHandle::join);
         self.store_findings();
         self.results.stop_thread();

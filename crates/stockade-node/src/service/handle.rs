@@ -22,6 +22,8 @@ struct Requests {
     max_bytes_per_member: Option<u64>,
     /// By kind and slot.
     publications: BTreeMap<(u16, u16), Option<Bytes>>,
+    /// The artifacts that a replica has taken, for one that starts again.
+    published: BTreeMap<(u16, u16), Option<Bytes>>,
     is_stop_requested: bool,
     notifier: Option<Notifier>,
     is_notified: bool,
@@ -72,6 +74,7 @@ impl ServiceHandle {
         if requests.kinds != kinds {
             (requests.kinds, requests.are_kinds_changed) = (kinds, true);
             requests.publications.clear();
+            requests.published.clear();
             requests.notify_event_loop();
         }
         Ok(())
@@ -115,7 +118,13 @@ impl ServiceHandle {
 
     pub(super) fn connect_event_loop(&self, notifier: Notifier) {
         let mut requests = lock(&self.requests);
-        requests.notifier = Some(notifier);
+        // A replica that starts again has forgotten what the previous one took.
+        if requests.notifier.replace(notifier).is_some() {
+            let newer_publications = std::mem::take(&mut requests.publications);
+            requests.publications = std::mem::take(&mut requests.published);
+            requests.publications.extend(newer_publications);
+            (requests.are_kinds_changed, requests.is_notified) = (true, false);
+        }
         requests.notify_event_loop();
     }
 
@@ -123,9 +132,14 @@ impl ServiceHandle {
         let mut requests = lock(&self.requests);
         requests.is_notified = false;
         let kinds = std::mem::take(&mut requests.are_kinds_changed).then(|| requests.kinds.clone());
-        let publications = std::mem::take(&mut requests.publications).into_iter();
+        let publications = std::mem::take(&mut requests.publications);
+        requests.published.extend(publications.clone());
         (kinds.map(ServiceInput::RegisterKinds).into_iter())
-            .chain(publications.map(|((kind, slot), body)| ServiceInput::Publish { kind, slot, body }))
+            .chain(publications.into_iter().map(|((kind, slot), body)| ServiceInput::Publish {
+                kind,
+                slot,
+                body,
+            }))
             .collect()
     }
 
@@ -139,7 +153,7 @@ impl ServiceHandle {
         });
     }
 
-    pub(super) fn close_subscriptions(&self) {
+    pub(crate) fn close_subscriptions(&self) {
         self.table.send_modify(|table| table.is_closed = true);
     }
 }

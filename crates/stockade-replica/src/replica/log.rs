@@ -78,7 +78,8 @@ impl Replica {
             catch_up: CatchUp::new(id)
                 .with_recovery_snapshots(recovery_snapshots)
                 .with_unreplayed_headers(recovered.unreplayed_headers, unreplayed_heads),
-            guard: SigningGuard::new(&seed, signing_state.clone(), is_first_start),
+            guard: SigningGuard::new(&seed, signing_state.clone(), is_first_start)
+                .with_file_copy(recovered.is_file_copy),
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),

@@ -264,10 +264,7 @@ impl Replica {
                 }
                 RoleStep::Observe => self.become_observer(),
                 RoleStep::DiscardState => self.discard_signing_state(),
-                RoleStep::RestartLanes(nonce) => {
-                    tracing::warn!(
-                        "an unordered own batch is lost; the replica votes, and rejoins to restart its lanes"
-                    );
+                RoleStep::RequestRejoin(nonce) => {
                     self.orderer.record_lane_restart(nonce);
                     self.durability.push_effect(Effect::RejoinNonce(nonce));
                 }

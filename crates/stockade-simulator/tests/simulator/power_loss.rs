@@ -487,7 +487,10 @@ fn remove_statements(frame: &mut Frame) -> bool {
 }
 
 /// Hosts 0 to 2 enter a view, whose leader proposes and then starts on a copy from the first view. Hosts 0 and 3 answer.
-fn restart_leader_of_a_later_view_on_an_old_copy(is_view_concealed: bool) -> TestResult {
+fn restart_leader_of_a_later_view_on_an_old_copy(
+    is_view_concealed: bool,
+    restore_disk: fn(HostId) -> Fault,
+) -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| {
         remove_statements(frame) && sender != 3 && receiver != 3
@@ -504,23 +507,39 @@ fn restart_leader_of_a_later_view_on_an_old_copy(is_view_concealed: bool) -> Tes
         remove_statements(frame)
             && [0, 3].into_iter().any(|host| [(leader, host), (host, leader)].contains(&(sender, receiver)))
     });
-    simulation.apply_fault(Fault::RestoreDisk { host: leader, is_exposed: true })?;
+    simulation.apply_fault(restore_disk(leader))?;
     simulation.apply_fault(Fault::Restart(leader))?;
-    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(leader).unwrap().role == Role::Voter)?;
+    // A detected copy gets the whole timeout in which to vote wrongly.
+    if simulation.get_status(leader).unwrap().is_file_copy {
+        simulation.run_for(TIMEOUT)?;
+    } else {
+        simulation
+            .run_until(TIMEOUT, |simulation| simulation.get_status(leader).unwrap().role == Role::Voter)?;
+    }
     simulation.set_frame_filter(|_| true);
     simulation.verify_recovery().map(drop)
+}
+
+fn roll_back_device(host: HostId) -> Fault {
+    Fault::RestoreDisk { host, is_exposed: true }
 }
 
 #[test]
 fn leader_on_an_old_copy_does_not_propose_in_a_view_that_only_f_answering_members_have_entered() -> TestResult
 {
-    restart_leader_of_a_later_view_on_an_old_copy(false)
+    restart_leader_of_a_later_view_on_an_old_copy(false, roll_back_device)
 }
 
 #[test]
-#[should_panic(expected = "Signing violated: host 1 signed")]
-fn leader_on_an_old_copy_does_not_propose_in_a_view_that_f_hostile_members_conceal() {
-    restart_leader_of_a_later_view_on_an_old_copy(true).unwrap();
+fn leader_on_an_old_copy_does_not_propose_in_a_view_that_f_hostile_members_conceal() -> TestResult {
+    restart_leader_of_a_later_view_on_an_old_copy(true, Fault::RestoreFileCopy)
+}
+
+/// The disk has the bytes and the files that it once had, so the member is fault `f + 1`, as the threat model states.
+#[test]
+fn leader_on_a_rolled_back_device_can_contradict_a_proposal_beside_f_hostile_members() {
+    let violation = restart_leader_of_a_later_view_on_an_old_copy(true, roll_back_device).unwrap_err();
+    assert!(format!("{violation:?}").contains("Signing violated: host 1 signed"), "{violation:?}");
 }
 
 /// The first leader signs a proposal that nobody receives, and starts on the copy. No answer shows a signature of its key.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stockade_types::{Checkpoint, HeightRanges, LogRecord};
+use stockade_types::{Checkpoint, HeightRanges, HistoryItem, LogRecord};
 
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
@@ -184,14 +184,23 @@ fn holds_one_copy_of_a_checkpoint_to_store_or_recover_it() {
 
 /// Without a checkpoint, nothing states the lanes and the live messages from which a replay could start.
 #[test]
-#[should_panic(expected = "the log starts from height 0")]
-fn continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_snapshot() {
+fn asks_for_a_new_start_once_the_replay_range_of_the_checkpoint_is_repaired_and_confirmed() {
     let (history, directory) = (History::generate(2, 123), create_directory());
     let config = create_config(directory.path(), &history);
-    Fixture::create_filled(&config, &history).writer.prune_below(112);
-    damage_pattern(directory.path(), &stockade_types::encode(&history.get_block(118).block.summary));
-    let reader = crate::open(&config, drop).unwrap().reader;
-    assert!(reader.get_final_height() >= 117, "the log starts from height 0");
+    let (fixture, model) = (start_without_a_checkpoint(&config, &history), history.get_block(118));
+    fixture.writer.store_items(vec![HistoryItem::Record(model.block.to_unconfirmed().into())]);
+    assert!(fixture.writer.flush_items());
+    let blocks = fixture.reader.get_blocks();
+    assert!(!blocks.awaited_repairs.lock().as_mut().unwrap().is_checkpoint_usable(blocks));
+    fixture.writer.store_items(vec![HistoryItem::Record(model.block.clone())]);
+    assert!(matches!(fixture.events.recv_timeout(TIMEOUT), Ok(StorageEvent::CheckpointRepaired)));
+    drop(fixture);
+    let fixture = Fixture::open(&config).unwrap();
+    assert!(
+        fixture.reader.get_final_height() == 123
+            && fixture.reader.get_blocks().awaited_repairs.lock().is_none()
+    );
+    fixture.check_all_reads(&history);
 }
 
 /// Returns a log that was pruned below height 112, and has run from height 0.

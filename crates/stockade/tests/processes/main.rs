@@ -4,6 +4,7 @@ mod api_limits;
 mod backup_ranges;
 mod bad_input;
 mod damaged_history;
+mod data_directories;
 mod dev;
 mod diagnosis;
 mod disaster;

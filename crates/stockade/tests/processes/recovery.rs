@@ -139,6 +139,8 @@ fn stale_backup_is_exposed_although_the_whole_group_restarts() {
     }
     fs::remove_dir_all(&data).unwrap();
     fs::rename(&backup, &data).unwrap();
+    // The start then cannot tell the copy from a device that was rolled back.
+    crate::harness::run_command(group.get_path(), "replica adopt-directory --config replica-3/config.toml");
     group.start_all();
     let status = group.get(3, "/v1/status").1;
     assert_eq!(status["epoch"], 1, "{status}");

@@ -73,6 +73,7 @@ struct MockReplica {
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
     let status = ReplicaStatus {
         key_state: Default::default(),
+        is_file_copy: false,
         read_lease_expiry: Default::default(),
         unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
