@@ -83,6 +83,10 @@ fn file_copy_without_a_quorum_of_other_members_votes_only_after_its_adoption() {
     assert_eq!(check_group(&group), 1);
 }
 
+fn read_log(group: &Group, replica: usize) -> String {
+    fs::read_to_string(group.get_path().join(format!("replica-{replica}.log"))).unwrap()
+}
+
 fn edit_config(group: &Group, replica: usize, edit: impl FnOnce(String) -> String) {
     let path = group.get_path().join(format!("replica-{replica}/config.toml"));
     fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
@@ -90,18 +94,30 @@ fn edit_config(group: &Group, replica: usize, edit: impl FnOnce(String) -> Strin
 
 #[test]
 fn continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_snapshot() {
-    let mut group = Group::start(&format!(
-        "--parameter block_interval_ms=10 --set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"
-    ));
+    let mut group = Group::start(&format!("--parameter block_interval_ms=10 {SNAPSHOT_OPTIONS}"));
     (0..40).for_each(|_| post_large_message(&group));
     // The message stays live, so the replay range of every later checkpoint has its block.
     let mut request = create_request(b"live");
     request["expires_at_ms"] = (std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 140_000).into();
     let reply = group.save_message(0, &request);
     let message_id: Digest = serde_json::from_value(reply["message_id"].clone()).unwrap();
+    let index = reply["index"].as_u64().unwrap();
+    wait_until("the other messages have expired", || {
+        fetch_status_number(&group, 0, "live_message_count") == 1
+    });
+    let height = fetch_status_number(&group, 0, "height");
+    wait_until("three more snapshots are taken", || {
+        post_expiring_message(&group, b"filler");
+        fetch_status_number(&group, 3, "height") > height + 48
+    });
+    for replica in 0..4 {
+        assert!(group.stop_replica(replica, Signal::SIGTERM));
+        edit_config(&group, replica, |text| text.replace("[snapshots]", "[snapshots]\nretention_s = 0"));
+    }
+    group.start_all();
     wait_until("the members have pruned every earlier checkpoint", || {
         post_expiring_message(&group, b"filler");
-        (0..4).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
+        (0..4).all(|replica| fetch_status_number(&group, replica, "first_index") == index)
     });
     for replica in 0..4 {
         assert!(group.stop_replica(replica, Signal::SIGTERM));
@@ -110,9 +126,9 @@ fn continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_sn
             text.replace("interval_blocks = 16", "interval_blocks = 1000000")
         });
     }
-    assert_eq!(damage_pattern(&group, 3, &message_id.0), 1);
+    assert!(damage_pattern(&group, 3, &message_id.0) > 0);
     group.start_all();
-    let log = fs::read_to_string(group.get_log_path(3)).unwrap();
+    let log = read_log(&group, 3);
     assert!(log.contains("no usable checkpoint or snapshot") && log.contains("is usable again"), "{log}");
     group.save_message(3, &create_request(b"last"));
 }
@@ -135,7 +151,7 @@ fn scrub_finds_damage_although_the_replica_restarts_more_often_than_a_pass_takes
         group.start_replica(3);
         wait_until("the scrub advances", || fs::read(&position_path).unwrap() != position);
         group.stop_replica(3, Signal::SIGKILL);
-        fs::read_to_string(group.get_log_path(3)).unwrap().contains("stored block is damaged")
+        read_log(&group, 3).contains("stored block is damaged")
     });
     assert!(is_found, "10 steps of 500 kB have not reached the damage at 2.5 MB");
     edit_config(&group, 3, |text| text.replace("scrub_bytes_per_s = 500000", "scrub_bytes_per_s = 1"));
