@@ -392,7 +392,8 @@ impl BlockStore {
             } else {
                 // The message is in the gap after the range, unless that gap was filled meanwhile.
                 self.extent.lock().check_height(heights.end)?;
-                return self.find_height(index);
+                let is_changed = self.get_extent().find_index_range(index)? != heights;
+                return if is_changed { self.find_height(index) } else { Err(ReadError::Damaged { height }) };
             }
         }
     }

@@ -8,7 +8,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{Batch, BlockProof, Certificate, Digest, FinalBlock, HistoryItem, encode};
+use stockade_types::{
+    Batch, BlockProof, Certificate, Digest, FinalBlock, HistoryItem, encode, is_bug_planted,
+};
 
 use crate::{
     StorageError, appender::Appender, block_store::StoredBlock, earlier_log::FIRST_EARLIER_POSITION,
@@ -37,7 +39,14 @@ pub struct PendingBlock {
 /// Returns the record that replaces `local` once `fetched` has arrived.
 pub fn merge_records(local: &Arc<FinalBlock>, fetched: &Arc<FinalBlock>) -> Arc<FinalBlock> {
     let certificate = local.certificate.as_ref().or(fetched.certificate.as_ref());
-    let record = if fetched.is_unconfirmed() && !local.is_unconfirmed() { local } else { fetched };
+    let record = if fetched.is_unconfirmed()
+        && !local.is_unconfirmed()
+        && !is_bug_planted("unconfirmed_record_replaces_confirmed")
+    {
+        local
+    } else {
+        fetched
+    };
     if record.certificate.is_some() || certificate.is_none() {
         return record.clone();
     }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use stockade_types::{Checkpoint, EpochProof, LogRecord};
+use stockade_types::{Checkpoint, EpochProof, LogRecord, is_bug_planted};
 
 use crate::{StorageError, appender::Appender, gaps::RangeStart, record::RecordKind};
 
@@ -146,6 +146,6 @@ impl Appender {
             (extent.final_height, extent.message_count) = (start.height - 1, start.index);
             (extent.stored_height, extent.gaps) = (self.manifest.stored_height, gaps);
         });
-        Ok(())
+        if is_bug_planted("restore_deletes_blocks") { self.prune_below(start.height, false) } else { Ok(()) }
     }
 }

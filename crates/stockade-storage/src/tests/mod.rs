@@ -9,6 +9,7 @@ mod eviction;
 mod fixture;
 mod history;
 mod interface;
+mod items;
 mod model;
 mod read_errors;
 mod retention;
