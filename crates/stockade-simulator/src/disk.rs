@@ -188,7 +188,7 @@ impl Disk {
                     self.missing_heights.remove_range(height..=height);
                     self.damaged_heights.remove(&height);
                 }
-                HistoryItem::Summary(_) | HistoryItem::Certificate(_) | HistoryItem::Proof(_) => continue,
+                HistoryItem::Summary(_) | HistoryItem::Proof(_) => continue,
             }
             self.synced_record_count = self.records.len();
         }

@@ -6,7 +6,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use stockade_types::{Digest, FinalBlock, HeightRanges};
+use stockade_types::{FinalBlock, HeightRanges};
 
 use crate::{
     ReadError,
@@ -36,8 +36,6 @@ pub struct Extent {
     pub certified_height: u64,
     /// Exceeds `final_height` while the replica catches up after a start that damage has set back.
     pub stored_height: u64,
-    /// A height that is or was the first one, and `summary.previous` of its block.
-    pub first_parent: Option<(u64, Digest)>,
 }
 
 impl From<RangeStart> for ReadError {
@@ -111,9 +109,6 @@ impl Extent {
         if self.gaps.contains_height(height) {
             Arc::make_mut(&mut self.gaps)
                 .remove_height(RangeStart { height, index: block.summary.first_index });
-        }
-        if height == self.get_head_start().height {
-            self.first_parent = Some((height, block.summary.previous));
         }
         if height <= self.final_height && self.is_certified(block) {
             self.certified_height = self.certified_height.max(height);

@@ -8,9 +8,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{
-    Batch, BlockProof, Certificate, Digest, FinalBlock, HistoryItem, encode, is_bug_planted,
-};
+use stockade_types::{Batch, BlockProof, Digest, FinalBlock, HistoryItem, encode, is_bug_planted};
 
 use crate::{
     StorageError, appender::Appender, block_store::StoredBlock, earlier_log::FIRST_EARLIER_POSITION,
@@ -63,7 +61,6 @@ impl Appender {
             }
             HistoryItem::Summary(_) => Ok(()),
             HistoryItem::Record(block) => self.store_record(block),
-            HistoryItem::Certificate(certificate) => self.store_certificate(certificate),
             HistoryItem::Batch { height, batch } => self.store_batch(height, &batch),
             HistoryItem::Proof(proof) => self.store_proof(proof),
         }
@@ -152,19 +149,6 @@ impl Appender {
         }
         self.publish_height(height)?;
         Ok(self.blocks.read_block(height).ok().map(|stored| stored.block.clone()))
-    }
-
-    fn store_certificate(&mut self, certificate: Arc<Certificate>) -> Result<(), StorageError> {
-        let block = self.read_newest_record(certificate.block.height)?;
-        match block.filter(|block| {
-            block.certificate.is_none() && block.summary.compute_digest() == certificate.summary
-        }) {
-            Some(block) => self.store_record(Arc::new(FinalBlock {
-                certificate: Some(certificate),
-                ..FinalBlock::clone(&block)
-            })),
-            None => Ok(()),
-        }
     }
 
     fn store_batch(&mut self, height: u64, batch: &Batch) -> Result<(), StorageError> {

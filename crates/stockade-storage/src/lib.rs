@@ -220,9 +220,6 @@ pub fn open_with_snapshots(
     if !blocks.findings.has_file() {
         blocks.find_unconfirmed_prefix();
     }
-    if let Ok(stored) = blocks.read_uncached_block(blocks.get_extent().get_head_start().height) {
-        blocks.update_extent(|extent| extent.record_block(&stored.block));
-    }
     blocks.disk.find_bad_sector()?;
     scrub::verify_listed_blocks(
         &blocks,

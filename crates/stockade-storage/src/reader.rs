@@ -19,9 +19,6 @@ use crate::{
     block_store::{BlockStore, StoredBlock},
 };
 
-/// The length of the lists of single heights.
-pub const MAX_LISTED_HEIGHTS: usize = 1024;
-
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
 #[derive(Clone)]
 pub struct Reader {
@@ -87,11 +84,6 @@ impl Reader {
         self.shared.blocks.get_extent().get_lowest_start().index
     }
 
-    /// Returns the index of the first message of the held range that contains `height`, or that follows its gap.
-    pub fn get_range_first_index(&self, height: u64) -> u64 {
-        self.shared.blocks.get_extent().gaps.find_range_start(height).index
-    }
-
     /// Returns the heights up to the stored one that are in no gap. They include the damaged heights.
     pub fn get_held_ranges(&self) -> HeightRanges {
         self.shared.blocks.get_extent().get_held_ranges()
@@ -108,17 +100,6 @@ impl Reader {
         self.get_held_ranges().compute_intersection(&self.shared.blocks.findings.get_unconfirmed_ranges())
     }
 
-    /// Returns the first height, the number of blocks from it on that are [`FinalBlock::is_unconfirmed`], and
-    /// `summary.previous` of the first block. That is `None` after pruning, and while the block is damaged.
-    pub fn get_log_start(&self) -> (u64, u64, Option<Digest>) {
-        let extent = self.shared.blocks.get_extent();
-        let first_height = extent.get_head_start().height;
-        let parent = extent.first_parent.filter(|&(height, _)| height == first_height);
-        let unconfirmed_heights = self.get_unconfirmed_ranges().find_range(first_height);
-        let unconfirmed_count = unconfirmed_heights.map_or(0, |heights| heights.end() + 1 - first_height);
-        (first_height, unconfirmed_count, parent.map(|(_, digest)| digest))
-    }
-
     /// Returns whether the scrub has read every block that was stored at the start, and has listed their damage.
     pub fn has_finished_first_scrub(&self) -> bool {
         self.shared.blocks.has_finished_first_scrub.load(Ordering::Acquire)
@@ -127,19 +108,6 @@ impl Reader {
     /// Raises the rate of the scrub while `is_awaited`.
     pub fn set_scrub_awaited(&self, is_awaited: bool) {
         self.shared.blocks.is_scrub_awaited.store(is_awaited, Ordering::Relaxed);
-    }
-
-    /// Returns the highest 1,024 heights of [`Self::get_damaged_ranges`], in ascending order.
-    pub fn get_damaged_heights(&self) -> Vec<u64> {
-        list_highest_heights(&self.get_damaged_ranges())
-    }
-
-    /// Returns the highest 1,024 unconfirmed heights that [`Self::get_log_start`] does not count.
-    pub fn get_unconfirmed_repairs(&self) -> Vec<u64> {
-        let (mut ranges, (first_height, unconfirmed_count, _)) =
-            (self.get_unconfirmed_ranges(), self.get_log_start());
-        ranges.remove_range(first_height..=first_height + unconfirmed_count - 1);
-        list_highest_heights(&ranges)
     }
 
     /// Reads the batches of the block at `height`, and returns the indexes in [`FinalBlock::batches`] of those that fail.
@@ -269,12 +237,6 @@ impl Reader {
     ) -> IdLookup {
         self.shared.ids.find_message(message_id, is_later, is_expired)
     }
-}
-
-fn list_highest_heights(ranges: &HeightRanges) -> Vec<u64> {
-    let mut heights: Vec<_> = ranges.iter_ranges().flatten().rev().take(MAX_LISTED_HEIGHTS).collect();
-    heights.reverse();
-    heights
 }
 
 impl HistoryReader for Reader {

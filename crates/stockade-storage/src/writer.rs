@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use stockade_types::{Batch, Checkpoint, EpochProof, FinalBlock, HistoryItem, LogRecord, SigningState};
+use stockade_types::{Checkpoint, EpochProof, FinalBlock, HistoryItem, LogRecord, SigningState};
 
 use crate::{
     Shared, StorageError, StorageEvent,
@@ -56,7 +56,6 @@ fn estimate_item_bytes(item: &HistoryItem) -> usize {
         + match item {
             HistoryItem::Summary(_) => 0,
             HistoryItem::Record(block) => estimate_block_bytes(block),
-            HistoryItem::Certificate(certificate) => size_of_val(&*certificate.signatures),
             HistoryItem::Batch { batch, .. } => batch.encoding.len(),
             HistoryItem::Proof(proof) => estimate_proof_bytes(proof),
         }
@@ -177,7 +176,7 @@ impl Writer {
     }
 
     /// Merges verified `items` with the intact local items. They may belong to any heights up to the stored one, whether
-    /// missing, damaged or intact, and may arrive in any order in which a record precedes its batches and its certificate.
+    /// missing, damaged or intact, and may arrive in any order in which a record precedes its batches.
     ///
     /// A complete block becomes readable without delay. One that lacks a batch becomes readable within a second, and is
     /// listed as damaged. At 1,024 gaps, a record is ignored unless it extends a held range.
@@ -196,20 +195,6 @@ impl Writer {
         let (sender, receiver) = mpsc::channel();
         self.notify_when_stored(move || _ = sender.send(()));
         receiver.recv().is_ok()
-    }
-
-    /// Stores `block` and `batches` with [`Self::store_items`], without waiting for further batches.
-    pub fn repair_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
-        let is_complete = batches.len() == block.batches.len();
-        self.store_items(HistoryItem::list_block_items(block, batches));
-        if !is_complete {
-            self.notify_when_stored(|| {});
-        }
-    }
-
-    /// Equals [`Self::repair_block`].
-    pub fn prepend_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
-        self.repair_block(block, batches);
     }
 
     /// Deletes the segments that only blocks below `height` need. The newest block, the newest checkpoint's replay

@@ -175,10 +175,8 @@ pub enum LogRecord {
 pub enum HistoryItem {
     /// Makes the blocks below it provable while its own record is missing or damaged.
     Summary(DeliverySummary),
-    /// A confirmed record replaces an unconfirmed one, and never the reverse.
+    /// A confirmed record replaces an unconfirmed one, and never the reverse. The certificate of either is kept.
     Record(Arc<FinalBlock>),
-    /// Ignored unless the record of its block is stored.
-    Certificate(Arc<Certificate>),
     /// Ignored unless the stored record at `height` lists the batch.
     Batch { height: u64, batch: Arc<Batch> },
     /// Proves stored blocks by a certified block that need not be stored, and may be above the head.

@@ -49,7 +49,7 @@ fn reads_a_copy_with_its_repairs_and_without_writing_to_it() {
     let fixture = Fixture::create_filled(&source, &history);
     let model = history.blocks.iter().find(|model| !model.batches.is_empty()).unwrap();
     damage_pattern(&source.directory, &model.batches[0].signature.0);
-    fixture.writer.repair_block(model.block.clone(), model.batches.clone());
+    fixture.store_block(model.block.clone(), model.batches.clone());
     fixture.sync_state(Some(create_state(2))).unwrap();
     assert_eq!(copy_log(&source.directory, &target).unwrap(), Some(create_state(2)));
 

@@ -144,7 +144,7 @@ fn run_until_failure(
         }
     }
     fixture.count_failed_reads(history);
-    assert_eq!(fixture.reader.get_damaged_heights(), [0u64; 0]);
+    assert_eq!(fixture.list_damaged_heights(), [0u64; 0]);
 
     // A checkpoint directly after the recovered block may be lost, so that record is appended again.
     let first_index = covered_count.max(history.count_records_through(final_height));

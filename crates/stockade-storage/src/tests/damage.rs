@@ -254,9 +254,7 @@ fn lists_damage_in_old_history_by_scrubbing_and_never_reports_its_messages_absen
 
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!(fixture.reader.get_final_height(), 43);
-    wait_until("the scrub lists both", || {
-        fixture.reader.get_damaged_heights() == [block_height, batch_height]
-    });
+    wait_until("the scrub lists both", || fixture.list_damaged_heights() == [block_height, batch_height]);
     assert_eq!(fixture.reader.read_block(block_height), Err(ReadError::Damaged { height: block_height }));
     assert_eq!(fixture.reader.read_batches(batch_height, 0..1), None);
     for message_id in [history.get_block(block_height).messages[0].get_id(), Digest::ZERO] {

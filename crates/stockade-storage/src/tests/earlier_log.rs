@@ -25,7 +25,7 @@ pub fn prepend_blocks(fixture: &Fixture, history: &History, lowest_height: u64) 
     for model in
         (lowest_height..fixture.reader.get_first_height()).rev().map(|height| history.get_block(height))
     {
-        fixture.writer.prepend_block(model.block.clone(), model.batches.clone());
+        fixture.store_block(model.block.clone(), model.batches.clone());
     }
     // The writer publishes after the commands that it took together, so the second sync follows that.
     fixture.sync_state(None).and_then(|()| fixture.sync_state(None))?;
@@ -40,7 +40,7 @@ fn serves_prepended_blocks_beside_appends_and_after_restarts() {
     let config = create_config(directory.path(), &history);
     let fixture = restore_snapshot(&config, &history, SNAPSHOT_HEIGHT);
     for model in [SNAPSHOT_HEIGHT - 1, SNAPSHOT_HEIGHT + 1].map(|height| history.get_block(height)) {
-        fixture.writer.prepend_block(model.block.clone(), model.batches.clone());
+        fixture.store_block(model.block.clone(), model.batches.clone());
     }
     prepend_blocks(&fixture, &history, 70).unwrap();
     fixture.check_all_reads(&history);
@@ -52,7 +52,7 @@ fn serves_prepended_blocks_beside_appends_and_after_restarts() {
     for (earlier, later) in history.blocks[..69].iter().rev().zip(&history.blocks[SNAPSHOT_HEIGHT as usize..])
     {
         later.batches.iter().for_each(|batch| fixture.writer.append(LogRecord::Batch(batch.clone())));
-        fixture.writer.prepend_block(earlier.block.clone(), earlier.batches.clone());
+        fixture.store_block(earlier.block.clone(), earlier.batches.clone());
         fixture.writer.append(LogRecord::Final(later.block.clone()));
     }
     prepend_blocks(&fixture, &history, 1).unwrap();
@@ -119,7 +119,7 @@ fn repairs_a_damaged_prepended_block() {
     damage_pattern(&directory.path().join("earlier-log"), &model.batches[0].signature.0);
     let fixture = Fixture::open(&config).unwrap();
     assert!(fixture.count_failed_reads(&history) > 0);
-    assert_eq!(fixture.reader.get_damaged_heights(), [model.block.header.height]);
+    assert_eq!(fixture.list_damaged_heights(), [model.block.header.height]);
     fixture.repair_listed_blocks(&history);
     fixture.check_all_reads(&history);
     drop(fixture);
@@ -140,7 +140,7 @@ fn keeps_every_readable_prepended_block_across_power_losses() {
                 assert!(fixture.reader.get_first_height() <= readable_height);
                 readable_height = fixture.reader.get_first_height();
                 fixture.count_failed_reads(&history);
-                assert_eq!(fixture.reader.get_damaged_heights(), [0u64; 0]);
+                assert_eq!(fixture.list_damaged_heights(), [0u64; 0]);
                 while readable_height > 1 {
                     let lowest_height = readable_height.saturating_sub(rng.u64(1..8)).max(1);
                     prepend_blocks(&fixture, &history, lowest_height)?;
@@ -169,15 +169,18 @@ fn keeps_records_unconfirmed_across_restarts_and_repairs_until_they_are_replaced
         for model in heights.rev().map(|height| history.get_block(height)) {
             let block =
                 if is_unconfirmed { model.block.to_unconfirmed().into() } else { model.block.clone() };
-            fixture.writer.prepend_block(block, model.batches.clone());
+            fixture.store_block(block, model.batches.clone());
         }
         let first = history.get_block(first_height);
-        let expected = (first_height, unconfirmed_count, Some(first.block.summary.previous));
-        wait_until("the blocks are stored", || fixture.reader.get_log_start() == expected);
-        fixture.writer.repair_block(first.block.to_unconfirmed().into(), first.batches.clone());
+        assert!(fixture.writer.flush_items());
+        let get_state =
+            |fixture: &Fixture| (fixture.reader.get_first_height(), fixture.reader.get_unconfirmed_ranges());
+        let expected = (first_height, (first_height..first_height + unconfirmed_count).collect());
+        assert_eq!(get_state(&fixture), expected);
+        fixture.store_block(first.block.to_unconfirmed().into(), first.batches.clone());
         drop(fixture);
         fixture = Fixture::open(&config).unwrap();
-        assert_eq!(fixture.reader.get_log_start(), expected);
+        assert_eq!(get_state(&fixture), expected);
     }
     fixture.check_all_reads(&history);
 }
@@ -231,19 +234,18 @@ fn unconfirmed_repair_replaces_only_a_damaged_record_and_stays_listed_until_it_i
     damage_pattern(directory.path(), &stockade_types::encode(&damaged.block.summary));
     let mut fixture = Fixture::open(&config).unwrap();
     for model in [intact, damaged] {
-        fixture.writer.repair_block(model.block.to_unconfirmed().into(), model.batches.clone());
+        fixture.store_block(model.block.to_unconfirmed().into(), model.batches.clone());
     }
     for is_restarted in [false, true] {
         if is_restarted {
             drop(fixture);
             fixture = Fixture::open(&config).unwrap();
         }
-        wait_until("the repair is listed", || fixture.reader.get_unconfirmed_repairs() == [60]);
+        wait_until("the repair is listed", || fixture.reader.get_unconfirmed_ranges() == (60..=60).into());
         assert_eq!(fixture.reader.read_block(50).unwrap(), intact.block);
-        assert_eq!(fixture.reader.get_log_start().1, 0);
     }
-    fixture.writer.repair_block(damaged.block.clone(), damaged.batches.clone());
-    wait_until("the repair is confirmed", || fixture.reader.get_unconfirmed_repairs().is_empty());
+    fixture.store_block(damaged.block.clone(), damaged.batches.clone());
+    wait_until("the repair is confirmed", || fixture.reader.get_unconfirmed_ranges().is_empty());
     fixture.check_all_reads(&history);
 }
 

@@ -214,16 +214,24 @@ impl Fixture {
         let (first_height, final_height) = (self.reader.get_first_height(), self.reader.get_final_height());
         wait_until("every read succeeds", || {
             let failure_count = self.count_failed_reads(history);
-            assert_eq!(self.reader.get_damaged_heights(), [0u64; 0]);
+            assert_eq!(self.list_damaged_heights(), [0u64; 0]);
             failure_count == 0
                 && self.reader.find_message(Digest::ZERO) == IdLookup::Absent { first_height, final_height }
         });
     }
 
+    pub fn store_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
+        self.writer.store_items(HistoryItem::list_block_items(block, batches));
+    }
+
+    pub fn list_damaged_heights(&self) -> Vec<u64> {
+        self.reader.get_damaged_ranges().iter_ranges().flatten().collect()
+    }
+
     pub fn repair_listed_blocks(&self, history: &History) {
-        for height in self.reader.get_damaged_heights() {
+        for height in self.list_damaged_heights() {
             let model = history.get_block(height);
-            self.writer.repair_block(model.block.clone(), model.batches.clone());
+            self.store_block(model.block.clone(), model.batches.clone());
         }
         self.sync_state(None).unwrap();
     }

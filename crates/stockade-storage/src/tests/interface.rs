@@ -76,7 +76,7 @@ fn reads_a_long_history_before_and_after_a_restart() {
         assert_eq!(reader.read_block(height), Err(ReadError::NotFinal { final_height: 800 }));
     }
     assert_eq!(reader.read_batches(800, 0..usize::MAX), None);
-    assert_eq!(reader.get_damaged_heights(), [0u64; 0]);
+    assert!(reader.get_damaged_ranges().is_empty());
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn fails_on_a_height_gap_and_lists_a_block_whose_batch_was_not_appended() {
     fixture.sync_state(None).unwrap();
     let expected_heights: Vec<_> =
         (1..=12).filter(|&height| !history.get_block(height).batches.is_empty()).collect();
-    assert_eq!(fixture.reader.get_damaged_heights(), expected_heights);
+    assert_eq!(fixture.list_damaged_heights(), expected_heights);
     fixture.writer.append(LogRecord::Final(history.get_block(14).block.clone()));
     assert!(matches!(
         fixture.sync_state(None),

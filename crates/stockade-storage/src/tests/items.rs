@@ -49,7 +49,7 @@ fn keeps_the_intact_batches_of_a_damaged_record() {
     wait_until("the writer stores the incomplete block", || {
         fixture.reader.find_missing_batches(height) == Ok(vec![1])
     });
-    assert_eq!(fixture.reader.get_damaged_heights(), [height]);
+    assert_eq!(fixture.list_damaged_heights(), [height]);
     fixture.writer.store_items(vec![HistoryItem::Batch { height, batch: model.batches[1].clone() }]);
     assert!(fixture.writer.flush_items());
     fixture.check_all_reads(&history);
@@ -60,13 +60,8 @@ fn ignores_items_above_the_stored_height_or_of_another_block_and_refuses_another
     let (history, other_history) = (History::generate(2, 20), History::generate(3, 20));
     let directory = create_directory();
     let fixture = append_uncertified_tail(&create_config(directory.path(), &history), &history, 10);
-    let mut certificate = create_proof(&history, 11, 11).certificate;
-    certificate.block.height = 10;
     let batch = other_history.blocks.iter().find_map(|model| model.batches.first()).unwrap().clone();
-    fixture.writer.store_items(vec![
-        HistoryItem::Certificate(certificate.into()),
-        HistoryItem::Batch { height: 10, batch },
-    ]);
+    fixture.writer.store_items(vec![HistoryItem::Batch { height: 10, batch }]);
     store_blocks(&fixture, &history, [11, 14]);
     assert_eq!(
         (fixture.reader.get_held_ranges(), fixture.reader.get_certified_height()),
@@ -215,7 +210,7 @@ fn imports_a_log_with_a_gap_and_a_damaged_block() {
     import.install_log().unwrap();
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!(fixture.reader.get_held_ranges(), HeightRanges::from_iter([5..=12, 35..=44]));
-    assert_eq!((fixture.reader.get_final_height(), fixture.reader.get_damaged_heights()), (44, vec![8]));
+    assert_eq!((fixture.reader.get_final_height(), fixture.list_damaged_heights()), (44, vec![8]));
     store_blocks(&fixture, &history, (1..35).rev());
     fixture.check_all_reads(&history);
 }

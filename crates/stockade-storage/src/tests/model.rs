@@ -280,16 +280,13 @@ fn append_block(fixture: &Fixture, history: &History, height: u64) -> Items {
     Items { is_confirmed: true, has_certificate: model.block.certificate.is_some(), batch_indexes }
 }
 
-/// The certificate arrives in the record at even heights, and by itself at the others.
 fn list_items(history: &History, height: u64, items: &Items) -> Vec<HistoryItem> {
     let model = history.get_block(height);
     let mut record =
         if items.is_confirmed { FinalBlock::clone(&model.block) } else { model.block.to_unconfirmed() };
-    let certificate = record.certificate.take_if(|_| !items.has_certificate || height % 2 == 1);
+    record.certificate.take_if(|_| !items.has_certificate);
     let batches = items.batch_indexes.iter().rev().map(|&index| model.batches[index].clone());
-    let mut list = HistoryItem::list_block_items(record.into(), batches);
-    list.extend(certificate.filter(|_| items.has_certificate).map(HistoryItem::Certificate));
-    list
+    HistoryItem::list_block_items(record.into(), batches)
 }
 
 #[test]

@@ -218,7 +218,7 @@ fn restores_the_first_height_unless_a_replay_from_height_zero_has_reached_it() {
         let (history, directory) = (History::generate(2, 123), create_directory());
         let config = create_config(directory.path(), &history);
         let (fixture, repaired) = (start_without_a_checkpoint(&config, &history), history.get_block(118));
-        fixture.writer.repair_block(repaired.block.clone(), repaired.batches.clone());
+        fixture.store_block(repaired.block.clone(), repaired.batches.clone());
         for model in (1..=replayed_height).map(|height| history.get_block(height)) {
             model.batches.iter().for_each(|batch| fixture.writer.append(LogRecord::Batch(batch.clone())));
             fixture.writer.append(LogRecord::Final(model.block.clone()));
@@ -234,7 +234,7 @@ fn restores_the_first_height_unless_a_replay_from_height_zero_has_reached_it() {
             fixture.check_all_reads(&history);
             fixture.sync_state(Some(create_state(3))).unwrap();
             for model in (1..first_height).rev().take(50).map(|height| history.get_block(height)) {
-                fixture.writer.prepend_block(model.block.clone(), model.batches.clone());
+                fixture.store_block(model.block.clone(), model.batches.clone());
             }
         }
     }
@@ -246,7 +246,7 @@ fn reports_no_pruned_block_as_damaged_after_a_restart_during_a_replay_from_heigh
     let config = create_config(directory.path(), &history);
     let fixture = start_without_a_checkpoint(&config, &history);
     let [first, repaired] = [1, 118].map(|height| history.get_block(height));
-    fixture.writer.repair_block(repaired.block.clone(), repaired.batches.clone());
+    fixture.store_block(repaired.block.clone(), repaired.batches.clone());
     first.batches.iter().for_each(|batch| fixture.writer.append(LogRecord::Batch(batch.clone())));
     fixture.writer.append(LogRecord::Final(first.block.clone()));
     fixture.sync_state(None).unwrap();
@@ -273,8 +273,8 @@ fn repairs_a_log_that_started_from_height_zero_so_that_the_next_start_continues_
     let (history, directory) = (History::generate(2, 123), create_directory());
     let config = create_config(directory.path(), &history);
     let (fixture, model) = (start_without_a_checkpoint(&config, &history), history.get_block(118));
-    assert_eq!(fixture.reader.get_damaged_heights(), [118]);
-    fixture.writer.repair_block(model.block.clone(), model.batches.clone());
+    assert_eq!(fixture.list_damaged_heights(), [118]);
+    fixture.store_block(model.block.clone(), model.batches.clone());
     drop(fixture);
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!((fixture.reader.get_first_height(), fixture.reader.get_final_height()), (112, 123));

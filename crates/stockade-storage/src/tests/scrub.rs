@@ -88,9 +88,7 @@ fn lists_all_damage_although_more_than_1024_blocks_are_never_repaired() {
     let fixture = Fixture::open(&config).unwrap();
     let damaged_ranges = fixture.reader.get_damaged_ranges();
     assert!(damaged_ranges.contains_range(1..=1100), "{damaged_ranges}");
-    assert!(fixture.reader.get_damaged_heights().ends_with(&[1150, batch_height]), "{damaged_ranges}");
-    assert_eq!(fixture.reader.get_damaged_heights().len(), 1024);
-    fixture.repair_listed_blocks(&history);
+    assert!(fixture.list_damaged_heights().ends_with(&[1150, batch_height]), "{damaged_ranges}");
     fixture.repair_listed_blocks(&history);
     fixture.check_all_reads(&history);
 }

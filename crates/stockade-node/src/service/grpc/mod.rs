@@ -353,7 +353,7 @@ mod tests {
         let application =
             RemoteApplication::start(Path::new("unused"), None, directory.path(), &handle, reader).unwrap();
         assert_eq!(application.read_first_header_version(), 0);
-        storage.writer.prepend_block(create_first_block().into(), Vec::new());
+        storage.writer.store_items(vec![stockade_types::HistoryItem::Record(create_first_block().into())]);
         let started_at = Instant::now();
         while storage.reader.read_block(1).is_err() {
             assert!(started_at.elapsed() < TIMEOUT, "block 1 is unreadable after {TIMEOUT:?}");

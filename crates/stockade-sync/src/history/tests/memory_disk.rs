@@ -80,7 +80,6 @@ impl MemoryDisk {
                 _ = self.batches.insert((height, batch.digest), batch.encoding.clone())
             }
             HistoryItem::Proof(proof) => self.proofs.push(proof),
-            HistoryItem::Certificate(_) => panic!("the reconciler stores a certificate with its record"),
         }
     }
 
