@@ -7,6 +7,7 @@ mod divergence;
 mod embedded;
 mod harness;
 mod processes;
+mod read_lease;
 mod results;
 mod retention;
 mod snapshot_calls;
