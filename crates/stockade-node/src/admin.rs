@@ -18,24 +18,24 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use stockade_types::Epoch;
+use stockade_storage::Reader;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
 use crate::{
-    DrainReport, NodeHandle,
+    DrainReport, HeldHistory, NodeHandle,
     driver::{Notification, Notifier},
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Holds an epoch of the largest group.
-const MAX_LINE_BYTES: u64 = 256 << 10;
+/// Holds an epoch of the largest group, and the ranges of a log.
+const MAX_LINE_BYTES: u64 = 1 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// SIGTERM stops the replica after this time even if it has not drained.
 const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time for the last receipts to reach their sockets.
 const REPLY_FLUSH_DELAY: Duration = Duration::from_millis(50);
 
-/// The serialized names carry the version of the protocol.
+/// The reply is a [`DrainReport`] unless stated otherwise. The serialized names carry the version of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
     #[serde(rename = "v1/drain")]
@@ -44,9 +44,12 @@ pub enum AdminRequest {
     UndoDrain,
     #[serde(rename = "v1/get_drain_report")]
     GetDrainReport,
-    /// The reply is the newest [`Epoch`] that the replica knows.
+    /// The reply is the newest [`stockade_types::Epoch`] that the replica knows, which a start would read from its disk.
     #[serde(rename = "v1/get_epoch")]
     GetEpoch,
+    /// The reply is a [`HeldHistory`].
+    #[serde(rename = "v1/get_history")]
+    GetHistory,
 }
 
 /// Calls `use_path` with a short alias of `path`, since a socket address holds only 107 bytes.
@@ -57,23 +60,22 @@ fn with_short_path<T>(path: &Path, use_path: impl FnOnce(&Path) -> io::Result<T>
     use_path(&Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name))
 }
 
-/// Sends one request to the replica that listens on the socket at `path`.
-pub fn call_admin_socket(path: &Path, request: AdminRequest) -> io::Result<DrainReport> {
-    send_request(path, request)
-}
-
-/// Returns the newest epoch that the replica at the socket `path` knows, which a start would read from its disk.
-pub fn fetch_running_epoch(path: &Path) -> io::Result<Epoch> {
-    send_request(path, AdminRequest::GetEpoch)
-}
-
-fn send_request<T: DeserializeOwned>(path: &Path, request: AdminRequest) -> io::Result<T> {
+/// Sends one request to the replica that listens on the socket at `path`. Each request states the type of its reply.
+pub fn call_admin_socket<T: DeserializeOwned>(path: &Path, request: AdminRequest) -> io::Result<T> {
     let mut stream = with_short_path(path, |path| UnixStream::connect(path))?;
     stream.set_read_timeout(Some(2 * CALL_TIMEOUT))?;
     stream.write_all(format!("{}\n", serde_json::to_string(&request)?).as_bytes())?;
     let mut line = String::new();
     BufReader::new(stream.take(MAX_LINE_BYTES)).read_line(&mut line)?;
     serde_json::from_str::<Result<_, String>>(&line)?.map_err(io::Error::other)
+}
+
+/// What the socket's server reads and controls.
+pub(crate) struct AdminResources {
+    pub node: NodeHandle,
+    pub notifier: Notifier,
+    pub reader: Reader,
+    pub retention_s: Option<u64>,
 }
 
 /// Deletes its file when it is dropped.
@@ -101,8 +103,7 @@ impl AdminSocket {
     pub fn spawn_server(
         &self,
         runtime: &tokio::runtime::Runtime,
-        node: NodeHandle,
-        notifier: Notifier,
+        resources: AdminResources,
     ) -> io::Result<()> {
         let _context = runtime.enter();
         let (listener, owner_id) =
@@ -112,7 +113,7 @@ impl AdminSocket {
                 match listener.accept().await {
                     // The caller reports a call that failed.
                     Ok((stream, _)) => {
-                        let call = handle_call(stream, owner_id, &node, &notifier);
+                        let call = handle_call(stream, owner_id, &resources);
                         tokio::time::timeout(CALL_TIMEOUT, call).await.ok();
                     }
                     Err(_) => tokio::time::sleep(10 * POLL_INTERVAL).await,
@@ -132,8 +133,7 @@ impl Drop for AdminSocket {
 async fn handle_call(
     mut stream: tokio::net::UnixStream,
     owner_id: u32,
-    node: &NodeHandle,
-    notifier: &Notifier,
+    AdminResources { node, notifier, reader, retention_s }: &AdminResources,
 ) -> io::Result<()> {
     // The file's mode is set only after it exists, so it does not suffice.
     let user_id = stream.peer_cred()?.uid();
@@ -144,6 +144,9 @@ async fn handle_call(
         Err(error) => Err(format!("the request is not valid: {error}")),
         Ok(AdminRequest::GetEpoch) => {
             Ok(serde_json::to_value(&node.get_snapshot().epochs.get_newest().epoch)?)
+        }
+        Ok(AdminRequest::GetHistory) => {
+            Ok(serde_json::to_value(HeldHistory::from_snapshot(&node.get_snapshot(), reader, *retention_s))?)
         }
         Ok(request) => {
             if request != AdminRequest::GetDrainReport {

@@ -4,9 +4,36 @@
 
 use serde::{Deserialize, Serialize};
 use stockade_replica::{PeerStatus, ReplicaStatus, VoteGraph};
-use stockade_types::{MemberSet, ReplicaId};
+use stockade_storage::Reader;
+use stockade_types::{HeightRanges, MemberSet, ReplicaId};
 
 use crate::NodeSnapshot;
+
+/// The part of `GET /v1/status` that describes a replica's blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldHistory {
+    pub held_ranges: HeightRanges,
+    pub damaged_ranges: HeightRanges,
+    /// `None` for an archive.
+    pub retention_s: Option<u64>,
+    /// The blocks up to this height are older than `retention_s`.
+    pub expired_height: u64,
+    pub is_ready: bool,
+    pub is_draining: bool,
+}
+
+impl HeldHistory {
+    pub(crate) fn from_snapshot(snapshot: &NodeSnapshot, reader: &Reader, retention_s: Option<u64>) -> Self {
+        Self {
+            held_ranges: reader.get_held_ranges(),
+            damaged_ranges: reader.get_damaged_ranges(),
+            retention_s,
+            expired_height: snapshot.service.expired_height,
+            is_ready: snapshot.get_health().problem.is_none(),
+            is_draining: snapshot.status.is_draining,
+        }
+    }
+}
 
 /// The reply to every request about a drain. It shows the effect of a request only once the event loop has taken it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

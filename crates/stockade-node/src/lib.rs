@@ -76,10 +76,10 @@ mod setup;
 mod snapshot;
 mod status_log;
 
-pub use admin::{AdminRequest, call_admin_socket, fetch_running_epoch};
+pub use admin::{AdminRequest, call_admin_socket};
 pub use api::{ApiConfig, ServeError, TlsConfig};
 pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
-pub use drain_report::DrainReport;
+pub use drain_report::{DrainReport, HeldHistory};
 pub use event_loop_load::EventLoopLoad;
 pub(crate) use handle::{DriverHandle, EventReceiver, NodeEvent, NodeHandle, Submission, SubmitError};
 pub use health::{Cause, Problem};

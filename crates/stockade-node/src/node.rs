@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     ConfigError, IdentityError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot, ServeError, TlsConfig,
-    admin::{AdminSocket, drain_before_stop},
+    admin::{AdminResources, AdminSocket, drain_before_stop},
     api::{ApiResources, TlsContext, serve_api},
     descriptors::limit_connections,
     driver::{Clock, Driver, DriverState, LoopEnd, Notification, Notifier},
@@ -232,7 +232,15 @@ fn run_replica<P: Protocol>(
     let (node, events, api) =
         create_handles(snapshot, Some(waker), get_max_event_bytes(&epochs.get_newest().epoch.parameters));
     started_node.get_or_init(|| node.clone());
-    admin_socket.spawn_server(&runtime, node.clone(), notifier.clone())?;
+    admin_socket.spawn_server(
+        &runtime,
+        AdminResources {
+            node: node.clone(),
+            notifier: notifier.clone(),
+            reader: reader.clone(),
+            retention_s: config.snapshots.retention_s,
+        },
+    )?;
     let server = runtime.spawn(serve_api(
         api_config,
         ApiResources { listener, tls, node, events, reader, latencies: latencies.clone() },

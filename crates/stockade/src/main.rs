@@ -24,6 +24,7 @@ mod replica_init;
 mod resources;
 mod run;
 mod setup;
+mod sole_ranges;
 mod status;
 mod verify;
 

@@ -4,7 +4,7 @@ use std::{fmt, fs, path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use stockade_node::{MemoryBudget, NodeConfig, fetch_running_epoch, read_stored_membership};
+use stockade_node::{AdminRequest, MemoryBudget, NodeConfig, call_admin_socket, read_stored_membership};
 use stockade_types::Membership;
 
 use crate::load::parse_rate;
@@ -18,7 +18,7 @@ pub fn find_start_membership(
     config: &NodeConfig,
     known: &Arc<Membership>,
 ) -> anyhow::Result<Arc<Membership>> {
-    match fetch_running_epoch(&config.admin_socket) {
+    match call_admin_socket::<stockade_types::Epoch>(&config.admin_socket, AdminRequest::GetEpoch) {
         Ok(epoch) if epoch.number > known.epoch.number => {
             Ok(Arc::new(Membership::new(known.group_id, epoch)?))
         }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use stockade_replica::Role;
-use stockade_types::{Membership, ReplicaId};
+use stockade_types::{Membership, ReplicaId, Thresholds};
 
 use super::{
     Causes, Verdict, View, Views, escape_text,
     fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
     findings::{Dispute, Finding, Sanction, Symptom, list_disputes, list_findings, list_sanctions},
+    format_ids,
     host_size::{SmallHost, list_advice, list_small_hosts},
     progress::Progress,
 };
@@ -36,6 +37,8 @@ pub(super) struct Diagnosis {
     /// Members whose event loops are rarely idle, by their own claim, and what to change.
     pub small_hosts: Vec<SmallHost>,
     pub sizing_advice: Vec<String>,
+    /// Set if `f` outages would stop the pruning.
+    pub pruning_advice: Option<String>,
     pub findings: Vec<Finding>,
     pub sanctions: Vec<Sanction>,
     pub disputes: Vec<Dispute>,
@@ -63,6 +66,26 @@ fn describe_own_state(view: &View, group_height: u64) -> Option<String> {
             .map(|reason| format!("suspects leader {}: {}", status.leader, escape_text(reason))),
     ];
     Some(notes.into_iter().flatten().collect::<Vec<_>>().join("; ")).filter(|note| !note.is_empty())
+}
+
+/// A member that gives no answer is assumed to take snapshots.
+fn find_pruning_advice(membership: &Membership, views: &Views) -> Option<String> {
+    let Thresholds { member_count, max_faulty, .. } = membership.thresholds;
+    let others = views.iter().filter(|(_, view)| view.effective_interval_blocks.is_none());
+    let others: Vec<_> = others.map(|(&replica, _)| replica).collect();
+    let (writer_count, required_count) = (member_count.saturating_sub(others.len()), 2 * max_faulty + 1);
+    let remedy = match views.values().any(|view| view.has_service) {
+        true => "run the service on",
+        false => "set snapshots.interval_blocks at",
+    };
+    (views.values().any(|view| view.retention_s.is_some()) && writer_count < required_count).then(|| {
+        format!(
+            "{writer_count} members take snapshots, but pruning needs {required_count} to continue while {max_faulty} are down; \
+             {remedy} {} of members {}",
+            required_count - writer_count,
+            format_ids(&others)
+        )
+    })
 }
 
 pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Views) -> Diagnosis {
@@ -121,6 +144,7 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         ordered_bytes_per_s,
         sizing_advice: list_advice(membership, &small_hosts, total_bytes_per_s),
         small_hosts,
+        pruning_advice: find_pruning_advice(membership, after),
         busy_per_s,
         capacity_bytes_per_s: membership.epoch.parameters.capacity_bytes_per_s,
         name: membership.epoch.name.clone(),

@@ -51,6 +51,11 @@ struct View {
     #[serde(default)]
     busy_count: u64,
     event_loop: Option<EventLoopLoad>,
+    retention_s: Option<u64>,
+    /// `None` if the member takes no snapshots.
+    effective_interval_blocks: Option<u64>,
+    #[serde(default)]
+    has_service: bool,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]

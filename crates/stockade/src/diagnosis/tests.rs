@@ -321,3 +321,17 @@ fn missing_answers_show_neither_a_stall_nor_a_lost_quorum() {
         assert!(diagnosis.progress.spare_vote_count.is_none_or(|count| count == 2), "{diagnosis}");
     }
 }
+
+#[test]
+fn advises_more_services_if_f_outages_would_stop_the_pruning() {
+    for (service_count, expected) in [(3, Some("run the service on 2 of members 3, 4, 5, 6")), (5, None)] {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            if observer < service_count {
+                view["has_service"] = json!(true);
+                (view["retention_s"], view["effective_interval_blocks"]) = (json!(60), json!(16));
+            }
+        });
+        let advice = diagnose_views(&views).pruning_advice;
+        assert_eq!(advice.as_deref().and_then(|advice| advice.split("; ").nth(1)), expected);
+    }
+}

@@ -104,6 +104,7 @@ impl fmt::Display for Diagnosis {
             ("Using up the capacity, with filler or with their clients' load", fillers.collect()),
             ("At capacity", refusals.chain(usage).collect()),
             ("Hosts that are too small for the parameters and the load", self.sizing_advice.clone()),
+            ("Retention", Vec::from_iter(self.pruning_advice.clone())),
             ("Sanctions", sanctions.collect()),
             ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
             ("Open complaints; either side may be at fault", disputes.collect()),

@@ -11,10 +11,10 @@ use stockade_types::{
 
 use super::{
     ApprovalOptions, POLL_INTERVAL, append_adoption, append_approvers,
-    availability::wait_for_next_quorum,
     changes::{Preview, build_preview},
-    connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal, require_proposal,
-    wait_for_report,
+    connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal,
+    quorum::wait_for_next_quorum,
+    require_proposal, wait_for_report,
 };
 
 /// Confirms a proposal of exactly `changes` that waits for confirmations. Returns `None` if there is none.

@@ -3,9 +3,10 @@
 //! Invariant: a proposal is signed only if its own digest is the id that the operator gave, and every preview is
 //! computed from verified epochs. Lists of proposals and approvers are one replica's claim.
 
-mod availability;
 mod changes;
 mod confirmation;
+mod history;
+mod quorum;
 mod signer;
 
 use std::{

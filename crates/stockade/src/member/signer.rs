@@ -20,10 +20,11 @@ use stockade_types::{
 
 use super::{
     POLL_INTERVAL, PROPAGATION_TIMEOUT, append_adoption, append_approvers,
-    availability::{check_archives, wait_for_next_quorum},
     changes::{Preview, build_preview},
-    connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal, require_proposal,
-    wait_for_report,
+    connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal,
+    history::check_history,
+    quorum::wait_for_next_quorum,
+    require_proposal, wait_for_report,
 };
 use crate::{
     client::{TlsOptions, parse_seconds},
@@ -220,12 +221,12 @@ impl Signer {
         let learners: MemberSet = proposal.list_learners().map(|learner| learner.replica).collect();
         let (members, has_learner) = (self.epochs.get_newest().members, !learners.is_empty());
         let allow_unreachable = self.options.allow_unreachable;
-        let archive_check =
-            check_archives(&self.client, members, &proposal.changes, has_learner, allow_unreachable)
+        let history_check =
+            check_history(&self.client, members, &proposal.changes, has_learner, allow_unreachable)
                 .await
-                .map(|warning| warning.into_iter().for_each(|warning| preview.add_warning(warning)));
+                .map(|warnings| warnings.into_iter().for_each(|warning| preview.add_warning(warning)));
         // `--force` overrides both checks, so neither error may hide the other.
-        let checks = [self.check_next_epoch(next.clone(), learners).await, archive_check];
+        let checks = [self.check_next_epoch(next.clone(), learners).await, history_check];
         let errors: Vec<_> =
             checks.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
         if !errors.is_empty() {

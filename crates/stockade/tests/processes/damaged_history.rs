@@ -133,17 +133,24 @@ fn start_group_with_damaged_only_archive(is_record_damaged: bool) -> (Group, Dig
 }
 
 #[test]
-fn learner_replaces_a_damaged_only_archive_only_by_force_and_a_backup_keeps_its_blocks() {
+fn damaged_only_archive_is_removed_only_beside_a_learner_and_a_backup_keeps_its_blocks() {
     let (mut group, message_id) = start_group_with_damaged_only_archive(false);
     let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
     let key = run_command(&path, "keygen --output-file 4.key");
     let learner = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
-    let propose = format!("member propose --config replica-0/config.toml --remove 3 --add-learner {learner}");
-    assert_command_fails(&path, &propose, "a learner cannot fetch the blocks below a damaged one");
-    let proposal = run_json_command(&path, &format!("{propose} --force"));
+    let propose = "member propose --config replica-0/config.toml --remove 3";
+    let expected = "it is the only archive of the blocks 1 to ";
+    assert_command_fails(&path, &format!("{propose} --add {learner}"), expected);
+    let proposal = run_json_command(&path, &format!("{propose} --add-learner {learner}"));
+    assert!(proposal["warnings"].to_string().contains(expected), "{proposal}");
     let approve =
         format!("member approve --config replica-1/config.toml {}", proposal["id"].as_str().unwrap());
-    assert_command_fails(&path, &approve, "a learner cannot fetch the blocks below a damaged one");
+    assert!(run_command(&path, &approve).contains(expected));
+    assert_command_fails(
+        &path,
+        "drain --discard-disk --timeout-s 2 --config replica-3/config.toml",
+        "would lose the blocks 1 to ",
+    );
     assert_eq!(
         run_json_command(&path, "drain --undo --config replica-3/config.toml")["is_only_archive"],
         true

@@ -8,6 +8,7 @@ mod data_directories;
 mod dev;
 mod diagnosis;
 mod disaster;
+mod discarded_disk;
 mod faults;
 mod fleet;
 mod harness;

@@ -1,0 +1,96 @@
+//! Whether the group keeps its history through a change.
+
+use anyhow::ensure;
+use stockade_client::Client;
+use stockade_node::HeldHistory;
+use stockade_types::{Change, MemberSet, ReplicaId};
+use tokio::task::JoinSet;
+
+use super::format_replicas;
+use crate::sole_ranges::{create_complete_archive, fetch_copies, fetch_history, list_sole_ranges};
+
+/// Fails if `changes` remove or replace a member that has the only copy of a block, and returns warnings otherwise.
+///
+/// With `has_learner` it only warns: the learner fetches those blocks, but it starts only after the approvals. A departing
+/// member that does not answer counts as a complete archive. `allow_unreachable` turns the failures that rest on a missing
+/// answer into warnings.
+pub async fn check_history(
+    client: &Client,
+    members: MemberSet,
+    changes: &[Change],
+    has_learner: bool,
+    allow_unreachable: bool,
+) -> anyhow::Result<Vec<String>> {
+    let get_departing = |change: &Change| match change {
+        Change::Remove { replica } | Change::Replace { replica, .. } => Some(*replica),
+        _ => None,
+    };
+    let departing = changes.iter().filter_map(get_departing).collect::<MemberSet>() & members;
+    let start_fetch = |replica| {
+        let fetch = fetch_history(client.clone(), replica);
+        async move { (replica, fetch.await) }
+    };
+    let mut answers = departing.iter().map(start_fetch).collect::<JoinSet<_>>().join_all().await;
+    answers.sort_by_key(|&(replica, _)| replica);
+    let assume_history =
+        |answer: &Option<HeldHistory>| answer.clone().unwrap_or_else(create_complete_archive);
+    let histories: Vec<_> = answers.iter().map(|(_, answer)| assume_history(answer)).collect();
+    let copies = fetch_copies(client, members - departing, &histories).await;
+
+    let (mut warnings, mut unreachable) = (Vec::new(), Vec::new());
+    for ((replica, answer), history) in answers.iter().zip(&histories) {
+        let ranges = list_sole_ranges(history, &copies);
+        let role = if history.retention_s.is_none() { "archive" } else { "holder" };
+        if ranges.is_empty() {
+            continue;
+        } else if answer.is_none() {
+            unreachable.push(*replica);
+        } else if copies.is_empty() {
+            let warning = format!(
+                "replica {replica} may be the only {role} of the blocks {ranges}, since no remaining member's API answers"
+            );
+            ensure!(
+                has_learner || allow_unreachable,
+                "{warning}. If another copy remains or it is backed up, pass --allow-unreachable"
+            );
+            warnings.push(warning);
+        } else {
+            let warning = format!(
+                "replica {replica} states that it is the only {role} of the blocks {ranges}, apart from any that are draining \
+                 or have them damaged, and no member can fetch them from it after the change. Wait until another archive has \
+                 them, let a replica without snapshots.retention_s fetch them first with --add-learner, or back up replica {replica}"
+            );
+            ensure!(has_learner, warning);
+            warnings.push(warning);
+        }
+    }
+    if !unreachable.is_empty() {
+        warnings.push(check_unreachable_members(&unreachable, has_learner, allow_unreachable)?);
+    }
+    Ok(warnings)
+}
+
+/// Returns the warning about departing `replicas` that do not answer, in a group without another complete archive.
+fn check_unreachable_members(
+    replicas: &[ReplicaId],
+    has_learner: bool,
+    allow_unreachable: bool,
+) -> anyhow::Result<String> {
+    let ids = format_replicas(replicas);
+    if has_learner {
+        return Ok(format!(
+            "replicas {ids} do not answer. A learner without snapshots.retention_s waits for them while it lacks a block. If \
+             their disks are lost, pass --set 'snapshots.lost_members=[{ids}]' to `replica init`"
+        ));
+    }
+    let warning = format!(
+        "replicas {ids} do not answer, and no remaining member states that it is a ready and intact archive from height 1. If \
+         one of them has no snapshots.retention_s, it may have the only copy of the old blocks: start it and let an archive \
+         fetch them first with --add-learner"
+    );
+    ensure!(
+        allow_unreachable,
+        "{warning}. If each has snapshots.retention_s, is backed up or has lost its disk, pass --allow-unreachable"
+    );
+    Ok(warning)
+}

@@ -1,0 +1,137 @@
+//! Which blocks the group would lose with one replica's disk.
+//!
+//! Invariant: a block has another copy only at a member that has answered, is not draining, states that the block is
+//! intact, and keeps it permanently if the replica does. A member's statement is not verified.
+
+use stockade_client::Client;
+use stockade_node::HeldHistory;
+use stockade_types::{HeightRanges, MemberSet, ReplicaId};
+use tokio::task::JoinSet;
+
+/// Returns what a replica that does not answer may hold.
+pub fn create_complete_archive() -> HeldHistory {
+    let (held_ranges, damaged_ranges) = ((1..=u64::MAX).into(), HeightRanges::default());
+    HeldHistory {
+        held_ranges,
+        damaged_ranges,
+        retention_s: None,
+        expired_height: 0,
+        is_ready: false,
+        is_draining: false,
+    }
+}
+
+/// Returns `None` if `replica` gives no valid answer.
+pub async fn fetch_history(client: Client, replica: ReplicaId) -> Option<HeldHistory> {
+    serde_json::from_value(client.get_status(replica).await.ok()?).ok()
+}
+
+/// Returns the heights of `member` that `other` makes dispensable.
+fn list_covered_heights(other: &HeldHistory, member: &HeldHistory) -> HeightRanges {
+    if other.is_draining || (member.retention_s.is_none() && other.retention_s.is_some()) {
+        return HeightRanges::default();
+    }
+    let mut heights = other.held_ranges.clone();
+    // A ready replica follows the group, whatever later height `member` states.
+    if let Some(last_height) = heights.get_last_height().filter(|_| other.is_ready) {
+        heights.insert_range(last_height..=u64::MAX);
+    }
+    let mut heights = heights.compute_difference(&other.damaged_ranges);
+    // The two replicas determine their expired heights at different times.
+    if other.retention_s.is_some() && other.retention_s >= member.retention_s {
+        heights.insert_range(1..=other.expired_height);
+    }
+    heights
+}
+
+/// Returns the unexpired heights of `member` of which none of `others` has a copy. A block that is damaged at `member` is
+/// included, since its intact batches may be the only ones.
+pub fn list_sole_ranges<'a>(
+    member: &HeldHistory,
+    others: impl IntoIterator<Item = &'a HeldHistory>,
+) -> HeightRanges {
+    let unexpired_ranges = member.held_ranges.compute_difference(&(1..=member.expired_height).into());
+    others.into_iter().fold(unexpired_ranges, |ranges, other| {
+        ranges.compute_difference(&list_covered_heights(other, member))
+    })
+}
+
+/// Asks `replicas` for their histories, and stops once those leave no sole range at any of `members`.
+pub async fn fetch_copies(client: &Client, replicas: MemberSet, members: &[HeldHistory]) -> Vec<HeldHistory> {
+    let mut fetches: JoinSet<_> =
+        replicas.iter().map(|replica| fetch_history(client.clone(), replica)).collect();
+    let mut copies = Vec::new();
+    while members.iter().any(|member| !list_sole_ranges(member, &copies).is_empty())
+        && let Some(answer) = fetches.join_next().await
+    {
+        copies.extend(answer.ok().flatten());
+    }
+    copies
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Returns a ready archive of the heights 1 to 2,000, with `changes`.
+    fn create_history(changes: &Value) -> HeldHistory {
+        let mut status = json!({
+            "held_ranges": [[1, 2_000]], "damaged_ranges": [], "expired_height": 0, "is_ready": true, "is_draining": false,
+        });
+        status.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        serde_json::from_value(status).unwrap()
+    }
+
+    fn assert_sole_ranges(member: &Value, others: &[Value], expected: &str) {
+        let histories: Vec<_> = others.iter().map(create_history).collect();
+        assert_eq!(
+            list_sole_ranges(&create_history(member), &histories).to_string(),
+            expected,
+            "{member} {others:?}"
+        );
+    }
+
+    #[test]
+    fn archive_that_is_catching_up_replaces_no_complete_archive() {
+        for (held_ranges, is_ready, expected) in [
+            (json!([]), false, "1 to 2000"),
+            (json!([[1, 399]]), false, "400 to 2000"),
+            (json!([[1, 1_999]]), true, "none"),
+            (json!([[1, 2_000]]), false, "none"),
+        ] {
+            assert_sole_ranges(
+                &json!({}),
+                &[json!({"held_ranges": held_ranges, "is_ready": is_ready})],
+                expected,
+            );
+        }
+    }
+
+    #[test]
+    fn archive_needs_an_intact_and_permanent_copy_of_each_block() {
+        let with_gap = json!({"held_ranges": [[1, 10], [500, 2_000]]});
+        let with_damage = json!({"damaged_ranges": [[7, 7], [20, 21]]});
+        for (others, expected) in [
+            (vec![], "1 to 2000"),
+            (vec![json!({"retention_s": 86_400}), json!({"is_draining": true})], "1 to 2000"),
+            (vec![with_gap.clone()], "11 to 499"),
+            (vec![with_gap, with_damage.clone()], "20 to 21"),
+        ] {
+            assert_sole_ranges(&json!({}), &others, expected);
+        }
+        assert_sole_ranges(&with_damage, &[json!({"damaged_ranges": [[7, 8]]})], "7 to 8");
+    }
+
+    #[test]
+    fn member_with_retention_needs_no_copy_of_expired_blocks() {
+        let member = json!({"retention_s": 60, "expired_height": 900});
+        for (retention_s, first_height, expired_height, expected) in
+            [(60, 910, 912, "none"), (60, 1_500, 0, "901 to 1499"), (10, 1_800, 1_850, "901 to 1799")]
+        {
+            let other = json!({"retention_s": retention_s, "held_ranges": [[first_height, 2_000]], "expired_height": expired_height});
+            assert_sole_ranges(&member, &[other], expected);
+        }
+    }
+}
