@@ -29,7 +29,7 @@ def dump_database(path):
 
 
 def describe_state(state):
-    return encode_snapshot(state), state.answer_query(LIST_OBJECTS.encode())
+    return encode_snapshot(state), state.answer_query(LIST_OBJECTS.encode()), state.describe_runtime()
 
 
 def edit_whitespace(statements):

@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import itertools
 import logging
-import sqlite3
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -57,8 +56,7 @@ class Application:
             height=height,
             group_id=self._group_id,
             repeatable_block_count=self._state.count_repeatable_blocks(),
-            # Equal rows give other answers in another version, for example from round() and sum().
-            runtime_version=f"SQLite {sqlite3.sqlite_version}",
+            runtime_version=self._state.describe_runtime(),
         )
 
     def admit_messages(self, request: proto.AdmitMessagesRequest, _context: object) -> proto.AdmitMessagesResponse:

@@ -11,6 +11,9 @@ import contextlib
 import functools
 import hashlib
 import itertools
+import json
+import marshal
+import operator
 import queue
 import sqlite3
 import tempfile
@@ -62,6 +65,10 @@ MAX_RESULT_BYTES = 64 << 10
 MAX_QUERY_COUNT = 4
 MAX_SPILL_THRESHOLD_PAGES = (1 << 31) - 1
 CANCELLATION_INTERVAL_INSTRUCTIONS = 100_000
+# The bytes of a later version depend on the identity of the objects.
+MARSHAL_VERSION = 2
+
+get_message_fields = operator.attrgetter(*Message.__slots__)
 
 
 class MessageOutcome(NamedTuple):
@@ -84,7 +91,7 @@ class Block:
 
 def hash_message(message: Message) -> bytes:
     """After a recovery, a block at the same height can have the same message with another time or entry replica."""
-    return hashlib.sha256(repr(message).encode()).digest()
+    return hashlib.sha256(marshal.dumps(get_message_fields(message), MARSHAL_VERSION)).digest()
 
 
 def read_schema_versions(database: Connection) -> tuple[object, object]:
@@ -197,6 +204,11 @@ class State:
             height, stored_id = database.run_statement(f"SELECT height, group_id FROM {PROGRESS_TABLE}").fetchone()
             self._update_digest()
             return height, stored_id
+
+    def describe_runtime(self) -> str:
+        """Name what the answers depend on, and the digest omits. SQLite versions differ in `round` and `sum`."""
+        schema_digest = hashlib.sha256(json.dumps(list(self._initial_objects.values())).encode()).hexdigest()
+        return f"SQLite {sqlite3.sqlite_version} with schema {schema_digest[:16]}"
 
     def count_repeatable_blocks(self) -> int:
         """Return for how many of the newest blocks `apply_block` returns the stored outcome."""

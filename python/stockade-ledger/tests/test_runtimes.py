@@ -1,0 +1,48 @@
+"""Services with equal rows, but different SQLite versions or initial objects, stop answering."""
+
+import sys
+
+from test_ledger import group  # noqa: F401
+
+OTHER_VERSION_PROGRAM = "import sqlite3; from stockade_ledger import cli; sqlite3.sqlite_version = '9.0.0'; cli.main()"
+
+
+def test_service_with_another_sqlite_version_is_diverged_until_a_quorum_has_it(group):  # noqa: F811
+    alice = group.run_ledger("keygen --key-file alice.key").stdout.strip()
+    transfer = f"transfer --group group.toml --key-file alice.key --to {'0' * 64} --amount 1"
+
+    def upgrade_sqlite(replica):
+        group.kill_process("service", replica)
+        options = f"serve --socket service.sock --database ledger.db --issuer {alice}".split()
+        group.launch_process("service", replica, sys.executable, "-c", OTHER_VERSION_PROGRAM, *options)
+
+    for replica in range(4):
+        group.start_replica(replica)
+        group.start_service(replica, issuer=alice)
+    for replica in range(4):
+        group.wait_for_status(replica, is_ready=True)
+    assert group.run_ledger(transfer).returncode == 0
+    upgrade_sqlite(0)
+    group.wait_for_status(0, service_state="diverged")
+    assert group.run_ledger(transfer).returncode == 0
+    upgrade_sqlite(1)
+    for replica in range(4):
+        group.wait_for_status(replica, service_state="diverged")
+    for replica in (2, 3):
+        upgrade_sqlite(replica)
+    for replica in range(4):
+        group.wait_for_status(replica, service_state="current")
+    assert group.run_ledger(transfer).stdout.startswith("sequence 2 at index 2: accepted")
+
+
+def test_new_member_with_an_edited_schema_is_diverged(group):  # noqa: F811
+    program = "from stockade_ledger import cli; cli.Ledger.schema += 'CREATE INDEX i ON accounts (balance)'; cli.main()"
+    options = f"serve --socket service.sock --database ledger.db --issuer {'0' * 64}".split()
+    group.launch_process("service", 3, sys.executable, "-c", program, *options)
+    for replica in range(4):
+        group.start_replica(replica)
+    for replica in range(3):
+        group.start_service(replica, issuer="0" * 64)
+    group.wait_for_status(3, service_state="diverged")
+    for replica in range(3):
+        group.wait_for_status(replica, is_ready=True, service_state="current")
