@@ -29,3 +29,5 @@ A hostile first leader cannot cause that in a new group, because voters refuse i
 **Open.** A replica that lacks block 1 passes 0, and both triggers remain there. Refusing at 0 would make a new group that prunes before its first transfer need `activate`.
 The earlier releases' snapshots have the same bytes, so a fix must record the origin of a new log in data that survives pruning and state sync, which was not attempted.
 Expected failures: `test_reset_ledger_on_a_pruned_log_does_not_admit_version_2`, and `test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer` with version 0.
+
+**Later.** [One schema](../service-schema.md) replaced these fixes and closed the open cases.

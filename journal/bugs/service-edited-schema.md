@@ -33,3 +33,5 @@ Expected failures: `test_replay_keeps_the_digests_equal_if_the_schema_gained_the
 
 A model's review found that the fix covers only edits of whitespace and comments. After an edit of a keyword's case, of quotes or of a sort order, or the removal of an index, a message that changes that object still gives different digests.
 Expected failure: `test_changed_object_keeps_the_digests_equal_if_the_schema_edited_or_lost_it`.
+
+**Later.** [One schema](../service-schema.md) replaced these fixes and closed the open cases.

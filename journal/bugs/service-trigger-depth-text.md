@@ -9,3 +9,5 @@ Found by a model tester of the clients, on real processes: one message deleted a
 **Test.** `test_trigger_depth_error_of_a_later_sqlite_has_the_same_result`. The tester's case passes on real processes.
 
 With 3.54.1 the tester also saw 15 tests of column defaults fail. They were not examined. The package's README now requires one SQLite version for all members, and names the tested one.
+
+**Later.** [They were examined](../service-sqlite-versions.md), and members now compare their versions.
