@@ -335,6 +335,32 @@ fn only_archive_catches_up_after_the_others_have_pruned_its_next_block() {
 }
 
 #[test]
+fn archive_serves_both_sides_of_its_gap_and_names_the_next_index() {
+    let (mut group, message_id) = start_group_with_outdated_archive();
+    group.start_replica(3);
+    group.wait_until_ready();
+    wait_for_first_message(&group, 3, message_id);
+    wait_until("the archive saves a message above the gap", || {
+        group.post_message(3, &crate::harness::create_request(b"later")).0 == 200
+    });
+    let read_page = |index: &serde_json::Value| group.get(3, &format!("/v1/messages?from_index={index}")).1;
+    let mut next_index = serde_json::json!(0);
+    let error = loop {
+        let page = read_page(&next_index);
+        let Some(messages) = page["messages"].as_array() else { break page["error"].clone() };
+        assert_eq!(messages[0]["index"], next_index);
+        next_index = page["next_index"].clone();
+    };
+    assert!(error["code"] == "pruned" && error["first_index"].as_u64() > next_index.as_u64(), "{error}");
+    assert_eq!(read_page(&error["first_index"])["messages"][0]["index"], error["first_index"]);
+    let ranges = group.get(3, "/v1/status").1["held_ranges"].clone();
+    assert!(ranges[0][0] == 1 && ranges[0][1].as_u64() < error["first_height"].as_u64(), "{ranges}");
+    assert!(ranges[1].is_array(), "{ranges}");
+    assert_eq!(group.get(3, &format!("/v1/messages/{message_id}")).1["status"], "saved");
+    assert_eq!(group.get(3, &format!("/v1/messages/{}", Digest::ZERO)).1["error"]["code"], "pruned");
+}
+
+#[test]
 fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {
     let (mut group, message_id) = start_group_with_outdated_archive();
     let mut learner = initialize_archive_learner(&group);

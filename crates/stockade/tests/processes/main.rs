@@ -20,6 +20,7 @@ mod messages;
 mod operations;
 mod read_lease;
 mod recovery;
+mod removed_pair;
 mod retention;
 mod safe_operations;
 mod setup;
