@@ -10,5 +10,6 @@ mod processes;
 mod read_lease;
 mod results;
 mod retention;
+mod slow_snapshots;
 mod snapshot_calls;
 mod state_sync;

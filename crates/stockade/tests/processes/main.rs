@@ -17,6 +17,7 @@ mod learner;
 mod logging;
 mod membership;
 mod messages;
+mod mixed_roles;
 mod operations;
 mod read_lease;
 mod recovery;

@@ -1,0 +1,88 @@
+//! Snapshots that take longer than their interval.
+
+use std::{
+    io::Read,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use stockade_key_value::KeyValueStore;
+use stockade_node::{Application, BlockOutcome, ServiceBlock, ServiceError};
+
+use crate::harness::{Group, enable_retention, wait_until};
+
+const INTERVAL_BLOCKS: u64 = 32;
+
+/// Finishes each snapshot only once it has applied three more intervals, or its replica has stopped.
+#[derive(Default)]
+struct SlowStore {
+    store: KeyValueStore,
+    applied_height: Arc<AtomicU64>,
+}
+
+struct DelayedReader {
+    state: Box<dyn Read + Send>,
+    applied_height: Arc<AtomicU64>,
+    min_height: u64,
+}
+
+impl Read for DelayedReader {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        while self.applied_height.load(Ordering::Relaxed) < self.min_height {
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.state.read(buffer)
+    }
+}
+
+impl Drop for SlowStore {
+    fn drop(&mut self) {
+        self.applied_height.store(u64::MAX, Ordering::Relaxed);
+    }
+}
+
+impl Application for SlowStore {
+    fn get_applied_height(&self) -> Result<u64, ServiceError> {
+        self.store.get_applied_height()
+    }
+
+    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
+        self.applied_height.store(block.height, Ordering::Relaxed);
+        self.store.execute_block(block)
+    }
+
+    fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
+        let (state, applied_height) = (self.store.create_snapshot(height)?, self.applied_height.clone());
+        Ok(Box::new(DelayedReader { state, applied_height, min_height: height + 3 * INTERVAL_BLOCKS }))
+    }
+
+    fn restore_snapshot(
+        &self,
+        height: u64,
+        size_bytes: u64,
+        snapshot: &mut dyn Read,
+    ) -> Result<(), ServiceError> {
+        self.store.restore_snapshot(height, size_bytes, snapshot)
+    }
+}
+
+#[test]
+fn prunes_while_every_quorum_has_a_service_that_finishes_three_intervals_later() {
+    let group = Group::create(4, |config| {
+        enable_retention(config);
+        config.snapshots.interval_blocks = Some(INTERVAL_BLOCKS);
+    });
+    let start_node = |replica| match replica {
+        0 | 1 => group.start_node(replica, Arc::new(KeyValueStore::default())),
+        _ => group.start_node(replica, Arc::new(SlowStore::default())),
+    };
+    let _nodes: Vec<_> = (0..4).map(start_node).collect();
+    wait_until("the first snapshots are replaced", || {
+        group.save_message(0, "delete filler")["height"].as_u64() > Some(8 * INTERVAL_BLOCKS)
+    });
+    group.write_until_pruned(0..4, group.save_message(0, "delete filler")["index"].as_u64().unwrap());
+}
