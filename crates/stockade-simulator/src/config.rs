@@ -20,8 +20,10 @@ pub struct Config {
     pub network: NetworkConfig,
     pub disk: DiskConfig,
     pub load: LoadConfig,
-    /// The same on every host. `None` keeps the complete history and creates no snapshots.
+    /// The same on every host but the archives. `None` keeps the complete history and creates no snapshots.
     pub retention: Option<RetentionConfig>,
+    /// The hosts that have neither `retention` nor a snapshot interval of their own.
+    pub archives: Vec<HostId>,
     /// A replica runs at most once per `tick`, as under the server's polling loop.
     pub tick: Duration,
     /// Hostile members: each runs a correct replica behind its strategy.
@@ -50,6 +52,7 @@ impl Config {
                 stall_probability: 0.0,
                 stall: Duration::ZERO,
                 acknowledges_without_sync: false,
+                deletes_blocks_at_restore: false,
             },
             load: LoadConfig {
                 messages_per_s: 10.0,
@@ -62,6 +65,7 @@ impl Config {
                 has_retry_backoff: false,
             },
             retention: None,
+            archives: Vec::new(),
             tick: Duration::from_micros(2500),
             adversaries: BTreeMap::new(),
             wrappers: BTreeMap::new(),
@@ -90,6 +94,8 @@ pub struct DiskConfig {
     pub stall: Duration,
     /// A planted driver bug that tests the checkers: syncs are acknowledged but make nothing durable.
     pub acknowledges_without_sync: bool,
+    /// Another planted driver bug: a restored snapshot replaces the stored blocks.
+    pub deletes_blocks_at_restore: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -12,11 +12,14 @@ use std::{
 use bytes::Bytes;
 use stockade_replica::StoredHistory;
 use stockade_types::{
-    Batch, Checkpoint, Digest, EpochProof, FinalBlock, HeightRanges, HistoryItem, HistoryReader, LogRecord,
-    MAX_LANES, RecoveredState, SigningState,
+    Batch, Certificate, Checkpoint, DeliverySummary, Digest, EpochProof, FinalBlock, HeightRanges,
+    HistoryItem, HistoryReader, LogRecord, MAX_LANES, RecoveredState, SigningState,
 };
 
-use crate::snapshots::SnapshotStore;
+use crate::{
+    damage::{Damage, DamageCause, Item},
+    snapshots::SnapshotStore,
+};
 
 #[derive(Clone, Debug)]
 struct PendingSync {
@@ -32,8 +35,12 @@ pub struct Disk {
     synced_record_count: usize,
     /// The durable signing state.
     pub signing_state: Option<SigningState>,
-    /// Heights that were reported to the replica as damaged and are not repaired yet. Only its inspections fail.
-    pub damaged_heights: BTreeSet<u64>,
+    pub(crate) damage: Damage,
+    /// `None` is unlimited.
+    pub(crate) max_block_count: Option<u64>,
+    /// The summaries and certificates that were stored without a record, by height.
+    detached_summaries: BTreeMap<u64, DeliverySummary>,
+    pub(crate) detached_certificates: BTreeMap<u64, Certificate>,
     pending_sync: Option<PendingSync>,
     /// A process has run on this disk. It is durable at once.
     pub(crate) has_started: bool,
@@ -75,16 +82,24 @@ impl Disk {
         HeightRanges::from(1..=self.get_height()).compute_difference(&self.missing_heights)
     }
 
+    /// Returns the held heights with an unreadable item, whether or not the scrub has found it.
+    pub fn get_damaged_ranges(&self) -> HeightRanges {
+        self.get_held_ranges().compute_intersection(&self.damage.list_heights())
+    }
+
+    pub fn get_readable_ranges(&self) -> HeightRanges {
+        self.get_held_ranges().compute_difference(&self.damage.list_heights())
+    }
+
     pub(crate) fn describe_history(&self) -> StoredHistory {
         let held_ranges = self.get_held_ranges();
-        let select_held =
-            |heights: &BTreeSet<u64>| held_ranges.compute_intersection(&heights.iter().copied().collect());
         StoredHistory {
             first_height: self.get_first_height(),
             final_height: self.get_height(),
             stored_height: self.get_height(),
-            damaged_ranges: select_held(&self.damaged_heights),
-            unconfirmed_ranges: select_held(&self.unconfirmed_heights),
+            damaged_ranges: held_ranges.compute_intersection(&self.damage.list_found_heights()),
+            unconfirmed_ranges: held_ranges
+                .compute_intersection(&self.unconfirmed_heights.iter().copied().collect()),
             held_ranges,
             ..StoredHistory::default()
         }
@@ -142,13 +157,18 @@ impl Disk {
         })
     }
 
+    /// Returns the first height that a start replays.
+    pub(crate) fn get_replay_height(&self) -> u64 {
+        self.find_checkpoint().map_or(1, |checkpoint| checkpoint.replay_from_height)
+    }
+
     /// Syncs, and makes the blocks below `height` unreadable, except those that a start replays.
     pub(crate) fn prune_below(&mut self, height: u64) {
-        let replay_height = self.find_checkpoint().map_or(1, |checkpoint| checkpoint.replay_from_height);
-        let first_height = height.min(self.get_height()).min(replay_height);
+        let first_height = height.min(self.get_height()).min(self.get_replay_height());
         if self.get_held_ranges().get_first_height().is_some_and(|lowest_height| lowest_height < first_height)
         {
             self.missing_heights.insert_range(1..=first_height - 1);
+            self.detached_summaries.retain(|&height, _| height >= first_height);
             self.synced_record_count = self.records.len();
         }
     }
@@ -169,30 +189,43 @@ impl Disk {
         self.describe_history().unconfirmed_ranges.count_heights()
     }
 
-    /// Stores the records and batches, and syncs if there is one. Returns the height of a record that contradicts a stored one.
-    pub(crate) fn store_items(&mut self, items: Vec<HistoryItem>) -> Option<u64> {
+    /// Merges `items` with the intact ones, and syncs if there is a record or a batch among them.
+    pub(crate) fn store_items(&mut self, items: Vec<HistoryItem>) {
         for item in items {
+            let record_count = self.records.len();
             match item {
-                HistoryItem::Batch { batch, .. } => self.append_record(LogRecord::Batch(batch)),
-                HistoryItem::Record(block) => {
-                    let height = block.header.height;
-                    let remove_certificate =
-                        |block: &FinalBlock| FinalBlock { certificate: None, ..block.to_unmarked() };
-                    match self.read_final_block(height).filter(|stored| !stored.is_unconfirmed()) {
-                        Some(stored) if remove_certificate(&stored) != remove_certificate(&block) => {
-                            return Some(height);
-                        }
-                        Some(_) => {}
-                        None => self.append_record(LogRecord::Final(block)),
-                    }
-                    self.missing_heights.remove_range(height..=height);
-                    self.damaged_heights.remove(&height);
+                HistoryItem::Record(block) => self.store_record(block),
+                HistoryItem::Batch { height, batch } => {
+                    self.damage.repair_item(height, Item::Batch(batch.digest));
+                    self.append_record(LogRecord::Batch(batch));
                 }
-                HistoryItem::Summary(_) | HistoryItem::Proof(_) => continue,
+                HistoryItem::Summary(summary) => _ = self.detached_summaries.insert(summary.height, summary),
+                HistoryItem::Proof(proof) => {
+                    self.detached_summaries
+                        .extend(proof.summaries.iter().map(|&summary| (summary.height, summary)));
+                    self.detached_certificates
+                        .insert(proof.certificate.block.height, proof.certificate.clone());
+                }
             }
-            self.synced_record_count = self.records.len();
+            if self.records.len() > record_count {
+                self.synced_record_count = self.records.len();
+            }
         }
-        None
+    }
+
+    /// A block that was not held is damaged until its batches are stored.
+    fn store_record(&mut self, block: Arc<FinalBlock>) {
+        let height = block.header.height;
+        let stored = self.read_final_block(height);
+        for tip in block.batches.iter().filter(|_| stored.is_none()) {
+            self.damage.damage_item(height, Item::Batch(tip.digest), DamageCause::Corruption);
+            self.damage.record_finding(height);
+        }
+        self.damage.repair_item(height, Item::Record);
+        self.missing_heights.remove_range(height..=height);
+        let certificate = block.certificate.clone().or_else(|| stored.as_ref()?.certificate.clone());
+        let record = stored.filter(|stored| !stored.is_unconfirmed()).unwrap_or(block);
+        self.append_record(LogRecord::Final(FinalBlock { certificate, ..FinalBlock::clone(&record) }.into()));
     }
 
     /// Returns `false` if another sync is outstanding.
@@ -222,7 +255,9 @@ impl Disk {
             self.complete_sync();
         }
         let records = std::mem::take(&mut self.records);
-        (self.final_blocks, self.batches, self.damaged_heights, self.pending_sync) = Default::default();
+        (self.final_blocks, self.batches, self.pending_sync) = Default::default();
+        self.damage.end_read_errors();
+        self.damage.restart_scrub();
         records.into_iter().take(record_count).for_each(|record| self.append_record(record));
         self.synced_record_count = record_count;
     }
@@ -267,19 +302,6 @@ impl Disk {
     }
 }
 
-/// What the replica finds when it inspects its own disk.
-pub(crate) struct DamagedDisk<'a>(pub &'a Disk);
-
-impl HistoryReader for DamagedDisk<'_> {
-    fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
-        self.0.read_final_block(height).filter(|_| !self.0.damaged_heights.contains(&height))
-    }
-
-    fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
-        self.0.read_batches(height, batch_indexes)
-    }
-}
-
 impl HistoryReader for Disk {
     fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
         self.final_blocks.get(&height).filter(|_| !self.missing_heights.contains_height(height)).cloned()
@@ -289,6 +311,12 @@ impl HistoryReader for Disk {
         let block = self.read_final_block(height)?;
         let tips = block.batches.get(batch_indexes)?;
         tips.iter().map(|tip| Some(self.get_batch(tip.digest)?.encoding.clone())).collect()
+    }
+
+    fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
+        self.read_final_block(height)
+            .map(|block| block.summary)
+            .or(self.detached_summaries.get(&height).copied())
     }
 
     fn read_snapshot_part(&self, digest: Digest, chunk_index: Option<u32>) -> Option<Vec<u8>> {

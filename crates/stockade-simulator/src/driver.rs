@@ -15,7 +15,8 @@ use crate::{
     Disk, Envelope, HostId, Invariant, Simulation, Violation,
     adversaries::{Adversary, Identity},
     checkers::{check_readiness, require},
-    disk::DamagedDisk,
+    damage::DamagedDisk,
+    disk_faults::Space,
     draw_duration,
     event::Event,
     network::{CHANNELS, get_frame_limit},
@@ -23,6 +24,7 @@ use crate::{
 
 /// Wall-clock time at the start of every simulation.
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
+const FULL_DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) enum Work {
     Input(Input),
@@ -39,6 +41,9 @@ pub(crate) struct Process {
     pub receipt_height_at_start: u64,
     /// The replica allows pruning below this height.
     pub prunable_height: u64,
+    pub space: Space,
+    /// The greatest held height, and since when it has been that.
+    pub newest_block: (u64, Instant),
     last_wake: Instant,
     next_wake: Option<Instant>,
 }
@@ -140,6 +145,8 @@ impl Simulation {
             peers: Vec::new(),
             receipt_height_at_start: self.clients.receipt_height,
             prunable_height: 0,
+            space: Space::Spare,
+            newest_block: (0, time),
             last_wake: time,
             next_wake: None,
         });
@@ -188,7 +195,11 @@ impl Simulation {
                 Work::Submission { request_index } => self.submit_request(host, now, request_index)?,
             }
         }
-        self.get_protocol_mut(host).make_progress(now);
+        let is_disk_full = self.update_space(host) == Space::Exhausted;
+        match is_disk_full {
+            true => self.get_protocol_mut(host).run_state_sync(now),
+            false => self.get_protocol_mut(host).make_progress(now),
+        }
         while let Some(output) = self.get_protocol_mut(host).poll_output() {
             if self.hosts[host].is_honest {
                 self.checkers.check_output(&self.hosts, host, time, &output)?;
@@ -198,7 +209,10 @@ impl Simulation {
         if self.hosts[host].is_honest {
             check_readiness(host, &self.hosts[host], time)?;
         }
-        let deadline = self.get_protocol_mut(host).get_deadline();
+        let deadline = match is_disk_full {
+            true => now.instant + FULL_DISK_POLL_INTERVAL,
+            false => self.get_protocol_mut(host).get_deadline(),
+        };
         self.schedule_wake(host, Instant(started_at.0.saturating_add(deadline.0)));
         Ok(())
     }
@@ -212,12 +226,9 @@ impl Simulation {
             Output::Send { peer, channel, frame } => self.send_frame(host, peer, channel, frame)?,
             Output::Service(output) => self.execute_service_output(host, output)?,
             Output::StoreItems(items) => {
-                let false_height = self.hosts[host].disk.store_items(items);
-                require!(
-                    false_height.is_none() || !self.hosts[host].is_honest,
-                    Agreement,
-                    "host {host} repaired height {false_height:?} with a different block"
-                );
+                self.check_retention(host)?;
+                self.hosts[host].disk.store_items(items);
+                self.check_retention(host)?;
             }
             Output::QueryDisk(query) => {
                 let report = query.read_report(&DamagedDisk(&self.hosts[host].disk));
@@ -242,8 +253,12 @@ impl Simulation {
             }
             Output::ServeHistory { peer, request_id, request } => {
                 let max_frame_bytes = self.get_max_frame_bytes();
-                let frame =
-                    build_history_response(&self.hosts[host].disk, request_id, request, max_frame_bytes);
+                let frame = build_history_response(
+                    &DamagedDisk(&self.hosts[host].disk),
+                    request_id,
+                    request,
+                    max_frame_bytes,
+                );
                 self.send_frame(host, peer, Channel::Sync, frame)?;
             }
             Output::Deliver(delivered) => {

@@ -36,8 +36,13 @@ pub enum Fault {
     },
     /// Crashes the host and restores its backup as a file copy, which a start detects.
     RestoreFileCopy(HostId),
-    /// Reports the newest blocks of the host as damaged, so that it fetches replacements.
+    /// Makes the newest records of the host unreadable until they are repaired, the host restarts, or the heal. Its replica
+    /// learns of it at once.
     ReportDamage(HostId),
+    Disk {
+        host: HostId,
+        fault: crate::DiskFault,
+    },
     SetDraining {
         host: HostId,
         is_draining: bool,
@@ -91,7 +96,7 @@ pub enum Fault {
     },
     /// After earlier changes, the operators of all honest members approve `change` until it takes effect.
     ChangeMembership(MembershipChange),
-    /// Ends every partition, pause, crash, degradation, low disk space and clock offset above 2 s.
+    /// Ends every partition, pause, crash, degradation, read error, low disk space and clock offset above 2 s.
     Heal,
 }
 
@@ -182,11 +187,8 @@ impl Simulation {
                     self.replace_disk(host, backup);
                 }
             }
-            Fault::ReportDamage(host) => {
-                let disk = &mut self.hosts[host].disk;
-                disk.damaged_heights = (disk.get_first_height()..=disk.get_height()).rev().take(20).collect();
-                self.prune_history(host);
-            }
+            Fault::ReportDamage(host) => self.fail_newest_reads(host),
+            Fault::Disk { host, fault } => self.apply_disk_fault(host, fault),
             Fault::SetDraining { host, is_draining } => self.push_input(host, Input::Drain(is_draining)),
             Fault::RequestBarrier { host, token } => self.push_input(host, Input::ReadBarrier { token }),
             Fault::SetSpaceLow { host, is_low } => self.push_input(host, Input::SpaceLow(is_low)),
@@ -229,6 +231,7 @@ impl Simulation {
     fn crash_host(&mut self, host: HostId) {
         self.hosts[host].process = None;
         self.hosts[host].disk.lose_power(&mut self.rng);
+        self.checkers.retention.record_loss_above(host, self.hosts[host].disk.get_height());
         self.network.paths[host].iter_mut().for_each(|path| _ = path.replace_link(None));
         self.clients.disconnect_host(host);
     }
@@ -243,6 +246,7 @@ impl Simulation {
     fn replace_disk(&mut self, host: HostId, disk: Disk) {
         self.crash_host(host);
         let lost_disk = std::mem::replace(&mut self.hosts[host].disk, disk);
+        self.checkers.retention.record_loss_above(host, 0);
         self.checkers.lost_disks.entry(host).or_default().push(lost_disk);
     }
 
@@ -271,6 +275,8 @@ impl Simulation {
             if self.hosts[host].clock_offset_ms.abs() > BENIGN_CLOCK_OFFSET_MS {
                 self.hosts[host].clock_offset_ms = 0;
             }
+            self.hosts[host].disk.damage.end_read_errors();
+            self.hosts[host].disk.max_block_count = None;
             self.set_paused(host, false);
             self.push_input(host, Input::SpaceLow(false));
             self.push_input(host, Input::Drain(false));

@@ -1,5 +1,6 @@
 //! The liveness check: within 30 s of a heal, every honest member votes, serves clients and has caught up. Within
 //! another 30 s it saves consecutive messages at the latency of the network, and holds every retained block.
+//! Within a further 30 s it can read every required block that any honest host can read.
 //!
 //! The exception is a member that lost its disk after the group has used its burst of automatic epoch changes. Its
 //! rejoin waits for the rate limit, possibly behind the request of its previous disk.
@@ -7,9 +8,9 @@
 use std::time::Duration;
 
 use stockade_replica::Role;
-use stockade_types::Instant;
+use stockade_types::{HeightRanges, Instant};
 
-use crate::{Config, Fault, HostId, Invariant, Simulation, Violation};
+use crate::{Config, Disk, Fault, HostId, Invariant, Simulation, Violation};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const EPOCH_BURST: u64 = 2;
@@ -47,6 +48,7 @@ impl Simulation {
         }
         self.wait_for_steady_state()?;
         self.wait_for_retained_blocks()?;
+        self.wait_for_reconciliation()?;
         Ok(recovery_time)
     }
 
@@ -85,19 +87,65 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns the heights of the retention period at which no damage was injected.
+    fn list_undamaged_retained_heights(&self, last_height: u64) -> HeightRanges {
+        let first_height = self.get_first_retained_height().unwrap_or(u64::MAX);
+        HeightRanges::from(first_height..=last_height)
+            .compute_difference(&self.checkers.retention.damaged_heights)
+    }
+
     /// Fails at once if a retained block is on no honest disk, and later if an honest member still lacks one.
     fn wait_for_retained_blocks(&mut self) -> Result<(), Violation> {
-        // The height is fixed now, because waiting would let a lost block leave the retention period.
-        let Some(height) = self.get_first_retained_height() else { return Ok(()) };
-        let deadline = self.events.now + BACKFILL_TIMEOUT;
-        let mut hosts = self.get_honest_members();
-        let is_held = hosts.iter().any(|&host| self.hosts[host].disk.get_first_height() <= height);
+        let hosts = self.get_honest_members();
+        let last_height = hosts.iter().map(|&host| self.hosts[host].disk.get_height()).min().unwrap_or(0);
+        let remove_held =
+            |heights: HeightRanges, disk: &Disk| heights.compute_difference(&disk.get_held_ranges());
+        // This comes first, because waiting would let a lost block leave the retention period.
+        let disks = hosts.iter().map(|&host| &self.hosts[host].disk);
+        let lost_heights = disks.fold(self.list_undamaged_retained_heights(last_height), remove_held);
+        if !lost_heights.is_empty() {
+            let message = format!("no honest member has the retained heights {lost_heights:?}");
+            return Err(self.add_context(Violation::new(Invariant::Durability, message)));
+        }
+        self.wait_for_heights(BACKFILL_TIMEOUT, |simulation, host| {
+            remove_held(simulation.list_undamaged_retained_heights(last_height), &simulation.hosts[host].disk)
+        })
+    }
+
+    /// An archive that a learner has replaced counts as a holder, so the promotion must have lost none of its blocks.
+    fn wait_for_reconciliation(&mut self) -> Result<(), Violation> {
+        let members = self.get_honest_members();
+        let last_height = members.iter().map(|&host| self.hosts[host].disk.get_height()).min().unwrap_or(0);
+        let has_archive_learner = self.config.archives.iter().any(|&host| host >= self.config.member_count);
+        let replaced_archive = self.config.archives.first().filter(|_| has_archive_learner);
+        let holders: Vec<_> = members.iter().chain(replaced_archive).copied().collect();
+        self.wait_for_heights(RECOVERY_TIMEOUT, |simulation, host| {
+            let first_height =
+                simulation.get_retention(host).and(simulation.get_first_retained_height()).unwrap_or(1);
+            let get_readable = |host: HostId| simulation.hosts[host].disk.get_readable_ranges();
+            let available = holders
+                .iter()
+                .fold(HeightRanges::default(), |union, &host| union.compute_union(&get_readable(host)));
+            available
+                .compute_intersection(&(first_height..=last_height).into())
+                .compute_difference(&get_readable(host))
+        })
+    }
+
+    /// Runs until `list_missing_heights` is empty for every honest member.
+    fn wait_for_heights(
+        &mut self,
+        timeout: Duration,
+        list_missing_heights: impl Fn(&Self, HostId) -> HeightRanges,
+    ) -> Result<(), Violation> {
+        let (deadline, mut hosts) = (self.events.now + timeout, self.get_honest_members());
         loop {
-            let height = self.get_first_retained_height().unwrap_or(height);
-            hosts.retain(|&host| self.hosts[host].disk.get_first_height() > height);
-            let Some(host) = hosts.first() else { return Ok(()) };
-            if !is_held || self.events.now >= deadline {
-                let message = format!("host {host} cannot read the retained block at height {height}");
+            hosts.retain(|&host| !list_missing_heights(self, host).is_empty());
+            let Some(&host) = hosts.first() else { return Ok(()) };
+            if self.events.now >= deadline {
+                let heights = list_missing_heights(self, host);
+                let message =
+                    format!("host {host} cannot read the required heights {heights:?} after {timeout:?}");
                 return Err(self.add_context(Violation::new(Invariant::Durability, message)));
             }
             self.run_for(POLL_INTERVAL)?;

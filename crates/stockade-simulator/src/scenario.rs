@@ -9,8 +9,8 @@ use fastrand::Rng;
 use stockade_types::{Parameters, ReplicaId, Thresholds};
 
 use crate::{
-    Config, Fault, FrameKind, HostId, MembershipChange, RetentionConfig, Simulation, Violation,
-    adversaries::STRATEGIES, fault::BENIGN_CLOCK_OFFSET_MS,
+    Config, FIRST_DISK_FAULT_SEED, Fault, FrameKind, HostId, MembershipChange, RetentionConfig, Simulation,
+    Violation, adversaries::STRATEGIES, fault::BENIGN_CLOCK_OFFSET_MS,
 };
 
 pub struct Scenario {
@@ -91,7 +91,7 @@ impl Scenario {
         let heal_time = choose_millis(rng, &[4000, 8000, 8000, 12_000, 12_000, 20_000, 40_000]);
         let mut scenario = Self { config, faulty_members: Vec::new(), faults: Vec::new(), heal_time };
         scenario.add_faulty_members(rng);
-        if rng.u8(..6) == 0 {
+        if rng.u8(..6) == 0 || seed >= FIRST_DISK_FAULT_SEED {
             scenario.add_retention(rng);
         }
         if rng.u8(..3) == 0 {
@@ -110,6 +110,9 @@ impl Scenario {
         }
         if rng.u8(..100) == 0 {
             scenario.add_long_partition(rng);
+        }
+        if seed >= FIRST_DISK_FAULT_SEED {
+            scenario.add_disk_faults(rng);
         }
         scenario.faults.retain(|(time, _)| *time < scenario.heal_time);
         scenario.faults.sort_by_key(|(time, _)| *time);
@@ -135,7 +138,7 @@ impl Scenario {
         })
     }
 
-    fn draw_time(&self, rng: &mut Rng) -> Duration {
+    pub(crate) fn draw_time(&self, rng: &mut Rng) -> Duration {
         Duration::from_millis(rng.u64(..self.heal_time.as_millis() as u64))
     }
 
@@ -370,14 +373,17 @@ impl Scenario {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Config { seed, member_count, parameters, network, disk, load, retention, tick, .. } =
+        let Config { seed, member_count, parameters, network, disk, load, retention, archives, tick, .. } =
             &self.config;
         writeln!(
             formatter,
             "seed {seed}: {member_count} members, faulty {:?}, tick {tick:?}",
             self.faulty_members
         )?;
-        writeln!(formatter, "{parameters:?}\n{network:?}\n{disk:?}\n{load:?}\n{retention:?}")?;
+        writeln!(
+            formatter,
+            "{parameters:?}\n{network:?}\n{disk:?}\n{load:?}\n{retention:?}, archives {archives:?}"
+        )?;
         self.faults
             .iter()
             .try_for_each(|(time, fault)| writeln!(formatter, "{:7.3}s {fault:?}", time.as_secs_f64()))?;

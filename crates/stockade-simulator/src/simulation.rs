@@ -159,12 +159,14 @@ impl Simulation {
         Ok(())
     }
 
-    /// Prunes each running host, and checks the state that no output shows.
+    /// Scrubs and prunes each running host, and checks the state that no output shows.
     fn inspect_hosts(&mut self) -> Result<(), Violation> {
         self.events.schedule_event(self.events.now + INSPECTION_INTERVAL, Event::Inspection);
         for host in 0..self.hosts.len() {
             if self.hosts[host].is_running() {
-                self.prune_history(host);
+                let disk = &mut self.hosts[host].disk;
+                disk.damage.advance_scrub(disk.get_height());
+                self.prune_history(host)?;
                 if let Some(status) = self.get_status(host).filter(|_| self.hosts[host].is_honest) {
                     check_convictions(&self.hosts, host, self.get_epochs(), &status)?;
                 }

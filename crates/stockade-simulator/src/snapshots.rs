@@ -6,7 +6,9 @@
 use std::{
     collections::BTreeMap,
     io::{self, Read},
+    num::NonZeroU64,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -17,7 +19,9 @@ use stockade_replica::{
 };
 use stockade_types::{Digest, HistoryReader, encode};
 
-use crate::{HostId, Invariant, Simulation, Violation, checkers::require};
+use crate::{
+    HostId, Invariant, RetentionConfig, Simulation, Violation, checkers::require, disk_faults::Space,
+};
 
 #[derive(Clone, Debug)]
 struct Snapshot {
@@ -30,6 +34,7 @@ pub(crate) struct SnapshotStore {
     complete: BTreeMap<SnapshotId, Snapshot>,
     standings: BTreeMap<SnapshotId, SnapshotStanding>,
     download: Option<Snapshot>,
+    inherited_interval: Option<NonZeroU64>,
     /// A download needs room for one more snapshot within this count.
     max_count: Option<usize>,
 }
@@ -72,15 +77,25 @@ impl Simulation {
         self.push_input(host, Input::Storage(input));
     }
 
+    /// Returns `None` for an archive.
+    pub(crate) fn get_retention(&self, host: HostId) -> Option<RetentionConfig> {
+        self.config.retention.filter(|_| !self.config.archives.contains(&host))
+    }
+
     /// Tells a starting replica about its configuration and its stored snapshots.
     pub(crate) fn configure_snapshots(&mut self, host: HostId) {
-        let Some(retention) = self.config.retention else { return };
-        let interval_blocks =
-            retention.snapshot_interval_blocks.try_into().expect("the interval is positive");
-        let policy = SnapshotPolicy::Configured { interval_blocks, has_service: false };
-        let settings = SnapshotSettings { policy, has_retention: true, ..SnapshotSettings::default() };
+        let retention = self.get_retention(host);
+        let policy = match retention.and_then(|retention| NonZeroU64::new(retention.snapshot_interval_blocks))
+        {
+            Some(interval_blocks) => SnapshotPolicy::Configured { interval_blocks, has_service: false },
+            None => {
+                SnapshotPolicy::from_inherited_interval(self.hosts[host].disk.snapshots.inherited_interval)
+            }
+        };
+        let settings =
+            SnapshotSettings { policy, has_retention: retention.is_some(), ..SnapshotSettings::default() };
         self.push_storage_input(host, StorageInput::Settings(settings));
-        self.prune_history(host);
+        self.report_history(host);
         for id in self.hosts[host].disk.snapshots.complete.keys().copied().collect::<Vec<_>>() {
             self.report_snapshot(host, id);
         }
@@ -107,6 +122,9 @@ impl Simulation {
             }
             ServiceOutput::StoreStanding(standing) => {
                 _ = snapshots.standings.insert(standing.offer.id, standing)
+            }
+            ServiceOutput::StoreInheritedInterval(interval_blocks) => {
+                snapshots.inherited_interval = interval_blocks
             }
             ServiceOutput::AllowPruning { height } => {
                 self.hosts[host].process.as_mut().expect("the host has a process").prunable_height = height;
@@ -139,7 +157,12 @@ impl Simulation {
                 );
             }
             ServiceOutput::InstallCheckpoint { checkpoint, epoch_proofs, .. } => {
+                self.check_retention(host)?;
                 self.hosts[host].disk.install_checkpoint(checkpoint, epoch_proofs);
+                if self.config.disk.deletes_blocks_at_restore {
+                    self.hosts[host].disk.prune_below(u64::MAX);
+                }
+                self.check_retention(host)?;
                 self.hosts[host].counters.restored_snapshot_count += 1;
                 self.clients.discard_uncertified_blocks(host);
             }
@@ -197,24 +220,44 @@ impl Simulation {
         Ok(())
     }
 
-    /// Also reports the stored blocks to the replica.
-    pub(crate) fn prune_history(&mut self, host_id: HostId) {
-        let host = &mut self.hosts[host_id];
-        let Some(process) = &host.process else { return };
+    /// Returns the greatest readable height of `host_id` that is older than its retention period, or 0.
+    fn find_expired_height(&mut self, host_id: HostId) -> u64 {
+        let (retention, now, host) = (self.get_retention(host_id), self.events.now, &mut self.hosts[host_id]);
+        let (Some(retention), Some(process)) = (retention, &mut host.process) else { return 0 };
+        let newest_height = host.disk.get_held_ranges().get_last_height().unwrap_or(0);
+        if process.newest_block.0 != newest_height {
+            process.newest_block = (newest_height, now);
+        }
+        // The server always adds this time. Only a full disk depends on it.
+        let idle_duration =
+            if process.space >= Space::Low { now - process.newest_block.1 } else { Duration::ZERO };
         let read_timestamp =
             |height| host.disk.read_final_block(height).map(|block| block.header.timestamp_ms);
-        let newest_ms = read_timestamp(host.disk.get_height()).unwrap_or(0);
-        let oldest_ms = self
-            .config
-            .retention
-            .map_or(0, |retention| newest_ms.saturating_sub(retention.duration.as_millis() as u64));
-        // The newest block that is older than the retention stays, as in the server.
-        let is_expired = |&height: &u64| read_timestamp(height).is_some_and(|time_ms| time_ms < oldest_ms);
-        let expired_height =
-            host.disk.get_held_ranges().iter_ranges().flatten().take_while(is_expired).last().unwrap_or(0);
-        host.disk.prune_below(expired_height.min(process.prunable_height));
-        let stored = StoredHistory { expired_height, ..host.disk.describe_history() };
+        let now_ms = read_timestamp(newest_height).unwrap_or(0) + idle_duration.as_millis() as u64;
+        let oldest_ms = now_ms.saturating_sub(retention.duration.as_millis() as u64);
+        let is_expired = |&height: &u64| {
+            height < newest_height && read_timestamp(height).is_some_and(|time_ms| time_ms < oldest_ms)
+        };
+        host.disk.get_readable_ranges().iter_ranges().flatten().take_while(is_expired).last().unwrap_or(0)
+    }
+
+    /// Prunes a running host, and reports its blocks. The newest expired block stays, as in the server.
+    pub(crate) fn prune_history(&mut self, host: HostId) -> Result<(), Violation> {
+        self.check_retention(host)?;
+        let prunable_height = self.hosts[host].process.as_ref().map_or(0, |process| process.prunable_height);
+        let height = self.find_expired_height(host).min(prunable_height);
+        self.hosts[host].disk.prune_below(height);
+        self.report_history(host);
+        self.check_retention(host)
+    }
+
+    pub(crate) fn report_history(&mut self, host_id: HostId) {
+        let (expired_height, host) = (self.find_expired_height(host_id), &self.hosts[host_id]);
+        let is_space_low = host.process.as_ref().is_some_and(|process| process.space >= Space::Low);
+        let stored = StoredHistory { expired_height, is_space_low, ..host.disk.describe_history() };
+        let is_pending = !host.disk.damage.has_finished_scrub;
         self.push_storage_input(host_id, StorageInput::History(stored));
+        self.push_storage_input(host_id, StorageInput::Scrub { is_pending });
     }
 
     /// Returns the lowest height that is within the retention period, if retention is configured.

@@ -6,7 +6,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{BlockProof, DeliveredBlock, FinalBlock, Inclusion, Instant, LaneTip, Membership};
+use stockade_types::{
+    BlockProof, DeliveredBlock, FinalBlock, HistoryItem, Inclusion, Instant, LaneTip, Membership,
+};
 
 use super::require;
 use crate::{Disk, HostId, Violation, driver::Host};
@@ -27,6 +29,27 @@ pub(crate) fn check_final_append(host: HostId, disk: &Disk, block: &FinalBlock) 
         Durability,
         "host {host} appended height {height} without {missing_tip:?}"
     );
+    Ok(())
+}
+
+/// Checks that each fetched record is the one that the group has delivered. No simulated adversary forges an unconfirmed one.
+pub(crate) fn check_stored_items(
+    host: HostId,
+    items: &[HistoryItem],
+    blocks: &[Arc<FinalBlock>],
+) -> Result<(), Violation> {
+    let remove_certificate = |block: &FinalBlock| FinalBlock { certificate: None, ..block.to_unmarked() };
+    for item in items {
+        if let HistoryItem::Record(record) = item {
+            let height = record.header.height;
+            let expected = blocks.get(height as usize - 1).map(|block| remove_certificate(block));
+            require!(
+                expected == Some(remove_certificate(record)),
+                Agreement,
+                "host {host} stored a different block at height {height}"
+            );
+        }
+    }
     Ok(())
 }
 

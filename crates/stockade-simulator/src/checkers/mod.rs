@@ -4,6 +4,7 @@ mod accountability;
 mod agreement;
 mod delivery;
 mod durability;
+mod retention;
 mod signing;
 
 use std::{collections::BTreeMap, fmt};
@@ -19,7 +20,8 @@ use crate::{Disk, HostId, driver::Host};
 pub enum Invariant {
     /// Honest replicas deliver one certified chain of blocks.
     Agreement,
-    /// Receipts verify, the data of a final block is synced on honest disks, and a ready replica has it.
+    /// Receipts verify, the data of a final block is synced on honest disks, a ready replica has it, and only pruning
+    /// deletes it.
     Durability,
     /// Each valid, ordered message has exactly one index, and indexes are dense.
     ExactlyOnce,
@@ -70,6 +72,7 @@ pub(crate) struct Checkers {
     pub history: agreement::History,
     pub delivery: delivery::DeliveryChecker,
     pub accountability: accountability::AccountabilityChecker,
+    pub retention: retention::RetentionChecker,
     signing: signing::SigningChecker,
     /// The manifest digest of each height's snapshot.
     pub snapshot_digests: BTreeMap<u64, Digest>,
@@ -83,6 +86,7 @@ impl Checkers {
             history: agreement::History::new(epochs),
             delivery: Default::default(),
             accountability: Default::default(),
+            retention: Default::default(),
             signing: Default::default(),
             snapshot_digests: BTreeMap::new(),
             lost_disks: BTreeMap::new(),
@@ -106,6 +110,7 @@ impl Checkers {
                     durability::check_replication(hosts, &self.lost_disks, membership, &self.history.blocks)?;
                 }
             }
+            Output::StoreItems(items) => durability::check_stored_items(host, items, &self.history.blocks)?,
             Output::Deliver(delivered) => delivery::check_delivered_block(host, disk, delivered)?,
             Output::Send { frame, .. } => {
                 self.signing.check_frame(host, &hosts[host], &self.history.epochs, frame)?

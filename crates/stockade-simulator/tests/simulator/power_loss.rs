@@ -163,8 +163,8 @@ fn damaged_blocks_are_repaired_while_one_member_is_down() -> TestResult {
     simulation.run_for(Duration::from_secs(2))?;
     simulation.apply_fault(Fault::Crash(3))?;
     simulation.apply_fault(Fault::ReportDamage(1))?;
-    assert!(simulation.get_disk(1).damaged_heights.len() > 10);
-    simulation.run_until(TIMEOUT, |simulation| simulation.get_disk(1).damaged_heights.is_empty())?;
+    assert!(simulation.get_disk(1).get_damaged_ranges().count_heights() > 10);
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_disk(1).get_damaged_ranges().is_empty())?;
     simulation.verify_recovery().map(drop)
 }
 

@@ -239,6 +239,7 @@ fn restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote() -> Te
     for fault in [Fault::ReportDamage(0), Fault::ReportDamage(1), Fault::Restart(3)] {
         simulation.apply_fault(fault)?;
     }
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_restored_snapshot_count() == 1)?;
     simulation.verify_recovery()?;
     assert_eq!(simulation.get_restored_snapshot_count(), 1);
     Ok(())
