@@ -1,0 +1,112 @@
+//! Archives, gaps, unreadable blocks, full disks and slow downloads.
+
+use std::time::Duration;
+
+use stockade_simulator::{
+    Config, DiskFault, FIRST_DISK_FAULT_SEED, Fault, HostId, Invariant, RetentionConfig, Simulation,
+    Violation, sweep_seeds,
+};
+
+use crate::script::*;
+
+/// Hosts 2 and 3 can be archives. A snapshot is due every 0.8 s.
+fn create_config(archives: &[HostId], service_bytes: usize) -> Config {
+    let mut config = Config::new(4, 0);
+    config.parameters.max_lifetime_ms = 10_000;
+    config.retention = Some(RetentionConfig {
+        snapshot_interval_blocks: 8,
+        duration: Duration::from_secs(2),
+        service_bytes,
+    });
+    Config { archives: archives.into(), ..config }
+}
+
+fn run_until_pruned(simulation: &mut Simulation, height: u64) -> TestResult {
+    simulation.run_until(2 * TIMEOUT, |simulation| {
+        (0..2).all(|host| simulation.get_disk(host).get_first_height() > height)
+    })
+}
+
+/// Returns a group that has pruned the next block of host 3, which is down, and that host's height.
+fn start_group_with_outdated_host(config: Config) -> Result<(Simulation, u64), Violation> {
+    let mut simulation = start_group(config)?;
+    run_until_pruned(&mut simulation, 20)?;
+    simulation.apply_fault(Fault::Crash(3))?;
+    let height = simulation.get_disk(3).get_height();
+    run_until_pruned(&mut simulation, height + 20)?;
+    Ok((simulation, height))
+}
+
+#[test]
+fn passes_the_first_seeds_with_disk_faults() {
+    let seeds = FIRST_DISK_FAULT_SEED..FIRST_DISK_FAULT_SEED + 8;
+    let report = sweep_seeds(seeds, 2, 1, |seed, violation| eprintln!("seed {seed}: {violation}"));
+    assert_eq!((report.passed_count, report.failed_seeds), (8, Vec::new()));
+    assert!(report.seeds_with_restored_snapshot > 0);
+}
+
+#[test]
+fn outdated_archive_votes_and_keeps_its_blocks_and_another_archive_fills_its_gap() -> TestResult {
+    for (archives, expected_range_count) in [(&[3][..], 2), (&[2, 3], 1)] {
+        let (mut simulation, height) = start_group_with_outdated_host(create_config(archives, 0))?;
+        simulation.verify_recovery()?;
+        let readable = simulation.get_disk(3).get_readable_ranges();
+        assert!(readable.contains_range(1..=height), "readable={readable:?}");
+        assert_eq!(readable.count_ranges(), expected_range_count, "readable={readable:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn detects_a_restore_that_deletes_the_blocks_of_an_archive() -> TestResult {
+    let mut config = create_config(&[3], 0);
+    config.disk.deletes_blocks_at_restore = true;
+    let violation = start_group_with_outdated_host(config)?.0.verify_recovery().unwrap_err();
+    assert_eq!(violation.invariant, Invariant::Durability);
+    assert!(violation.message.contains("the archive at host 3 has lost"), "{violation}");
+    Ok(())
+}
+
+#[test]
+fn empty_archive_fetches_the_blocks_below_a_corrupted_record_of_the_only_other_one() -> TestResult {
+    let mut simulation = start_group(create_config(&[2, 3], 0))?;
+    run_until_pruned(&mut simulation, 40)?;
+    let fault = DiskFault::CorruptBlocks { position: 0.5, block_count: 3, is_record: true };
+    simulation.apply_fault(Fault::EraseDisk(3))?;
+    simulation.apply_fault(Fault::Disk { host: 2, fault })?;
+    simulation.verify_recovery()?;
+    let (lost, readable) =
+        (simulation.get_disk(2).get_damaged_ranges(), simulation.get_disk(3).get_readable_ranges());
+    assert_eq!(lost.count_heights(), 3);
+    assert!(lost.compute_union(&readable).contains_range(1..=60), "lost={lost:?}, readable={readable:?}");
+    Ok(())
+}
+
+/// Only the archives have the next block of host 3, and its disk has no room for the replay.
+#[test]
+fn host_with_a_full_disk_restores_a_snapshot_and_prunes_the_blocks_below_it() -> TestResult {
+    let mut simulation = start_group(create_config(&[1, 2], 0))?;
+    simulation.apply_fault(Fault::Crash(3))?;
+    simulation.run_until(2 * TIMEOUT, |simulation| simulation.get_disk(0).get_first_height() > 300)?;
+    simulation
+        .apply_fault(Fault::Disk { host: 3, fault: DiskFault::LimitSpace { free_block_count: 180 } })?;
+    simulation.apply_fault(Fault::Restart(3))?;
+    simulation
+        .run_until(TIMEOUT, |simulation| simulation.get_status(3).is_some_and(|status| status.is_ready))?;
+    simulation.run_for(TIMEOUT)?;
+    assert!(simulation.get_disk(3).get_height() + 2 >= simulation.get_disk(0).get_height());
+    assert_eq!(simulation.get_restored_snapshot_count(), 1);
+    Ok(())
+}
+
+/// The three holders need at least 3.3 s for the snapshot, in which they take four more.
+#[test]
+fn restores_one_snapshot_whose_download_takes_several_intervals() -> TestResult {
+    let mut config = create_config(&[], 10_000_000);
+    config.network.uplink_bytes_per_s = Some(1_000_000);
+    let (mut simulation, _) = start_group_with_outdated_host(config)?;
+    simulation.verify_recovery()?;
+    assert_eq!(simulation.get_restored_snapshot_count(), 1);
+    assert!((0..3).all(|host| simulation.list_snapshot_heights(host).len() <= 3), "a pin outlasts its use");
+    Ok(())
+}
