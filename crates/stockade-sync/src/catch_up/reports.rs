@@ -24,6 +24,9 @@ impl CatchUp {
     }
 
     pub(super) fn publish_status(&mut self, status: SyncStatus) {
+        if status.blocker != self.status.blocker {
+            tracing::debug!(blocker = ?status.blocker, "changed the catch-up blocker");
+        }
         if status != self.status {
             self.status = status.clone();
             self.push_outputs([ServiceOutput::Status(status)]);
@@ -72,10 +75,10 @@ impl CatchUp {
     fn find_archive_peers(&self, context: &SyncContext) -> MemberSet {
         let linked = self.peers.get_linked_peers();
         let has_quorum = linked.len() + 1 >= context.position.epochs.get_newest().thresholds.quorum;
-        let readable = self.reconciler.get_readable_ranges();
-        let mut holders = self
-            .peers
-            .select_peers(|inventory| readable.compute_difference(&inventory.held_ranges).is_empty());
+        // A damaged block can have intact items that a peer with the same damaged height lacks.
+        let held = self.reconciler.get_readable_ranges().compute_union(&self.reconciler.get_damaged_ranges());
+        let mut holders =
+            self.peers.select_peers(|inventory| held.compute_difference(&inventory.held_ranges).is_empty());
         if self.inventory_sender.is_default() {
             holders = holders | (linked - self.peers.get_stating_peers());
         }
