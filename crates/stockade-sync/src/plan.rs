@@ -56,11 +56,6 @@ impl Mode {
         *self = next;
     }
 
-    /// Returns whether the links are needed for newer blocks, so that older ones wait.
-    pub fn is_transferring(self) -> bool {
-        matches!(self, Self::Replay { .. } | Self::Download { .. })
-    }
-
     pub fn get_snapshot(self) -> Option<SnapshotId> {
         if let Self::Download { id, .. } = self { Some(id) } else { None }
     }

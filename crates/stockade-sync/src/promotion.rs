@@ -4,7 +4,7 @@
 //! No timeout distinguishes a paused member from a lost one, so only the operator ends the wait for a silent member.
 //! Memory: constant.
 
-use stockade_types::MemberSet;
+use stockade_types::{MemberSet, is_bug_planted};
 
 use crate::{PeerInventory, SyncBlocker, history::Reconciler};
 
@@ -21,7 +21,7 @@ pub(crate) struct Promotion {
 impl Promotion {
     pub fn find_blocker(&self, peers: &PeerInventory, reconciler: &Reconciler) -> Option<SyncBlocker> {
         let awaited_members = self.departing_members - self.lost_members;
-        if awaited_members.is_empty() {
+        if awaited_members.is_empty() || is_bug_planted("promotion_drops_sole_copy") {
             return None;
         }
         let scrub = self.is_scrub_pending.then_some(SyncBlocker::Scrub);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use stockade_simulator::{
-    Config, DiskFault, FIRST_DISK_FAULT_SEED, Fault, HostId, Invariant, RetentionConfig, Simulation,
-    Violation, sweep_seeds,
+    Config, DiskFault, FIRST_DISK_FAULT_SEED, Fault, HostId, Invariant, MembershipChange, RetentionConfig,
+    Simulation, Violation, sweep_seeds,
 };
 
 use crate::script::*;
@@ -108,5 +108,22 @@ fn restores_one_snapshot_whose_download_takes_several_intervals() -> TestResult 
     simulation.verify_recovery()?;
     assert_eq!(simulation.get_restored_snapshot_count(), 1);
     assert!((0..3).all(|host| simulation.list_snapshot_heights(host).len() <= 3), "a pin outlasts its use");
+    Ok(())
+}
+
+/// A learner follows the log by history requests, so at this distance it is never within two blocks of the group.
+#[test]
+fn distant_learner_fetches_the_blocks_of_the_archive_that_it_replaces() -> TestResult {
+    let mut config = create_config(&[3, 4], 0);
+    config.parameters.block_interval_ms = 25;
+    config.load.messages_per_s = 60.0;
+    config.network.round_trip = Duration::from_millis(200)..=Duration::from_millis(200);
+    let mut simulation = start_group(config)?;
+    run_until_pruned(&mut simulation, 100)?;
+    let change =
+        MembershipChange::AddLearners { learners: vec![to_replica(4)], removed: vec![to_replica(3)] };
+    simulation.apply_fault(Fault::ChangeMembership(change))?;
+    simulation.verify_recovery()?;
+    assert!(simulation.get_disk(4).get_readable_ranges().contains_range(1..=100));
     Ok(())
 }

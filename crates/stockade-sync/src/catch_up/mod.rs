@@ -144,6 +144,12 @@ impl CatchUp {
         self.mode != Mode::Live
     }
 
+    /// Returns whether the links are needed for newer blocks, so that the gaps wait. The mode alone does not tell that: a
+    /// distant learner has no live data path, and stays a few blocks behind in a replay.
+    fn is_backfill_paused(&self, context: &SyncContext) -> bool {
+        self.is_lagging(context) && !matches!(self.mode, Mode::Blocked(_))
+    }
+
     /// Returns until when history is, or was last, requested.
     pub fn get_history_deadline(&self) -> Instant {
         self.replay.get_deadline()
@@ -292,7 +298,7 @@ impl CatchUp {
             linked: self.peers.get_linked_peers() & context.peers,
             exhausted_peers: stating_peers.iter().filter(is_exhausted).collect(),
             verified_bytes: self.reconciler.get_verified_bytes(),
-            is_paused: self.mode.is_transferring(),
+            is_paused: self.is_backfill_paused(context),
         };
         let thresholds = context.position.epochs.get_newest().thresholds;
         self.gap_wait = self.gap_wait.choose_next_state(context.now, progress, &self.peers, thresholds);

@@ -1,6 +1,6 @@
 //! Derives what the replica states to its peers and to its driver.
 
-use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId};
+use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, is_bug_planted};
 
 use super::CatchUp;
 use crate::{
@@ -39,7 +39,9 @@ impl CatchUp {
         let first_height = self.reconciler.get_first_height();
         let is_covered = first_height > 1 && self.certifier.has_snapshot_from(first_height - 1);
         let height = self.certifier.get_prunable_height().max(if is_covered { first_height } else { 0 });
-        height.min(self.driver.first_service_height.unwrap_or(u64::MAX))
+        let service_height =
+            self.driver.first_service_height.filter(|_| !is_bug_planted("prunes_blocks_of_service"));
+        height.min(service_height.unwrap_or(u64::MAX))
     }
 
     fn update_inventory(&mut self, context: &SyncContext) {

@@ -19,7 +19,8 @@ impl CatchUp {
         let mut needs: Vec<_> =
             history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
         needs.extend(self.epochs.collect_need(context, &self.peers, self.replay.get_behind_since()));
-        needs.extend_from_slice(self.reconciler.collect_needs(context, &self.peers, !is_live));
+        let is_paused = self.is_backfill_paused(context);
+        needs.extend_from_slice(self.reconciler.collect_needs(context, &self.peers, is_paused));
         if !self.artifacts.is_unused() {
             self.artifacts
                 .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);

@@ -17,7 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_gossip::TokenBucket;
-use stockade_types::{Digest, Instant, MemberSet, Membership, ReplicaId, SecretKey, Signature, encode};
+use stockade_types::{
+    Digest, Instant, MemberSet, Membership, ReplicaId, SecretKey, Signature, encode, is_bug_planted,
+};
 
 use super::{ServiceOutput, SnapshotId, pin::SnapshotPin};
 use crate::tuning::certifier::{SIGNATURE_CHECK_BURST, SIGNATURE_CHECKS_PER_S};
@@ -254,7 +256,9 @@ impl Certifier {
         peers: &PeerInventory,
         membership: &Membership,
     ) -> Vec<ServiceOutput> {
-        let oldest_kept = self.list_held(Standing::Confirmed).nth_back(1);
+        let oldest_kept = self
+            .list_held(Standing::Confirmed)
+            .nth_back(usize::from(!is_bug_planted("prunes_behind_one_snapshot")));
         let newest_confirmed = self.list_held(Standing::Confirmed).next_back();
         let best_restorable = newest_confirmed.or_else(|| self.list_held(Standing::Certified).next_back());
         let mut unpinned: Vec<_> = self.held.iter().map(|(&id, held)| (id, held.standing)).collect();
