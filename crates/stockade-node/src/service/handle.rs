@@ -188,3 +188,40 @@ impl ArtifactSubscription {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::service::ArtifactPriority;
+
+    #[test]
+    fn gives_the_kinds_and_the_newest_artifacts_to_a_replica_that_starts_again() {
+        let handle = ServiceHandle::default();
+        let start_replica = || {
+            let (sender, notifications) = std::sync::mpsc::channel();
+            handle.connect_event_loop(Notifier {
+                sender,
+                waker: Arc::default(),
+                latencies: Default::default(),
+            });
+            assert!(notifications.try_recv().is_ok(), "the replica is not notified");
+            let to_publication = |input| match input {
+                ServiceInput::Publish { slot, body, .. } => Some((slot, body.unwrap())),
+                _ => None,
+            };
+            handle.take_inputs().into_iter().map(to_publication).collect::<Vec<_>>()
+        };
+        let kind = ArtifactKind {
+            id: 1,
+            max_bytes: 10,
+            slot_count: 2,
+            priority: ArtifactPriority::Low,
+            bytes_per_s: 1024,
+        };
+        handle.register_artifact_kinds(vec![kind]).unwrap();
+        (0..2).for_each(|slot| handle.publish_artifact(1, slot, "old".into()).unwrap());
+        assert_eq!(start_replica(), [None, Some((0, "old".into())), Some((1, "old".into()))]);
+        handle.publish_artifact(1, 1, "new".into()).unwrap();
+        assert_eq!(start_replica(), [None, Some((0, "old".into())), Some((1, "new".into()))]);
+    }
+}
