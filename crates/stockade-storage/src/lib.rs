@@ -72,7 +72,7 @@ use std::{
 
 pub use config::StorageConfig;
 pub use copy::{CopyReport, LogCopy, UnreadEnds, copy_log, copy_log_with_bad_sectors, open_copy};
-pub use disk::needs_conversion;
+pub use disk::{lock_directory, needs_conversion};
 pub use error::{ReadError, StorageError};
 pub use id_index::IdLookup;
 pub use import::{LogImport, delete_id_runs_above, finish_import, list_replaced_logs};

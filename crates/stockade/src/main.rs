@@ -27,6 +27,7 @@ mod setup;
 mod sole_ranges;
 mod status;
 mod verify;
+mod withdraw_results;
 
 use std::process::ExitCode;
 
@@ -99,6 +100,7 @@ enum ReplicaCommand {
     Init(Box<replica_init::ReplicaInitArguments>),
     AdoptKey(adopt_key::AdoptKeyArguments),
     AdoptDirectory(adopt_directory::AdoptDirectoryArguments),
+    WithdrawResults(withdraw_results::WithdrawResultsArguments),
 }
 
 #[derive(Subcommand)]
@@ -143,6 +145,9 @@ fn run_command() -> anyhow::Result<ExitCode> {
             adopt_directory::run_adopt_directory(arguments)
         }
         Command::Replica(ReplicaCommand::AdoptKey(arguments)) => adopt_key::run_adopt_key(arguments),
+        Command::Replica(ReplicaCommand::WithdrawResults(arguments)) => {
+            withdraw_results::run_withdraw_results(arguments)
+        }
     };
     result.map(|()| ExitCode::SUCCESS)
 }

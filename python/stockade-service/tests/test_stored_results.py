@@ -1,0 +1,140 @@
+"""Results on four replica processes, each with a counter service in a process of its own."""
+
+import base64
+import json
+import re
+import subprocess
+import sys
+
+import pytest
+from stockade_test_support import BINARY, Launcher, run_command, wait_until
+
+REPLICAS = range(4)
+# Each message adds argv[1] to the count, which is its result. A message "wait" lasts until the file "resume" exists.
+SERVICE = """
+import sys, time
+from pathlib import Path
+from stockade_service import Service, run_service
+
+class Counter(Service):
+    schema = "CREATE TABLE counts (name INTEGER PRIMARY KEY, count INTEGER) WITHOUT ROWID"
+
+    def apply_message(self, database, message):
+        while message.payload == b"wait" and not Path("resume").exists():
+            Path("waiting").touch()
+            time.sleep(0.01)
+        statement = "INSERT INTO counts VALUES (0, 1) ON CONFLICT DO UPDATE SET count = count + ? RETURNING count"
+        return b"%d" % database.execute(statement, (int(sys.argv[1]),)).fetchone()
+
+run_service(Counter(), Path("service.sock"), Path("counter.db"))
+"""
+
+
+class Group(Launcher):
+    def start_service(self, replica, increment=1):
+        self.launch_process("service", replica, sys.executable, "-c", SERVICE, increment)
+
+    def restart_service(self, replica, increment, deletes_state):
+        self.kill_process("service", replica)
+        for path in self.get_path(replica, "").glob("counter.db*") if deletes_state else []:
+            path.unlink()
+        self.start_service(replica, increment)
+
+    def wait_for_service(self, replica, state, error_text=""):
+        def find_status():
+            status = self.call_api(replica, "/v1/status")[1] or {}
+            return status.get("service_state") == state and error_text in (status["service_error"] or "") and status
+
+        return wait_until(f"the service of replica {replica} is {state}: {error_text}", find_status)
+
+    def save_message(self, payload="add"):
+        return json.loads(run_command("submit", "--group", self.group_file, "--json", payload))["index"]
+
+    def read_result(self, replica, index):
+        """Return the result, or the error code of a refusal that a retry does not cure."""
+
+        def find_answer():
+            status, reply = self.call_api(replica, f"/v1/results/{index}")
+            return status not in (0, 429, 503) and reply
+
+        reply = wait_until(f"replica {replica} answers for index {index}", find_answer)
+        return reply["error"]["code"] if "error" in reply else base64.b64decode(reply["result"]).decode()
+
+    def read_results(self, index):
+        return [self.read_result(replica, index) for replica in REPLICAS]
+
+
+@pytest.fixture
+def group():
+    with Group("--set", "service.socket_path=service.sock") as group:
+        for replica in REPLICAS:
+            group.start_replica(replica)
+            group.start_service(replica)
+        for replica in REPLICAS:
+            wait_until("the replica is ready", lambda replica=replica: group.call_api(replica, "/readyz")[0] == 200)
+        yield group
+
+
+def test_changed_rule_and_reset_do_not_change_a_result(group):
+    assert [group.save_message() for _ in range(10)] == list(range(10))
+    assert group.read_results(9) == ["10"] * 4
+    for replica in (0, 1):
+        group.restart_service(replica, increment=2, deletes_state=False)
+    assert group.save_message() == 10
+    for replica in REPLICAS:
+        group.wait_for_service(replica, "diverged")
+
+    for replica in REPLICAS:
+        group.restart_service(replica, increment=2, deletes_state=True)
+    wait_until("the services have replayed", lambda: group.call_api(3, "/v1/results/9")[0] == 200)
+    assert group.read_results(9) == ["10"] * 4
+    for replica in REPLICAS:
+        group.wait_for_service(replica, "diverged", "differ from the stored ones")
+    doctor = subprocess.run([BINARY, "doctor", "--group", group.group_file], capture_output=True, text=True)
+    assert doctor.returncode != 0 and "go back to the rules that wrote them" in doctor.stdout, doctor.stdout
+
+    # Replicas 0 and 1 have stored a result of the changed rule.
+    for replica in REPLICAS:
+        group.restart_service(replica, increment=1, deletes_state=True)
+    height = wait_until("replica 2 answers", lambda: group.call_api(2, "/v1/results/10")[1].get("height"))
+    for replica in (0, 1):
+        group.wait_for_service(replica, "diverged", f"block at height {height} differ")
+        command = ["replica", "withdraw-results", "--config", group.get_config_path(replica), "--from-height", height]
+        refusal = subprocess.run([BINARY, *map(str, command)], capture_output=True, text=True)
+        assert refusal.returncode != 0 and re.search("in use|running", refusal.stderr), refusal.stderr
+        group.kill_process("replica", replica)
+        assert json.loads(run_command(*command, "--json")) == {"first_height": height, "last_height": height}
+        group.start_replica(replica)
+    for replica in REPLICAS:
+        group.wait_for_service(replica, "current")
+    assert group.read_results(9) == ["10"] * 4
+    assert group.read_results(10) == ["pruned", "pruned", "11", "11"]
+    assert group.read_results(group.save_message()) == ["12"] * 4
+
+
+def test_results_survive_a_rolling_restart_and_a_kill_of_every_process(group):
+    assert [group.save_message() for _ in range(2)] == [0, 1]
+    for replica in REPLICAS:
+        assert group.read_result(replica, 1) == "2"
+        process = group.processes["replica", replica]
+        process.terminate()
+        assert process.wait() == 0
+        group.start_replica(replica)
+        wait_until("the replica is ready", lambda replica=replica: group.call_api(replica, "/readyz")[0] == 200)
+    assert [group.read_results(index) for index in (0, 1)] == [["1"] * 4, ["2"] * 4]
+
+    group.kill_processes()
+    for replica in REPLICAS:
+        group.start_replica(replica)
+    assert [group.read_results(index) for index in (0, 1)] == [["1"] * 4, ["2"] * 4], "no service runs"
+
+
+def test_result_survives_a_kill_of_every_replica_during_its_block(group):
+    index = group.save_message("wait")
+    wait_until("each service applies the block", lambda: all(group.get_path(i, "waiting").exists() for i in REPLICAS))
+    for replica in REPLICAS:
+        group.kill_process("replica", replica)
+        group.get_path(replica, "resume").touch()
+    for replica in REPLICAS:
+        group.start_replica(replica)
+    assert group.read_results(index) == ["1"] * 4
