@@ -5,7 +5,7 @@
 
 use std::{io, sync::Arc};
 
-use stockade_types::{DeliverySummary, ResultChain, ResultHeads};
+use stockade_types::{DeliverySummary, ResultChain, ResultHeads, is_bug_planted};
 
 use crate::{ResultBuffer, ResultStore, entry::Entry};
 
@@ -68,7 +68,7 @@ impl ResultRecorder {
         let may_be_stored = block.message_count > 0 && block.height <= self.store.get_last_height();
         let stored = if may_be_stored { self.store.find_last_entry(block.height)? } else { None };
         match stored.filter(|(_, entry)| entry.summary_digest == summary_digest && !is_withdrawn) {
-            Some((_, entry)) if root != Some(entry.root) => {
+            Some((_, entry)) if root != Some(entry.root) && !is_bug_planted("replay_is_not_compared") => {
                 self.reset_chain();
                 return Ok(Recording::Mismatch);
             }

@@ -1,7 +1,7 @@
 //! One open segment file: [`SLOT_COUNT`] slots for entries in ascending order of height, followed by their bodies.
 //!
 //! Invariant: damage costs only the entries and results whose bytes it hits.
-//! Memory: the slots while they are counted, and otherwise one block's rows and [`VERIFIED_BYTES_PER_READ`].
+//! Memory: the slots while they are counted, and otherwise [`VERIFIED_ROWS_PER_READ`] rows and [`VERIFIED_BYTES_PER_READ`].
 
 use std::{
     fs::File,
@@ -23,6 +23,7 @@ use crate::{
 pub const SLOT_COUNT: u32 = if cfg!(test) { 16 } else { 8_192 };
 /// The file is sparse below this offset.
 pub const FIRST_BODY_OFFSET: u64 = SLOT_COUNT as u64 * SLOT_BYTES as u64;
+const VERIFIED_ROWS_PER_READ: u32 = if cfg!(test) { 2 } else { 1 << 16 };
 const VERIFIED_BYTES_PER_READ: u64 = 1 << 20;
 
 pub struct Segment {
@@ -160,21 +161,28 @@ impl Segment {
     }
 
     pub fn has_intact_body(&self, entry: &Entry) -> bool {
-        let verify_results = || {
-            (entry.get_body_end() <= self.file.metadata().ok()?.len()).then_some(())?;
-            let (mut chunk, mut chunk_offset) = (Vec::new(), 0);
-            for (position, (offsets, checksum)) in (0..).zip(self.read_rows(entry, 0..entry.result_count)?) {
-                if offsets.end > chunk_offset + chunk.len() as u64 {
-                    chunk_offset = offsets.start;
-                    let end_offset = entry.content_bytes.min(chunk_offset + VERIFIED_BYTES_PER_READ);
-                    chunk = self.read_body_range(entry, chunk_offset..end_offset)?;
-                }
-                let result = chunk
-                    .get((offsets.start - chunk_offset) as usize..(offsets.end - chunk_offset) as usize)?;
-                (compute_row_checksum(entry.root, position, xxh3_64(result)) == checksum).then_some(())?;
+        let mut first_positions = (0..entry.result_count).step_by(VERIFIED_ROWS_PER_READ as usize);
+        let end_offset = first_positions.try_fold(0, |_, first_position| {
+            let end_position = entry.result_count.min(first_position.saturating_add(VERIFIED_ROWS_PER_READ));
+            self.verify_results(entry, first_position..end_position)
+        });
+        end_offset == Some(entry.content_bytes)
+    }
+
+    /// Returns the end offset of the results at `positions` if they are intact.
+    fn verify_results(&self, entry: &Entry, positions: Range<u32>) -> Option<u64> {
+        let rows = self.read_rows(entry, positions.clone())?;
+        let (end_offset, mut chunk, mut chunk_offset) = (rows.last()?.0.end, Vec::new(), rows[0].0.start);
+        for (position, (offsets, checksum)) in positions.zip(rows) {
+            if offsets.end - chunk_offset > chunk.len() as u64 {
+                chunk_offset = offsets.start;
+                let size_bytes = VERIFIED_BYTES_PER_READ.min(end_offset - chunk_offset);
+                chunk = self.read_body_range(entry, chunk_offset..chunk_offset + size_bytes)?;
             }
-            Some(())
-        };
-        verify_results().is_some()
+            let result =
+                &chunk[(offsets.start - chunk_offset) as usize..(offsets.end - chunk_offset) as usize];
+            (compute_row_checksum(entry.root, position, xxh3_64(result)) == checksum).then_some(())?;
+        }
+        Some(end_offset)
     }
 }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use stockade_types::{DeliverySummary, HeightRanges};
+use stockade_types::{DeliverySummary, HeightRanges, is_bug_planted};
 
 use crate::{
     RESULT_DIRECTORY,
@@ -186,11 +186,11 @@ impl ResultStore {
             return Ok(ResultLookup::Withdrawn);
         }
         let found = self.find_last_entry(block.height)?.filter(|(_, entry)| {
-            entry.summary_digest == block.compute_digest()
+            (entry.summary_digest == block.compute_digest() || is_bug_planted("abandoned_result_is_served"))
                 && (entry.get_first_index()..entry.chain.end_index).contains(&index)
         });
         let Some((segment, entry)) = found else { return Ok(ResultLookup::Missing) };
-        if block.height > self.get_durable_height() {
+        if block.height > self.get_durable_height() && !is_bug_planted("unsynced_result_is_served") {
             return Ok(ResultLookup::Unsynced);
         }
         let result = segment.read_result(&entry, (index - entry.get_first_index()) as u32);

@@ -1,6 +1,6 @@
 //! Stored results, under changed rules, lost responses, restores and pruning.
 
-use std::{fs, ops::Range};
+use std::{fs, ops::Range, os::unix::fs::MetadataExt};
 
 use serde_json::Value;
 use stockade_node::MAX_RESULT_BYTES;
@@ -71,9 +71,11 @@ fn rule_may_change_above_a_certified_snapshot() {
 #[test]
 fn results_that_a_quorum_refutes_are_never_served_again_or_replaced() {
     let mut counters = CounterGroup::start(|_| {});
-    counters.wait_for_state(3, "current");
+    let earlier_index = counters.save_with_result(0..4);
+    counters.nodes[3] = None;
     counters.services[3].lock_state().offset = 9;
     let index = counters.save_with_result(0..3);
+    counters.start_node(3);
     counters.wait_for_error(3, CONTRADICTION);
     let findings_path = counters.group.configs[3].data_directory.join("service-findings.json");
     wait_until("the refutation is stored", || {
@@ -91,7 +93,8 @@ fn results_that_a_quorum_refutes_are_never_served_again_or_replaced() {
     counters.wait_for_state(3, "current");
     let error = counters.read_error(3, &index);
     assert!(error["code"] == "pruned" && error["message"].as_str().unwrap().contains("withdrawn"), "{error}");
-    assert_eq!(counters.group.wait_for_result(3, &counters.save_with_result(0..4)), "2");
+    assert_eq!(counters.group.wait_for_result(3, &earlier_index), "1");
+    assert_eq!(counters.group.wait_for_result(3, &counters.save_with_result(0..4)), "3");
 }
 
 #[test]
@@ -189,6 +192,36 @@ fn large_results_count_toward_the_disk_and_are_pruned_with_their_blocks() {
     wait_until("the expired segments are deleted", || {
         directory.read_dir().unwrap().count() <= max_segment_count
     });
+}
+
+#[test]
+fn results_of_many_times_the_disk_limit_are_pruned_before_the_log_fills_a_segment() {
+    const MAX_DISK_BYTES: u64 = 32 << 20;
+    let counters = CounterGroup::start(|config| {
+        enable_retention(config);
+        (config.max_disk_bytes, config.snapshots.segment_bytes) = (Some(MAX_DISK_BYTES), None);
+    });
+    counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);
+    for _ in 0..2 * MAX_DISK_BYTES / MAX_RESULT_BYTES as u64 {
+        counters.group.save_message(0, "add");
+    }
+    let files = counters.group.configs[0].data_directory.join("results").read_dir().unwrap();
+    let size_bytes: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.blocks() * 512)).sum();
+    assert!(size_bytes < MAX_DISK_BYTES, "the results have {size_bytes} bytes");
+}
+
+#[test]
+fn unwritable_results_stop_the_service_and_are_not_lost() {
+    let counters = CounterGroup::start(|_| {});
+    counters.wait_for_state(3, "current");
+    let directory = counters.group.configs[3].data_directory.join("results");
+    fs::write(&directory, "a file in place of the directory").unwrap();
+    let index = counters.save_with_result(0..3);
+    let status = counters.wait_for_state(3, "failing");
+    assert!(status["service_error"].as_str().unwrap().contains("results cannot be stored"), "{status}");
+    fs::remove_file(&directory).unwrap();
+    assert_eq!(counters.group.wait_for_result(3, &index), "1");
+    counters.wait_for_state(3, "current");
 }
 
 #[test]

@@ -112,6 +112,8 @@ impl Attachment {
         handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, epochs.get_newest()))?;
         handle.connect_event_loop(notifier.clone());
         let (results, results_thread) = Results::start(config, reader.clone())?;
+        notifier
+            .send_service_input(ServiceInput::ResultsLoaded { last_height: results.store.get_last_height() });
         let mut attachment = Self {
             handle,
             progress: progress.clone(),

@@ -50,7 +50,8 @@ pub(crate) struct DivergenceMonitor {
     has_work: bool,
     diverged_height: Option<u64>,
     refuted_height: Option<u64>,
-    /// For each result chain, the greatest height at which `f + 1` peers had this service's head.
+    /// For each result chain, the greatest height at which `f + 1` peers had this service's head. Stored results do not
+    /// change, so it outlasts a reset.
     agreed_heights: [u64; RESULT_WINDOW_BLOCKS.len()],
 }
 
@@ -68,7 +69,13 @@ impl DivergenceMonitor {
 
     /// The service has lost or replaced its state, so the samples no longer describe it.
     pub fn reset_service(&mut self) {
-        *self = Self { peer_samples: std::mem::take(&mut self.peer_samples), ..Self::default() };
+        (self.own_samples, self.uninformed, self.diverged_height, self.refuted_height) = Default::default();
+    }
+
+    /// An earlier process has compared the results up to `height`. If it missed a difference, too few results are
+    /// refuted, which keeps the service diverged; refuting all of them would withdraw the right ones.
+    pub fn restore_agreement(&mut self, height: u64) {
+        self.agreed_heights.fill(height);
     }
 
     pub fn restore_divergence(&mut self, height: u64, refuted_height: Option<u64>) {
@@ -163,6 +170,16 @@ mod tests {
         assert_eq!(compare_heads(monitor, 500, &[[0, 9, 9]; 6]), [Some(101), Some(101)]);
         monitor.reset_service();
         assert_eq!(compare_heads(monitor, 600, &[[1, 9, 9]; 5]), [Some(600), Some(577)]);
+    }
+
+    #[test]
+    fn restart_and_reset_do_not_extend_a_refutation_to_earlier_results() {
+        let monitor = &mut DivergenceMonitor::default();
+        monitor.restore_agreement(20_000);
+        for height in [20_100, 20_200] {
+            assert_eq!(compare_heads(monitor, height, &[[1; 3]; 5]), [Some(height), Some(20_001)]);
+            monitor.reset_service();
+        }
     }
 
     #[test]

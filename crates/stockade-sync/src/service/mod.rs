@@ -69,6 +69,8 @@ pub enum ServiceInput {
     StateSample(StateSample),
     /// The service's state no longer follows from the one that was sampled.
     ServiceReset,
+    /// Sent at start: earlier processes have stored results up to this height.
+    ResultsLoaded { last_height: u64 },
     /// Sent at start: an earlier process found that the service had diverged at `height`.
     ServiceDiverged { height: u64, refuted_height: Option<u64> },
     /// Replaces the artifact kinds. If they differ, every artifact is dropped.
