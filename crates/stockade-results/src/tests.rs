@@ -408,18 +408,20 @@ fn pruning_frees_the_counted_space() {
 }
 
 #[test]
-fn copy_adds_the_intact_results_above_those_of_the_target() {
+fn copy_adds_the_intact_results_below_and_above_those_of_the_target() {
     let (source, mut target) = (Replica::with_results(40), Replica::new());
     target.log = source.log.clone();
-    target.apply_block(2, 1);
+    target.apply_block(20, 1);
     source.store.withdraw_results(37).unwrap();
     let path = &source.list_segment_paths()[1];
     edit_file(path, |content| content[FIRST_BODY_OFFSET as usize] ^= 1);
     let report = copy_results(source.directory.path(), target.directory.path(), 38).unwrap();
-    assert_eq!(report, ResultCopyReport { copied_block_count: 35, damaged_block_count: 1 });
-    target.lose_power(&mut fastrand::Rng::with_seed(0));
-    assert_eq!(target.read_results(2), target.compute_results(2, 1));
+    assert_eq!(report, ResultCopyReport { copied_block_count: 36, damaged_block_count: 1 });
+    let repeated = copy_results(source.directory.path(), target.directory.path(), 38).unwrap();
+    assert_eq!(repeated.copied_block_count, 0);
+    target.reopen_store();
+    assert_eq!(target.read_results(20), target.compute_results(20, 1));
     let is_copied = |height: &u64| target.read_results(*height) == target.compute_results(*height, 0);
-    assert_eq!((1..=40).filter(is_copied).count(), 33);
+    assert_eq!((1..=40).filter(is_copied).count(), 34);
     assert_eq!(target.read_results(37)[0], ResultLookup::Withdrawn);
 }

@@ -3,6 +3,7 @@
 import base64
 import json
 import re
+import shutil
 import subprocess
 import sys
 
@@ -138,3 +139,34 @@ def test_result_survives_a_kill_of_every_replica_during_its_block(group):
     for replica in REPLICAS:
         group.start_replica(replica)
     assert group.read_results(index) == ["1"] * 4
+
+
+def test_recovery_keeps_the_results_of_a_backup_and_serves_none_of_an_abandoned_block(group):
+    assert group.read_results(group.save_message()) == ["1"] * 4
+    backup, plan = group.directory / "backup", group.directory / "recovery.plan"
+    run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    assert group.read_results(group.save_message()) == ["2"] * 4
+    group.kill_processes()
+    # Replica 0 keeps the results of the blocks that the recovery abandons.
+    for replica in REPLICAS:
+        for path in group.get_path(replica, "data").iterdir():
+            if replica != 0 or path.name != "results":
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+    run_command("recovery", "plan", "--group", group.group_file, "--backup", backup, "--plan", plan)
+    for step in ("sign", "sign", "apply"):
+        for replica in REPLICAS if step == "apply" else REPLICAS[:3]:
+            options = ["--config", group.get_config_path(replica), "--backup", backup]
+            run_command("recovery", step, *options, "--plan", plan)
+            if step == "apply" and replica in (1, 2):
+                run_command("backup", "restore", *options, "--allow-unverified-state")
+    for replica in REPLICAS:
+        group.start_replica(replica)
+    assert [group.read_result(replica, 0) for replica in (0, 1, 2)] == ["1"] * 3, "no service runs"
+
+    # The other increment distinguishes the new message at index 1 from the abandoned one.
+    for replica in REPLICAS:
+        for path in group.get_path(replica, "").glob("counter.db*"):
+            path.unlink()
+        group.start_service(replica, increment=5)
+    assert group.save_message() == 1
+    assert [group.read_results(index) for index in (0, 1)] == [["1"] * 4, ["6"] * 4]
