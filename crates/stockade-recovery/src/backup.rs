@@ -89,7 +89,8 @@ pub fn create_backup(
     let certified_height =
         certified_height.unwrap_or(reader.get_first_height() - 1).max(reader.get_certified_height());
     delete_snapshots_above(output_directory, certified_height)?;
-    let results = copy_results(&source.directory, output_directory, reader.get_stored_height())
+    // A recovery can add the prepared blocks, so the results above the copied log are kept too.
+    let results = copy_results(&source.directory, output_directory, u64::MAX)
         .add_context("copy the results in", &source.directory)?;
     write_description(output_directory, source.group_id, prepared, unread_ends)?;
     Ok(results)
