@@ -105,6 +105,7 @@ pub fn sign_plan(
     let base_epoch = &recovery.get_base_membership().epoch;
     signature.has_intact_disk = own_tail.is_complete
         && !has_unusable_blocks
+        && !recovered.is_file_copy
         && state.epoch <= base_epoch.number
         && base_epoch.get_member(signer).is_some_and(|member| state.incarnation == Some(member.incarnation));
 

@@ -515,3 +515,29 @@ fn refuses_changes_that_exceed_a_record_before_the_first_signature() {
         .and_then(|(plan, backup)| Recovery::resume(backup, plan).map(drop));
     assert!(result.as_ref().is_err_and(|error| error.to_string().contains("limit of 8192")), "{result:?}");
 }
+
+/// The copy may be older than the member's last vote.
+#[test]
+fn counts_a_file_copy_as_intact_only_after_its_adoption() {
+    for is_adopted in [false, true] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(2);
+        let backups = [0, 1].map(|index| fixture.write_disk(index, list_records(&chain, &[]), None));
+        let storage = fixture.get_member(1).storage;
+        // The first segment of a new directory states no file id.
+        let state = fixture.read_signing_state(1);
+        locked_disk::LockedDisk::open(&storage).unwrap().sync_state(Some(state)).unwrap();
+        for entry in std::fs::read_dir(storage.directory.join("log")).unwrap() {
+            let (path, copy_path) = (entry.unwrap().path(), storage.directory.join("copy"));
+            std::fs::copy(&path, &copy_path).and_then(|_| std::fs::rename(copy_path, path)).unwrap();
+        }
+        if is_adopted {
+            assert!(stockade_storage::adopt_directory(&storage).unwrap());
+        }
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        assert_eq!(recovery.build_report().is_lossless, is_adopted);
+        fixture.check_recovery(&recovery, backup, &chain);
+        assert!(!stockade_storage::open(&storage, drop).unwrap().recovered.is_file_copy);
+    }
+}
