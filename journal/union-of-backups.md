@@ -10,7 +10,7 @@ Three defects had one cause: a merge trusted or dropped a backup as a whole.
 
 The model test in `random_merges.rs` was written first, with 16 blocks and two or three randomly pruned and damaged backups, and run on the earlier code without gaps in the inputs.
 
-| Model | Failed seeds of 200, before | After, of 400 with gaps |
+| Model | Failed seeds of 200, before | After, of 3,000 with gaps |
 |---|---|---|
 | The recovered log equals the provable blocks of the backups | 68 | 0 |
 | The same, with a surviving disk that has no backup | 153 | 0 |
@@ -49,6 +49,7 @@ members that would cause the disaster. Refusing a backup that is longer than the
 
 - A block whose batches are intact but whose messages are not where its record says counted as damaged. As the first source it then hid an honest copy, and as the head it emptied the merge. It is false data.
 - "Does another backup add anything" compared readable blocks. The longest backup can hold a block that only another one proves, so the comparison is now between two `ProvenLog`s. One seed of 400 found it.
+- The plan chose between the merged and the longest backup by counting damaged blocks, and could prefer the longest. One seed of 1,900 found it. A merged backup now wins unless its state is less verified.
 - A disk that shared no readable height with the backup was refused, with the advice to move it away, which lost its blocks. An import keeps only proven blocks, so it needs no comparison.
 
 ## Blocks without a certificate

@@ -63,8 +63,8 @@ pub struct Backup {
     pub(crate) certified_height: u64,
     /// The replacements of damaged blocks, by height.
     pub(crate) rebuilt_blocks: BTreeMap<u64, WholeBlock>,
-    /// Whether this is a result of [`crate::merge_backups`] with blocks above a gap that the longest source lacks.
-    pub(crate) adds_unusable_blocks: bool,
+    /// Whether this is a result of [`crate::merge_backups`], which has every proven block of its sources.
+    pub(crate) is_merged: bool,
     /// The result of a successful verification.
     pub(crate) report: OnceLock<BackupReport>,
 }
@@ -174,7 +174,7 @@ impl Backup {
             directory: directory.to_owned(),
             certified_height: reader.get_certified_height(),
             rebuilt_blocks: BTreeMap::new(),
-            adds_unusable_blocks: false,
+            is_merged: false,
             source_epochs: None,
             stored_proofs: epoch_proofs.clone(),
             report: OnceLock::new(),

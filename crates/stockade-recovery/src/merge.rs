@@ -206,5 +206,5 @@ pub fn merge_with_stateless_backups(
         return Ok(None);
     }
     let merge = Merge { sources: &sources, log: &log, epochs: &epochs, head_heights, state, later_snapshots };
-    Ok(Some(Backup { adds_unusable_blocks, ..merge.create_backup(known_epochs, output_directory)? }))
+    Ok(Some(Backup { is_merged: true, ..merge.create_backup(known_epochs, output_directory)? }))
 }

@@ -143,6 +143,7 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
                 Reverse(report.certified_height),
                 !report.is_state_replayed,
                 report.lacks_snapshot,
+                !backup.is_merged,
                 (missing_heights.count_heights(), damage_rank + absent_count * rank_damage(None)),
                 report.unsyncable_block_count,
                 backup.find_unappliable_height()?.is_some(),
@@ -150,8 +151,6 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
                 Reverse(report.find_service_snapshot_height()),
                 Reverse(report.find_prunable_height()),
                 report.unconfirmed_heights.count_heights(),
-                // A signer's disk is compared with those blocks. They are unverified, so they rank no member's backup.
-                !backup.adds_unusable_blocks,
             ),
             backup,
         ));

@@ -131,12 +131,20 @@ impl<'a> StateSelection<'a> {
                     .filter(|(_, snapshot)| snapshot.allows_pruning),
             )
             .filter(|(_, snapshot)| snapshot.id.height <= *head_heights.end());
+        let mut snapshots = Vec::from_iter(snapshots);
+        // The checkpoint may be verifiable only from a snapshot of its own backup.
+        let certified_heights = snapshots.iter().filter(|(_, snapshot)| snapshot.is_certified);
+        let min_height = certified_heights.map(|(_, snapshot)| snapshot.id.height + 1).max().unwrap_or(0);
+        let own_snapshots = list_snapshots(state_index).filter(|(_, snapshot)| {
+            snapshot.is_certified && (min_height..=*head_heights.end()).contains(&snapshot.id.height)
+        });
+        snapshots.extend(own_snapshots.last());
         Ok(Some(Self {
             checkpoint_source: candidates.backups[state_index],
             improves_longest: state_index != 0
                 || preferred_index.or(pruning_index).is_some()
                 || (lacks_snapshot && covering_index.is_some()),
-            snapshots: snapshots.collect(),
+            snapshots,
         }))
     }
 

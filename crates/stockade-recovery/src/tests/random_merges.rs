@@ -396,6 +396,28 @@ fn uses_a_backup_whose_damage_separates_its_checkpoint_from_the_next_certificate
     check_damaged_records(&[(1..=12, Some(7), &[8])], 6);
 }
 
+/// The merge verifies no more blocks than the longest backup does, since each certified block lacks its batch.
+#[test]
+fn keeps_the_blocks_that_only_the_damaged_blocks_of_another_backup_prove() {
+    let longest = BackupLayout {
+        earlier_height: 8,
+        first_height: 10,
+        stored_height: 13,
+        snapshot_height: Some(10),
+        certified_heights: [1, 13].into(),
+        damaged_records: [4, 6, 7].into(),
+        ..BackupLayout::default()
+    };
+    let other = BackupLayout {
+        first_height: 1,
+        stored_height: 6,
+        certified_heights: [4, 6].into(),
+        damaged_batches: [4, 6].into(),
+        ..BackupLayout::default()
+    };
+    check_recovery(&[longest, other], None).unwrap();
+}
+
 #[test]
 fn reports_a_damaged_last_record_but_refuses_a_truncated_one() {
     let fixture = Fixture::new();
