@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, sync::Arc, time::Duration};
 
+use stockade_results::{ResultBuffer, ResultRecorder, ResultStore};
 use stockade_storage::IdLookup;
 use stockade_types::*;
 
@@ -576,4 +577,27 @@ fn restore_changes_no_block_and_no_signing_state_of_a_directory_with_a_log() {
         assert!(matches!(result, Err(RecoveryError::ConflictingBlock { height: 3, .. })), "{result:?}");
         assert!(read_content() == expected);
     }
+}
+
+#[test]
+fn backs_up_the_results_and_restores_them_only_from_a_trusted_backup() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(1);
+    let (block, [source, target]) = (&chain[0].block, [0, 1].map(|index| fixture.get_member(index).storage));
+    let open_store = |directory: &Path| ResultStore::open(directory, 1 << 20).unwrap();
+    stockade_storage::initialize(&source).unwrap();
+    let (store, mut results) = (
+        Arc::new(open_store(&source.directory)),
+        ResultBuffer::new(&source.directory, 0, vec![block.messages[0].id]),
+    );
+    results.push_result(b"result").unwrap();
+    ResultRecorder::new(store.clone()).record_block((&block.summary, 0), &results, |_| None).unwrap();
+    store.sync_results().unwrap();
+    let read_result = |directory: &Path| open_store(directory).read_result(&block.summary, 0).unwrap();
+    let (backup, expected) =
+        (fixture.write_disk(0, list_records(&chain, &[]), None), read_result(&source.directory));
+    restore_backup(&backup, &target).unwrap();
+    assert_ne!(read_result(&target.directory), expected);
+    restore_trusted_backup(&backup, &target).unwrap();
+    assert_eq!(read_result(&target.directory), expected);
 }
