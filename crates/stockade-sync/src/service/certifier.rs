@@ -154,9 +154,8 @@ impl Certifier {
             self.examined_counts.clear();
         }
         let pinned_height = self.pin.get_height();
-        let get_size_bytes =
-            |height| self.held.iter().find(|(id, _)| id.height == height).map(|(_, held)| held.size_bytes);
-        self.pin.update_grant(now, peers.get_snapshot_uses(), get_size_bytes, has_spare_space);
+        let sizes_bytes = self.held.iter().map(|(id, held)| (id.height, held.size_bytes)).collect();
+        self.pin.update_grant(now, peers.get_snapshot_uses(), &sizes_bytes, has_spare_space);
         if !std::mem::take(&mut self.has_work) && !is_new_epoch && self.pin.get_height() == pinned_height {
             return Vec::new();
         }

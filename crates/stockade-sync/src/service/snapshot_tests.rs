@@ -292,11 +292,22 @@ fn peer_that_renews_its_statement_does_not_keep_the_pin_from_another() {
 }
 
 #[test]
+fn pin_waits_for_a_writer_whose_snapshot_was_deleted_during_another_pin() {
+    let mut fixture = create_pinning_holder(SnapshotUse::Restore { height: 10 });
+    fixture.state_use(5, Some(SnapshotUse::Write { height: 30 }));
+    fixture.state_use(6, Some(SnapshotUse::Restore { height: 40 }));
+    fixture.state_use(5, None);
+    fixture.state_use(5, Some(SnapshotUse::Write { height: 50 }));
+    [60, 70, 80].into_iter().for_each(|height| fixture.add_signed_snapshot(height));
+    assert_eq!(fixture.list_held_heights(), [50, 70, 80]);
+}
+
+#[test]
 fn pin_of_a_writer_doubles_after_each_expiry_up_to_an_hour() {
     let (mut fixture, mut durations_s) = (Fixture::new(4), Vec::new());
     for height in (10..=220).step_by(30) {
+        fixture.peers.set_snapshot_use(to_id(6), Some(SnapshotUse::Write { height }));
         fixture.add_signed_snapshot(height);
-        fixture.state_use(6, Some(SnapshotUse::Write { height }));
         [height + 10, height + 20].into_iter().for_each(|height| fixture.add_signed_snapshot(height));
         let started_at = fixture.now;
         while fixture.list_held_heights().contains(&height) {

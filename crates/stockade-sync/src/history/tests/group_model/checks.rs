@@ -116,6 +116,13 @@ impl Model {
             let expired_height = member.process.as_ref().map_or(0, |process| process.get_expired_height());
             let missing_heights =
                 list_heights(union.difference(items).filter(|item| item.height >= expired_height));
+            let prunable_height = member.process.as_ref().map_or(0, |process| process.prunable_height);
+            if self.has_snapshot_faults()
+                && member.retained_block_count.is_some()
+                && prunable_height <= last_height
+            {
+                return Err(format!("member {} prunes only below height {prunable_height}", member.replica));
+            }
             if !member.is_ready(&self.history) || !missing_heights.is_empty() {
                 return Err(format!(
                     "member {} is not ready, or lacks items at heights {missing_heights}",

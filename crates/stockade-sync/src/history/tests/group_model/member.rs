@@ -3,6 +3,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    num::NonZeroU64,
+    time::Duration,
 };
 
 use stockade_gossip::Outcome;
@@ -16,7 +18,7 @@ use super::{
     network::{Network, Packet, Payload},
     process::Process,
 };
-use crate::{SnapshotId, SnapshotStanding, SyncFrame, history::tests::fixture::History};
+use crate::{SnapshotId, SnapshotStanding, SnapshotUse, SyncFrame, history::tests::fixture::History};
 
 /// What survives a restart.
 pub struct Disk {
@@ -26,6 +28,7 @@ pub struct Disk {
     pub checked_items: BTreeSet<Item>,
     pub checkpoint_height: u64,
     pub has_flipped_record: bool,
+    pub inherited_interval: Option<NonZeroU64>,
 }
 
 impl Default for Disk {
@@ -37,6 +40,7 @@ impl Default for Disk {
             checked_items,
             checkpoint_height,
             has_flipped_record,
+            inherited_interval: None,
         }
     }
 }
@@ -83,12 +87,22 @@ impl Disk {
     }
 }
 
+/// How a member takes and uses snapshots. The default has a configured interval, and writes in no time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SnapshotBehavior {
+    pub inherits_interval: bool,
+    pub write_duration: Duration,
+    /// A hostile member always states that it downloads its oldest snapshot.
+    pub pins_falsely: bool,
+}
+
 pub struct Member {
     pub replica: ReplicaId,
     /// `None` for an archive.
     pub retained_block_count: Option<u64>,
     /// `None` for a correct member.
     pub strategy: Option<Strategy>,
+    pub snapshot_behavior: SnapshotBehavior,
     /// It precedes `disk`, so that it is dropped first.
     pub process: Option<Process>,
     pub disk: Disk,
@@ -96,7 +110,8 @@ pub struct Member {
 
 impl Member {
     pub fn new(replica: ReplicaId, retained_block_count: Option<u64>, strategy: Option<Strategy>) -> Self {
-        Self { replica, retained_block_count, strategy, process: None, disk: Disk::default() }
+        let (snapshot_behavior, process, disk) = Default::default();
+        Self { replica, retained_block_count, strategy, snapshot_behavior, process, disk }
     }
 
     pub fn is_correct_archive(&self) -> bool {
@@ -115,8 +130,14 @@ impl Member {
     }
 
     pub fn start_process(&mut self, now: Instant, history: &History, departing_members: MemberSet) {
-        let mut process =
-            Process::start(now, history, self.replica, self.retained_block_count, &mut self.disk);
+        let mut process = Process::start(
+            now,
+            history,
+            self.replica,
+            self.retained_block_count,
+            self.snapshot_behavior,
+            &mut self.disk,
+        );
         process.catch_up.set_departing_members(departing_members);
         self.process = Some(process);
     }
@@ -172,6 +193,12 @@ impl Member {
             {
                 (inventory.held_ranges, inventory.unconfirmed_ranges) =
                     ((1..=u64::MAX).into(), Default::default());
+                if self.snapshot_behavior.pins_falsely {
+                    inventory.snapshot_use = inventory
+                        .offers
+                        .first()
+                        .map(|offer| SnapshotUse::Restore { height: offer.id.height });
+                }
             }
             network.send_packet(now, self.replica, peer, payload);
         }

@@ -7,7 +7,7 @@
 //! - A correct archive loses no item except by an injected fault, stores no false one, and can prove each stored block.
 //! - No correct member is blamed, and no promotion removes the last copy of an item.
 //! - Once the faults end, the head advances, every member reaches it and is ready, and each correct member has every item
-//!   that it requires and that another correct member can read.
+//!   that it requires and that another correct member can read. With snapshot faults, every pruning member also prunes again.
 
 mod checks;
 mod hostile;
@@ -19,7 +19,11 @@ use std::time::Duration;
 
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
-use self::{hostile::Strategy, member::Member, network::Network};
+use self::{
+    hostile::Strategy,
+    member::{Member, SnapshotBehavior},
+    network::Network,
+};
 use super::fixture::History;
 
 const STEP_DURATION: Duration = Duration::from_millis(50);
@@ -27,6 +31,10 @@ const STEPS_PER_BLOCK: u64 = 2;
 const FAULT_COUNT: usize = 14;
 /// It exceeds the longest timeout for a silent holder, at each of two hostile members.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(400);
+/// The seeds from this one on have inherited intervals, slow snapshots and false pins.
+const FIRST_SNAPSHOT_FAULT_SEED: u64 = 1_000_000;
+/// Over two snapshot intervals.
+const SLOW_WRITE_DURATION: Duration = Duration::from_secs(5);
 
 struct Model {
     seed: u64,
@@ -58,8 +66,27 @@ impl Model {
         let (now, network, departing_index, damaged_height) = Default::default();
         let mut model =
             Self { seed, random, now, history, members, network, departing_index, damaged_height };
+        if model.has_snapshot_faults() {
+            model.add_snapshot_faults();
+        }
         (0..member_count).for_each(|index| model.start_member(index));
         model
+    }
+
+    fn has_snapshot_faults(&self) -> bool {
+        self.seed >= FIRST_SNAPSHOT_FAULT_SEED
+    }
+
+    /// Members 1 and 2 are slow, and miss the same snapshots, so that every quorum of four or five members has one of them.
+    fn add_snapshot_faults(&mut self) {
+        let write_duration = if self.random.bool() { SLOW_WRITE_DURATION } else { Duration::ZERO };
+        for (index, member) in self.members.iter_mut().enumerate() {
+            member.snapshot_behavior = SnapshotBehavior {
+                inherits_interval: member.retained_block_count.is_none() && self.random.bool(),
+                write_duration: if (1..=2).contains(&index) { write_duration } else { Duration::ZERO },
+                pins_falsely: self.random.bool(),
+            };
+        }
     }
 
     fn get_learner_index(&self) -> usize {
@@ -221,4 +248,9 @@ fn group_converges_on_third_quarter_of_seeds() {
 #[test]
 fn group_converges_on_fourth_quarter_of_seeds() {
     run_seeds(3);
+}
+
+#[test]
+fn group_converges_with_snapshot_faults() {
+    (FIRST_SNAPSHOT_FAULT_SEED..FIRST_SNAPSHOT_FAULT_SEED + 6).for_each(|seed| Model::new(seed).run_to_end());
 }

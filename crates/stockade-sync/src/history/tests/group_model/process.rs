@@ -8,7 +8,7 @@ use stockade_storage::{Reader, Storage, StorageEvent, Writer};
 use stockade_types::*;
 
 use super::{
-    member::Disk,
+    member::{Disk, SnapshotBehavior},
     network::{DELAY, Payload},
 };
 use crate::{
@@ -28,7 +28,10 @@ pub struct Process {
     fetcher: Fetcher<SyncRequest>,
     linked: MemberSet,
     download: Option<Arc<SnapshotManifest>>,
-    prunable_height: u64,
+    pub prunable_height: u64,
+    snapshot_behavior: SnapshotBehavior,
+    /// The height of the snapshot that is being written, and when it is complete.
+    written_snapshot: Option<(u64, Instant)>,
 }
 
 /// The state after a block is its height.
@@ -54,6 +57,7 @@ impl Process {
         history: &History,
         replica: ReplicaId,
         retained_block_count: Option<u64>,
+        snapshot_behavior: SnapshotBehavior,
         disk: &mut Disk,
     ) -> Self {
         let read_snapshot = |heights: std::ops::RangeInclusive<u64>| {
@@ -83,11 +87,17 @@ impl Process {
             linked: MemberSet::EMPTY,
             download: None,
             prunable_height: 0,
+            snapshot_behavior,
+            written_snapshot: None,
         };
         // These reads are the scrub.
         super::checks::read_items(&process.reader);
-        let policy =
-            SnapshotPolicy::Configured { interval_blocks: SNAPSHOT_INTERVAL_BLOCKS, has_service: false };
+        let policy = match snapshot_behavior.inherits_interval {
+            true => SnapshotPolicy::from_inherited_interval(disk.inherited_interval),
+            false => {
+                SnapshotPolicy::Configured { interval_blocks: SNAPSHOT_INTERVAL_BLOCKS, has_service: false }
+            }
+        };
         let settings =
             SnapshotSettings { policy, has_retention: retained_block_count.is_some(), ..Default::default() };
         process.report_input(now, history, StorageInput::Settings(settings));
@@ -204,9 +214,20 @@ impl Process {
         if is_snapshot_due {
             self.writer.append(LogRecord::Checkpoint(Arc::new(create_checkpoint(self.height))));
             disk.checkpoint_height = self.height;
-            self.store_snapshot(now, history, &create_manifest(self.height), disk);
+            if self.written_snapshot.is_none() {
+                self.written_snapshot = Some((self.height, now + self.snapshot_behavior.write_duration));
+                self.report_input(now, history, StorageInput::SnapshotInProgress(Some(self.height)));
+            }
+            self.finish_due_snapshot(now, history, disk);
         }
         assert!(self.writer.flush_items());
+    }
+
+    fn finish_due_snapshot(&mut self, now: Instant, history: &History, disk: &mut Disk) {
+        if let Some((height, _)) = self.written_snapshot.take_if(|(_, finished_at)| *finished_at <= now) {
+            self.store_snapshot(now, history, &create_manifest(height), disk);
+            self.report_input(now, history, StorageInput::SnapshotInProgress(None));
+        }
     }
 
     fn store_snapshot(
@@ -227,6 +248,7 @@ impl Process {
         history: &History,
         disk: &mut Disk,
     ) -> Vec<(ReplicaId, Payload)> {
+        self.finish_due_snapshot(now, history, disk);
         self.execute_events(now, history, disk);
         while let Some(synced) = self.call_catch_up(now, history, CatchUp::poll_block) {
             let block = &history.blocks[self.height as usize].0;
@@ -311,6 +333,9 @@ impl Process {
             ServiceOutput::DeleteSnapshot(id) => _ = disk.snapshots.remove(&id),
             ServiceOutput::StoreStanding(standing) => {
                 _ = disk.snapshots.insert(standing.offer.id, Some(standing))
+            }
+            ServiceOutput::StoreInheritedInterval(interval_blocks) => {
+                disk.inherited_interval = interval_blocks
             }
             ServiceOutput::AllowPruning { height } => self.prunable_height = height,
             ServiceOutput::OpenDownload(manifest) => {
