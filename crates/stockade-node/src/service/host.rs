@@ -77,6 +77,14 @@ pub(crate) struct ServiceHost {
     attachment: Option<Attachment>,
 }
 
+impl Drop for ServiceHost {
+    /// The next node may use the data directory as soon as this one has returned.
+    fn drop(&mut self) {
+        self.attachment = None;
+        self.jobs.stop_thread();
+    }
+}
+
 impl ServiceHost {
     /// Attaches `embedded`, or else the service at `service.socket_path`, if there is one.
     pub fn start(

@@ -6,6 +6,7 @@
 
 mod retention;
 mod schedule;
+mod service_reader;
 mod store;
 
 use std::{
@@ -13,9 +14,10 @@ use std::{
     io::{self, Read},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
         mpsc,
     },
+    thread::JoinHandle,
     time::{Duration, Instant},
 };
 
@@ -26,7 +28,7 @@ use stockade_storage::Reader;
 
 pub(super) use self::retention::Retention;
 pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
-use self::{schedule::SnapshotSchedule, store::PartialSnapshot};
+use self::{schedule::SnapshotSchedule, service_reader::ServiceReader, store::PartialSnapshot};
 use super::{lock, spawn_thread};
 use crate::driver::Notifier;
 
@@ -39,6 +41,7 @@ type ServiceBytes = Option<Box<dyn Read + Send>>;
 enum Job {
     Create(Arc<SnapshotSource>, ServiceBytes),
     Output(ServiceOutput),
+    Stop,
 }
 
 #[derive(Clone)]
@@ -48,24 +51,41 @@ pub(super) struct SnapshotJobs {
     pending_count: Arc<AtomicUsize>,
     pub schedule: Arc<Mutex<SnapshotSchedule>>,
     notifier: Notifier,
+    is_stopping: Arc<AtomicBool>,
+    thread: Arc<Mutex<Option<JoinHandle<()>>>>,
 }
 
 impl SnapshotJobs {
-    /// Starts the thread, which ends when the last clone is dropped.
+    /// Starts the thread, which ends at [`Self::stop_thread`], or when the last clone is dropped.
     pub fn start(store: Arc<SnapshotStore>, reader: Reader, notifier: Notifier) -> io::Result<Self> {
         let ((sender, jobs), pending_count) = (mpsc::channel(), Arc::<AtomicUsize>::default());
-        let schedule = Arc::<Mutex<_>>::default();
+        let (schedule, is_stopping) = (Arc::<Mutex<_>>::default(), Arc::<AtomicBool>::default());
         let worker = Worker {
             store,
             reader,
             notifier: notifier.clone(),
             schedule: schedule.clone(),
+            is_stopping: is_stopping.clone(),
             download: None,
             unwritten_standings: BTreeMap::new(),
         };
         let shared_count = pending_count.clone();
-        spawn_thread("snapshots", move || worker.run_jobs(&jobs, &shared_count))?;
-        Ok(Self { sender, pending_count, schedule, notifier })
+        let thread = spawn_thread("snapshots", move || worker.run_jobs(&jobs, &shared_count))?;
+        Ok(Self {
+            sender,
+            pending_count,
+            schedule,
+            notifier,
+            is_stopping,
+            thread: Arc::new(Some(thread).into()),
+        })
+    }
+
+    /// Abandons a snapshot that waits for the service, and returns once the thread no longer accesses the directory.
+    pub fn stop_thread(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.sender.send(Job::Stop).ok();
+        lock(&self.thread).take().map(JoinHandle::join);
     }
 
     pub fn is_creating(&self) -> bool {
@@ -100,6 +120,7 @@ struct Worker {
     reader: Reader,
     notifier: Notifier,
     schedule: Arc<Mutex<SnapshotSchedule>>,
+    is_stopping: Arc<AtomicBool>,
     download: Option<PartialSnapshot>,
     unwritten_standings: BTreeMap<SnapshotId, SnapshotStanding>,
 }
@@ -115,6 +136,7 @@ impl Worker {
                     self.notifier.send_storage_input(StorageInput::SnapshotInProgress(None));
                     pending_count.fetch_sub(1, Ordering::Relaxed);
                 }
+                Job::Stop => return,
                 Job::Output(output) => {
                     let manifest = match &output {
                         ServiceOutput::OpenDownload(manifest) => Some(manifest.clone()),
@@ -153,6 +175,8 @@ impl Worker {
         let earlier_states = self.store.open_replica_states(source.height);
         let write_state =
             |output: &mut dyn io::Write| write_replica_state(source, &self.reader, earlier_states, output);
+        let start_reader = |state| ServiceReader::start(state, self.is_stopping.clone());
+        let service_state = service_state.map(start_reader).transpose()?.map(|reader| Box::new(reader) as _);
         let manifest = self.store.create_snapshot(source.height, write_state, service_state)?;
         lock(&self.schedule).record_snapshot(started_at, Instant::now());
         let (size_bytes, duration_ms) = (manifest.get_total_bytes(), started_at.elapsed().as_millis() as u64);
@@ -212,6 +236,31 @@ mod tests {
     use stockade_types::{Digest, PublicKey, encode};
 
     use super::*;
+
+    /// Reports its first read, which then blocks until the test ends.
+    struct BlockedState(mpsc::Sender<()>, mpsc::Receiver<()>);
+
+    impl Read for BlockedState {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            self.0.send(()).ok();
+            self.1.recv().map(|()| 0).map_err(io::Error::other)
+        }
+    }
+
+    #[test]
+    fn stop_ends_a_write_that_waits_for_the_service() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = SnapshotStore::open(directory.path().into()).unwrap();
+        let ((read_sender, reads), (_release, released)) = (mpsc::channel(), mpsc::channel());
+        let is_stopping = Arc::<AtomicBool>::default();
+        let reader = ServiceReader::start(Box::new(BlockedState(read_sender, released)), is_stopping.clone());
+        let writer =
+            std::thread::spawn(move || store.create_snapshot(64, |_| Ok(0), Some(Box::new(reader?))));
+        reads.recv().unwrap();
+        is_stopping.store(true, Ordering::Relaxed);
+        assert_eq!(writer.join().unwrap().unwrap_err().to_string(), "the replica stops");
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    }
 
     #[test]
     fn repeats_the_failed_write_of_a_standing() {
