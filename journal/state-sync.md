@@ -1,5 +1,7 @@
 # Catch-up and state sync
 
+Its choice between replay and snapshot is superseded by `catch-up-modes.md`.
+
 ## Problem
 
 One mechanism has to end a lag of a few blocks in two round trips, and to move gigabytes at the speed of the downlink

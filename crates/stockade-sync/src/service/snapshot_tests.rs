@@ -318,6 +318,28 @@ fn pin_of_a_writer_doubles_after_each_expiry_up_to_an_hour() {
     assert_eq!(durations_s, [70, 140, 280, 560, 1_120, 2_240, 3_600, 3_600]);
 }
 
+/// Open, see `journal/snapshot-pin.md`. Peer 6 is hostile, and begins its statements 30 s later at the second holder. Peer 5
+/// writes each snapshot for 5 s, and needs it at both holders.
+#[test]
+#[should_panic(expected = "the holders never pin for the writer at the same time")]
+fn holders_pin_for_a_slow_writer_together_beside_a_hostile_member() {
+    let mut pins: [pin::SnapshotPin; 2] = Default::default();
+    let is_pinned_together = (0..3_600).any(|second| {
+        let written_height = 2 + second / 5;
+        let sizes_bytes = [(1, 0), (written_height, 0)].into();
+        for (pin, start_second) in pins.iter_mut().zip([0, 30]) {
+            let hostile_use =
+                (second >= start_second).then_some((to_id(6), SnapshotUse::Restore { height: 1 }));
+            let writer_use =
+                (second > 30).then_some((to_id(5), SnapshotUse::Write { height: written_height }));
+            let uses = hostile_use.into_iter().chain(writer_use).collect();
+            pin.update_grant(Instant(0) + Duration::from_secs(second), &uses, &sizes_bytes, true);
+        }
+        pins.iter().all(|pin| pin.get_height() == Some(written_height))
+    });
+    assert!(is_pinned_together, "the holders never pin for the writer at the same time");
+}
+
 #[test]
 fn inherits_only_the_interval_of_f_plus_one_members_without_a_service() {
     let (plain, service, none) = (create_policy(16, false), create_policy(16, true), SnapshotPolicy::None);

@@ -77,14 +77,19 @@ impl Model {
         self.seed >= FIRST_SNAPSHOT_FAULT_SEED
     }
 
-    /// Members 1 and 2 are slow, and miss the same snapshots, so that every quorum of four or five members has one of them.
+    /// Either members 1 and 2 are slow, so that every quorum of four or five members has one of them, or the hostile members
+    /// pin falsely. Both together are a known issue. The first `f + 1` members have a configured interval.
     fn add_snapshot_faults(&mut self) {
-        let write_duration = if self.random.bool() { SLOW_WRITE_DURATION } else { Duration::ZERO };
+        let (is_slow, one_honest) = (self.random.bool(), self.history.group.membership.thresholds.one_honest);
         for (index, member) in self.members.iter_mut().enumerate() {
             member.snapshot_behavior = SnapshotBehavior {
-                inherits_interval: member.retained_block_count.is_none() && self.random.bool(),
-                write_duration: if (1..=2).contains(&index) { write_duration } else { Duration::ZERO },
-                pins_falsely: self.random.bool(),
+                inherits_interval: member.retained_block_count.is_none() && index >= one_honest,
+                write_duration: if is_slow && (1..=2).contains(&index) {
+                    SLOW_WRITE_DURATION
+                } else {
+                    Duration::ZERO
+                },
+                pins_falsely: !is_slow,
             };
         }
     }

@@ -17,6 +17,8 @@ use crate::{
 };
 
 const SNAPSHOT_INTERVAL_BLOCKS: NonZeroU64 = NonZeroU64::new(25).unwrap();
+/// Slow writers take the same snapshots, as the node's schedule makes them do.
+const SLOW_WINDOW_BLOCKS: u64 = 4 * SNAPSHOT_INTERVAL_BLOCKS.get();
 
 pub struct Process {
     pub catch_up: CatchUp,
@@ -214,7 +216,9 @@ impl Process {
         if is_snapshot_due {
             self.writer.append(LogRecord::Checkpoint(Arc::new(create_checkpoint(self.height))));
             disk.checkpoint_height = self.height;
-            if self.written_snapshot.is_none() {
+            let is_selected = self.snapshot_behavior.write_duration.is_zero()
+                || self.height.is_multiple_of(SLOW_WINDOW_BLOCKS);
+            if is_selected && self.written_snapshot.is_none() {
                 self.written_snapshot = Some((self.height, now + self.snapshot_behavior.write_duration));
                 self.report_input(now, history, StorageInput::SnapshotInProgress(Some(self.height)));
             }

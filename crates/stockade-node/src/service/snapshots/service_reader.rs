@@ -1,0 +1,70 @@
+//! Reads a service's snapshot on a thread of its own, so that a service that does not answer cannot delay a stop.
+//!
+//! Invariant: that thread never accesses the data directory, so it may outlive the node.
+//! Memory: three chunks.
+
+use std::{
+    io::{self, Read},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use stockade_replica::SNAPSHOT_CHUNK_BYTES;
+
+use crate::service::spawn_thread;
+
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) struct ServiceReader {
+    /// An empty chunk ends the state.
+    chunks: mpsc::Receiver<io::Result<Bytes>>,
+    /// `None` after the end.
+    unread: Option<Bytes>,
+    is_stopping: Arc<AtomicBool>,
+}
+
+impl ServiceReader {
+    /// A read fails once `is_stopping` is set.
+    pub fn start(mut state: Box<dyn Read + Send>, is_stopping: Arc<AtomicBool>) -> io::Result<Self> {
+        let (sender, chunks) = mpsc::sync_channel(1);
+        spawn_thread("snapshot-read", move || {
+            loop {
+                let mut chunk = Vec::with_capacity(SNAPSHOT_CHUNK_BYTES);
+                let result = state.by_ref().take(SNAPSHOT_CHUNK_BYTES as u64).read_to_end(&mut chunk);
+                let is_last = !matches!(result, Ok(1..));
+                if sender.send(result.map(|_| chunk.into())).is_err() || is_last {
+                    return;
+                }
+            }
+        })?;
+        Ok(Self { chunks, unread: Some(Bytes::new()), is_stopping })
+    }
+
+    fn receive_chunk(&self) -> io::Result<Bytes> {
+        while !self.is_stopping.load(Ordering::Relaxed) {
+            match self.chunks.recv_timeout(STOP_POLL_INTERVAL) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                result => {
+                    return result
+                        .map_err(|_| io::Error::other("the read of the service's state has panicked"))?;
+                }
+            }
+        }
+        Err(io::Error::other("the replica stops"))
+    }
+}
+
+impl Read for ServiceReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.as_ref().is_some_and(Bytes::is_empty) {
+            self.unread = Some(self.receive_chunk()?).filter(|chunk| !chunk.is_empty());
+        }
+        let Some(unread) = &mut self.unread else { return Ok(0) };
+        unread.split_to(buffer.len().min(unread.len())).as_ref().read(buffer)
+    }
+}
