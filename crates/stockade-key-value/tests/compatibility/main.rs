@@ -5,8 +5,8 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::TcpListener,
     path::Path,
-    process::{Child, Command, Stdio},
-    time::{Duration, Instant},
+    process::{Command, Stdio},
+    time::Duration,
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use stockade_node::{NodeConfig, load_identity};
 use stockade_recovery::{Backup, RecoveryError, restore_backup, restore_trusted_backup};
 use stockade_storage::IdLookup;
+use stockade_test_support::{ChildProcess, wait_for_value_within};
 use stockade_types::{Digest, GroupFile, Receipt};
 use tempfile::TempDir;
 
@@ -97,18 +98,6 @@ fn get_config_path(directory: &Path, replica: u16) -> std::path::PathBuf {
     directory.join(format!("replica-{replica}/config.toml"))
 }
 
-#[track_caller]
-fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = get_value() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timeout while waiting for {description}");
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
-
 fn check_stored_files(fixture: Fixture) {
     let (directory, messages) = extract_fixture(fixture);
     let epochs = GroupFile::read_from(&directory.path().join("group.toml")).unwrap().epochs;
@@ -147,7 +136,10 @@ fn check_stored_files(fixture: Fixture) {
             assert!(reader.read_messages(height, offset..offset + 1, 1).unwrap()[0].get_payload() == payload);
             let find_message =
                 || Some(reader.find_message(message_id)).filter(|&lookup| lookup != IdLookup::Incomplete);
-            assert_eq!(wait_for_value("the id index", find_message), IdLookup::Found { height, index });
+            assert_eq!(
+                wait_for_value_within(TIMEOUT, "the id index", find_message),
+                IdLookup::Found { height, index }
+            );
         }
     }
     assert!(unfinalized_batch_count > 0);
@@ -170,7 +162,7 @@ fn reads_the_group_file_receipts_and_logs_of_storage_version_2() {
     }
 }
 
-struct ReplicaProcess(Child);
+struct ReplicaProcess(ChildProcess);
 
 impl ReplicaProcess {
     fn query_store(&mut self, query: &str) -> String {
@@ -179,24 +171,15 @@ impl ReplicaProcess {
     }
 }
 
-impl Drop for ReplicaProcess {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
-
 /// Repeats the request until it succeeds. A final refusal fails the test.
 #[track_caller]
 fn send_request(port: u16, path: &str, body: Option<&Value>) -> Value {
-    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT));
-    let (agent, url) = (config.build().new_agent(), format!("http://127.0.0.1:{port}{path}"));
-    wait_for_value(&url, || {
-        let response = match body {
-            Some(body) => agent.post(&url).content_type("application/json").send(body.to_string()),
-            None => agent.get(&url).call(),
-        };
-        assert!(!matches!(response, Err(ureq::Error::StatusCode(400..=428))), "{url}: {response:?}");
-        Some(serde_json::from_slice(&response.ok()?.body_mut().read_to_vec().unwrap()).unwrap())
+    let (description, body) = (format!("port {port} answers {path}"), body.map(Value::to_string));
+    wait_for_value_within(TIMEOUT, &description, || {
+        let (status, reply) =
+            stockade_test_support::send_request(port, path, body.as_ref().map(String::as_bytes), TIMEOUT);
+        assert!(!(400..=428).contains(&status), "port={port}, path={path}, status={status}: {reply}");
+        (status == 200).then_some(reply)
     })
 }
 
@@ -240,12 +223,13 @@ fn continue_group(fixture: Fixture, restores_backup: bool) {
     let expected_epoch = fixture.epoch + u64::from(fixture.has_pending_epoch()) + u64::from(restores_backup);
     let send_request =
         |replica, path: &str, body: Option<&Value>| send_request(fixture.base_port + replica, path, body);
-    let _reservation =
-        wait_for_value("the ports", || TcpListener::bind(("127.0.0.1", fixture.base_port + 8)).ok());
+    let _reservation = wait_for_value_within(TIMEOUT, "the ports", || {
+        TcpListener::bind(("127.0.0.1", fixture.base_port + 8)).ok()
+    });
     let start_replica = |replica| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_stockade-key-value"));
         command.arg("--config").arg(get_config_path(directory.path(), replica));
-        ReplicaProcess(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+        ReplicaProcess(ChildProcess::start(command.stdin(Stdio::piped()).stdout(Stdio::piped())))
     };
     let mut processes: Vec<_> = (0..4).map(start_replica).collect();
     // Each entry replica continues its old lane.
@@ -255,7 +239,9 @@ fn continue_group(fixture: Fixture, restores_backup: bool) {
         assert!(messages.iter().all(|message| message.index < index));
     }
     for (replica, process) in (0..).zip(&mut processes) {
-        wait_for_value("the service", || (process.query_store("get upgraded-3") == "\"yes\"").then_some(()));
+        wait_for_value_within(TIMEOUT, "the service", || {
+            (process.query_store("get upgraded-3") == "\"yes\"").then_some(())
+        });
         let status = send_request(replica, "/v1/status", None);
         assert_eq!(status["epoch"], expected_epoch, "only a restored replica may rejoin");
         assert!(
