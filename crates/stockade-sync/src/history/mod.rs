@@ -34,7 +34,7 @@ use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{
     Batch, BlockHeader, BlockProof, Certificate, Digest, EpochChain, FinalBlock, HistoryRequest, LaneTip,
-    ReplicaId,
+    ReplicaId, is_bug_planted,
 };
 
 pub(crate) use self::reconciler::Reconciler;
@@ -184,7 +184,8 @@ impl HistorySync {
             false => None,
         };
         let (header, certificate) = self.headers.get_block(height)?.clone();
-        let proof = certificate.is_none().then(|| self.headers.take_proof(height)).flatten();
+        let needs_proof = certificate.is_none() && !is_bug_planted("replay_stores_no_proof");
+        let proof = needs_proof.then(|| self.headers.take_proof(height)).flatten();
         Some(SyncedBlock { header, certificate, proof, batches, record })
     }
 

@@ -191,6 +191,21 @@ fn start_group_with_partial_replay() -> (Group, Digest) {
 }
 
 #[test]
+fn new_archive_proves_and_backs_up_the_last_block_of_its_stalled_replay() {
+    let (mut group, _) = start_group_with_partial_replay();
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    group.start_replica(2);
+    wait_until("replica 2 has started", || group.get(2, "/v1/status").1["message_count"].as_u64() > Some(0));
+    let message_count = fetch_status_number(&group, 2, "message_count");
+    let path = format!("/v1/messages?from_index={}&limit=1&allow_stale=true", message_count - 1);
+    let page = group.get(2, &path).1;
+    assert_eq!(page["messages"][0]["index"], message_count - 1, "page={page}");
+    let output =
+        run_command(group.get_path(), "backup create --config replica-2/config.toml --output-directory copy");
+    assert!(output.contains(&format!("holds {message_count} messages")), "output={output}");
+}
+
+#[test]
 fn new_archive_keeps_its_replayed_blocks_if_their_source_loses_them() {
     let (mut group, message_id) = start_group_with_partial_replay();
     assert!(group.stop_replica(3, Signal::SIGTERM));

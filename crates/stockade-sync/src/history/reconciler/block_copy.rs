@@ -8,12 +8,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_types::{
     Batch, BlockHeader, DeliveredMessage, Digest, EpochChain, FinalBlock, LaneTip, assemble_message,
+    is_bug_planted,
 };
 
 use crate::history::{
     record_job::is_consistent,
     record_parts::{compute_part_digest, split_record},
 };
+use crate::tuning::reconciler::MIN_BLOCK_CHARGE_BYTES;
 
 #[derive(Clone, Debug)]
 pub(super) struct BlockCopy {
@@ -75,14 +77,20 @@ impl BlockCopy {
     /// Returns whether each message can be read, as storage reads it. `None` if the header or a batch contradicts the record.
     pub fn list_readable_messages(&self) -> Option<Vec<bool>> {
         let (record, group_id) = (&self.record, self.record.header.group_id);
+        let is_complete = self.is_complete();
         // A lane without an absent batch is then the digest chain of its tip, so no peer blames this replica for serving it.
-        let is_linked = |(parent, batch): (&LaneTip, &Option<Arc<Batch>>)| {
-            (batch.as_ref())
-                .is_none_or(|batch| batch.header.lane != parent.lane || batch.header.parent == parent.digest)
+        // The sizes of the other batches are bounded by the listed offsets, which `check_lane_starts` bounds.
+        let is_linked = |([parent, tip], batch): (&[LaneTip; 2], &Option<Arc<Batch>>)| {
+            let follows_parent = |batch: &Arc<Batch>| {
+                batch.header.parent == parent.digest
+                    && (is_complete || batch.charge_bytes <= tip.offset - parent.offset)
+            };
+            tip.lane != parent.lane
+                || ((is_complete || parent.offset < tip.offset) && batch.as_ref().is_none_or(follows_parent))
         };
         let is_valid = is_consistent(record)
-            && record.batches.iter().zip(self.batches.iter().skip(1)).all(is_linked)
-            && (!self.is_complete()
+            && record.batches.array_windows().zip(self.batches.iter().skip(1)).all(is_linked)
+            && (!is_complete
                 || record.verify_content(&Vec::from_iter(self.iter_batches().cloned()), group_id).is_ok());
         is_valid.then_some(())?;
         let check_message = |entry: &DeliveredMessage| {
@@ -103,7 +111,9 @@ impl BlockCopy {
     }
 
     pub fn is_valid(&self) -> bool {
-        self.is_confirmed || self.list_readable_messages().is_some()
+        self.is_confirmed
+            || is_bug_planted("accept_unverified_record")
+            || self.list_readable_messages().is_some()
     }
 
     /// Returns whether this valid copy, which has the batches of `other`, should replace its different record.
@@ -148,7 +158,12 @@ impl BlockCopy {
             _ => return LaneStarts::Unproven,
         };
         let added_bytes = header.backlog_bytes.saturating_sub(carried_bytes);
-        match charged_bytes == added_bytes || (!is_exact && charged_bytes < added_bytes) {
+        // Nothing else bounds the record of an incomplete copy.
+        let is_record_bounded =
+            self.is_complete() || self.record_bytes <= added_bytes + MIN_BLOCK_CHARGE_BYTES;
+        match is_record_bounded
+            && (charged_bytes == added_bytes || (!is_exact && charged_bytes < added_bytes))
+        {
             true => LaneStarts::Proven,
             false => LaneStarts::Unproven,
         }

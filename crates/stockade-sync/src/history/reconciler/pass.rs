@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId};
+use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId, is_bug_planted};
 
 use super::{
     disk::{Inspection, LocalBlocks, Outbox},
@@ -73,7 +73,9 @@ impl Pass {
         holders: &mut Holders,
         outbox: &mut Outbox,
     ) -> Option<Vec<(BlockRequest, FetchSpec)>> {
-        self.witnesses = self.witnesses & context.available;
+        if !is_bug_planted("silent_holder_is_exhausted") {
+            self.witnesses = self.witnesses & context.available;
+        }
         self.store_finished_blocks(context, holders, outbox);
         let jobs = self.windows.iter().flat_map(|window| &window.jobs);
         let (job_count, buffered_bytes) =
@@ -156,7 +158,8 @@ impl Pass {
         Some(Inspection { purpose: self.purpose, heights, anchor })
     }
 
-    /// Requests the missing listings, and the next item of the highest unfinished block of each chunk, for the first `max_job_count` jobs.
+    /// Requests the missing listings, and the next item of the highest unfinished block of each chunk. It considers the
+    /// first `max_job_count` jobs.
     fn collect_needs(
         &mut self,
         context: &PassContext,

@@ -12,6 +12,7 @@ use std::{
 
 use stockade_types::{
     BlockProof, Certificate, DeliverySummary, Digest, EpochChain, Instant, MemberSet, ReplicaId,
+    is_bug_planted,
 };
 
 use super::{
@@ -56,6 +57,7 @@ fn find_agreed_digest(
         statements.filter(|(peer, _)| membership.members.contains(*peer)).map(|(_, digest)| digest);
     digests.find(|&digest| {
         *counts.entry(digest).and_modify(|count| *count += 1).or_insert(1) >= membership.thresholds.one_honest
+            || is_bug_planted("one_holder_confirms_record")
     })
 }
 
@@ -67,7 +69,8 @@ fn find_closing_certificate(epochs: &EpochChain, height: u64) -> Option<&Certifi
 
 /// Returns whether a valid `certificate` proves its summary by itself.
 fn is_anchor(certificate: &Certificate, epochs: &EpochChain) -> bool {
-    !(epochs.rests_on_retired_keys(certificate) || epochs.needs_retired_keys(certificate))
+    is_bug_planted("retired_keys_anchor_history")
+        || !(epochs.rests_on_retired_keys(certificate) || epochs.needs_retired_keys(certificate))
         || find_closing_certificate(epochs, certificate.block.height)
             .is_some_and(|closing| closing.summary == certificate.summary)
 }

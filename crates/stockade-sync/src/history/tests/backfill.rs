@@ -266,6 +266,41 @@ fn stores_a_bounded_number_of_blocks_whose_holder_omits_the_preceding_header() {
     assert_eq!(count_padded_blocks(|block| block.parent_header = None), UNPROVEN_BLOCK_BURST);
 }
 
+/// No check can refute the governance entries of a record whose batches are absent.
+#[test]
+fn stores_a_bounded_number_of_padded_records_whose_holder_omits_a_batch() {
+    let mut fixture = Fixture::from_snapshot(create_short_history(100), &[1]);
+    for height in 1..=100 {
+        let entry = (ReplicaId::from_index(1), vec![0; 50_000].into());
+        fixture.holders[0].edit_block(height, |block, _| block.records.push(entry));
+        fixture.holders[0].damage_batch(height, 1);
+    }
+    fixture.run_steps(100, |_, _, body| body);
+    assert_eq!(fixture.disk.records.len() as u64, UNPROVEN_BLOCK_BURST);
+}
+
+#[test]
+fn refuses_a_forged_batch_that_exceeds_its_listed_offsets_below_an_omitted_one() {
+    let mut history = History::new(7);
+    history.append_block(vec![history.seal_chain(history.lane_tips[0], 4, 100)], true, None);
+    let forged = history.seal_chain(LaneTip::empty(LaneId(0)), 2, 50_000).pop().unwrap();
+    let mut fixture = Fixture::from_snapshot(history, &[1]);
+    fixture.edit_holder(1, |disk| {
+        disk.edit_block(1, |block, batches| {
+            block.batches[0] = LaneTip {
+                digest: forged.header.parent,
+                offset: forged.header.offset - 1,
+                ..block.batches[0]
+            };
+            (block.batches[1], batches[1]) = (forged.to_tip(), forged.encoding.clone());
+            block.messages[1].batch_index = 0;
+        });
+        [0, 2].into_iter().for_each(|index| disk.damage_batch(1, index));
+    });
+    fixture.run_steps(100, |_, _, body| body);
+    assert!(fixture.disk.batches.is_empty());
+}
+
 #[test]
 fn fetches_a_block_whose_forked_lane_understates_its_size() {
     let mut history = create_short_history(1);

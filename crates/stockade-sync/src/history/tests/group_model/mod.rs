@@ -15,7 +15,7 @@ mod member;
 mod network;
 mod process;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
@@ -47,6 +47,16 @@ struct Model {
     /// The archive that the learner replaces.
     departing_index: Option<usize>,
     damaged_height: Option<u64>,
+    /// The states that the run has reached.
+    coverage: BTreeSet<Coverage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Coverage {
+    Damage,
+    Gap,
+    Promotion,
+    UnconfirmedRecord,
 }
 
 impl Model {
@@ -63,9 +73,9 @@ impl Model {
             Member::new(ReplicaId::from_index(index), (!is_archive).then_some(60), strategy)
         };
         let members = (0..=member_count).map(create_member).collect();
-        let (now, network, departing_index, damaged_height) = Default::default();
+        let (now, network, departing_index, damaged_height, coverage) = Default::default();
         let mut model =
-            Self { seed, random, now, history, members, network, departing_index, damaged_height };
+            Self { seed, random, now, history, members, network, departing_index, damaged_height, coverage };
         if model.has_snapshot_faults() {
             model.add_snapshot_faults();
         }
@@ -141,6 +151,16 @@ impl Model {
                 .iter_mut()
                 .for_each(|member| member.run_step(self.now, &self.history, &mut self.network));
             self.promote_learner();
+            self.record_coverage();
+        }
+    }
+
+    fn record_coverage(&mut self) {
+        for reader in self.members.iter().filter_map(|member| Some(&member.process.as_ref()?.reader)) {
+            self.coverage.extend((!reader.get_damaged_ranges().is_empty()).then_some(Coverage::Damage));
+            self.coverage.extend((reader.get_held_ranges().count_ranges() > 1).then_some(Coverage::Gap));
+            self.coverage
+                .extend((!reader.get_unconfirmed_ranges().is_empty()).then_some(Coverage::UnconfirmedRecord));
         }
     }
 
@@ -166,6 +186,7 @@ impl Model {
         };
         if self.members[learner_index].is_ready(&self.history) {
             self.check_promotion(departing_index);
+            self.coverage.insert(Coverage::Promotion);
             [departing_index, learner_index].into_iter().for_each(|index| self.stop_member(index));
             let [departing, learner] =
                 self.members.get_disjoint_mut([departing_index, learner_index]).unwrap();
@@ -217,6 +238,8 @@ impl Model {
             self.inject_fault();
         }
         (0..self.get_learner_index()).for_each(|index| self.start_member(index));
+        // The slowest uplink is below the rate of the log.
+        self.network.reset_uplinks();
         let (deadline, last_height) = (self.now + SETTLING_TIMEOUT, self.history.get_height());
         while let Err(difference) = self.check_convergence(last_height) {
             assert!(self.now < deadline, "{difference}, seed={}\n{}", self.seed, self.describe_members());
@@ -228,11 +251,15 @@ impl Model {
 
 /// Runs every fourth seed from `offset` on.
 fn run_seeds(offset: usize) {
-    let seeds = std::env::var("STOCKADE_MODEL_SEEDS").unwrap_or("0..24".into());
-    let (first, end) = seeds.split_once("..").expect("STOCKADE_MODEL_SEEDS is first..end");
+    let (selection, mut coverage) = (std::env::var("STOCKADE_MODEL_SEEDS").ok(), BTreeSet::new());
+    let (first, end) =
+        selection.as_deref().unwrap_or("0..24").split_once("..").expect("STOCKADE_MODEL_SEEDS is first..end");
     for seed in (first.parse::<u64>().unwrap()..end.parse().unwrap()).skip(offset).step_by(4) {
-        Model::new(seed).run_to_end();
+        let mut model = Model::new(seed);
+        model.run_to_end();
+        coverage.append(&mut model.coverage);
     }
+    assert!(selection.is_some() || coverage.len() == 4, "the seeds reach only {coverage:?}");
 }
 
 #[test]
