@@ -1,5 +1,7 @@
 # Retained blocks after a snapshot
 
+The fetcher described here was replaced; see `one-reconciler.md`.
+
 ## Problem
 
 A replica with an empty disk restored the newest snapshot and was ready at once. The blocks below that snapshot were

@@ -11,3 +11,5 @@ Found by a model tester of the transfer from one holder, on real processes. Each
 **A stalled replay.** A replay cannot use such a record, so a new archive stalls at it. Discarding the replayed blocks was undone; see `new-archive-deletes-only-copy.md`.
 
 **Tests.** `refuses_repeated_batches_that_exceed_the_backlog_of_their_header`; expected failure: `refuses_repeated_batches_within_the_backlog_of_their_header`.
+
+**Later.** The fetchers named here were replaced, which closed the open points about fetching. See `../one-reconciler.md`.

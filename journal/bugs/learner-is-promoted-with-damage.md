@@ -32,3 +32,5 @@ The wait protects the only copy, so it stays. The error and the runbook now name
 because a holder returns an empty body for an unreadable record (`learner_does_not_wait_for_records_that_are_damaged_at_the_departing_member`). Shared batch damage can also cost a repair timeout of 10 s per block (seen once, no test).
 The second fix stays: the old bug lost readable messages, while this wait loses none, and `snapshots.lost_members` ends it. That setting also ends the wait for possible repairs.
 Skipping every height below `last_damaged_record_height` would restore the loss. A fix needs a response that states a damaged record, which was not built.
+
+**Later.** The fetchers named here were replaced, which closed the open points about fetching. See `../one-reconciler.md`.

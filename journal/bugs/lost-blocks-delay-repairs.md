@@ -9,3 +9,5 @@ Found by a model tester of storage, on real processes. Beside eight lost message
 **Open.** A lost block of which other batches were fetched keeps its share until its timeout, since they occupy memory (`repairs_a_block_below_partly_lost_blocks_without_a_timeout`).
 
 **Test.** `repairs_a_block_below_lost_blocks_that_exceed_the_fetch_bound_without_a_timeout`.
+
+**Later.** The fetchers named here were replaced, which closed the open points about fetching. See `../one-reconciler.md`.

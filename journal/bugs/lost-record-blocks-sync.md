@@ -38,3 +38,5 @@ The record is unconfirmed, and the block is listed as damaged, so any intact cop
 The archive took the replayed blocks for its own history, and refused the snapshot.
 
 **Open.** A file `initial-sync` let it discard them. That lost data and was undone; see `new-archive-deletes-only-copy.md`.
+
+**Later.** The fetchers named here were replaced, which closed the open points about fetching. See `../one-reconciler.md`.

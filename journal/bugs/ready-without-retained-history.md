@@ -42,3 +42,5 @@ During the backfill, a lookup of an absent id without an expiry can get `unavail
 about 100 kB/s (`asks_a_returning_holder_within_80_seconds_after_hours_of_failed_attempts`). Certificates' signatures were already verified, and the count of uncertified blocks must span holders
 (`stores_no_certificate_with_false_signatures_and_bounds_the_proofs_across_holders`). Open: once that count is 1,024, the blocks down to the next certificate must fit in the transfer's 32 MiB
 (`fetches_large_blocks_below_1024_whose_certificates_a_holder_omitted`).
+
+**Later.** The fetchers named here were replaced, which closed the open points about fetching. See `../one-reconciler.md`.

@@ -15,3 +15,5 @@ On real processes, two holders now repair the block in 7 s, and in 20 s at 10000
 
 **Open.** At 100000, a single holder did not repair it in 90 s. `SingleHolderRepair` gives each attempt 10 s for its first response of up to 1 MiB. Lengthening that with each round was not attempted,
 since an unrepairable block would then delay every other repair. Expected failure: `repairs_from_a_single_holder_whose_first_response_takes_11_seconds`.
+
+**Later.** The fetchers named here were replaced, which closed the open points about fetching. See `../one-reconciler.md`.

@@ -11,3 +11,5 @@ A model tester of the fixes found it on real processes: a damaged block of 2 MB 
 **Tests.** `repairs_from_a_single_holder_that_needs_more_than_5_seconds` and `repairs_a_large_block_from_one_slow_holder_after_another_stalls`.
 
 **Related.** slow-repair-response-is-discarded.md is open.
+
+**Later.** The fetchers named here were replaced, which closed the open points about fetching. See `../one-reconciler.md`.

@@ -74,6 +74,10 @@ impl Model {
                 is_damaged || process.reader.read_messages(height, 0..usize::MAX, usize::MAX).is_ok(),
                 "{context}"
             );
+            let list_expiries = |record: &FinalBlock| {
+                Vec::from_iter(record.messages.iter().map(|message| message.expires_at_ms))
+            };
+            assert!(is_damaged || list_expiries(&record) == list_expiries(expected), "{context}");
             // Only a flipped bit destroys a certificate.
             let proof =
                 process.reader.read_block_proof(height).map(|proof| proof.verify_summary_chain().is_ok());
