@@ -47,6 +47,9 @@ and a replay stores no proof. They missed an unverified record until the oracle 
 Of 200 further seeds, one failed, 157. The only correct holder's uplink of 30 kB/s was below the rate of the log, and a hostile member claimed every block, so fewer than `f + 1` peers stated a gap and no snapshot was downloaded.
 The model had not ended that fault with the others, and now does. A member that replays from such a holder still never catches up.
 
+The simulator's seed 1000001136 found that a silent member's timeout doubled even in passes that obtained items from others, which delayed a promotion by 5, 10 and 20 s. Such a pass now resets the timeouts.
+A new claim does not, since a hostile member could then deny a slow holder its time.
+
 ## Measurement
 
 A new archive restored a snapshot, and then fetched 150 MB in 359 blocks from the only other archive. Four release processes shared a busy host, on loopback and tmpfs, with `transport.sync_bytes_per_s` = 200000000.

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A peer's debt is the time for which it was awaited, less the time that its data is worth at [`MIN_BYTES_PER_S`]. A peer
 //!   whose debt reaches its timeout is suspended, so a silent or slow one delays the others by a bounded part of the time.
-//! - Each suspension doubles the timeout, so a slow correct holder eventually gets the time that it needs.
+//! - Each suspension doubles the timeout, so a slow correct holder eventually gets the time that it needs. A pass that
+//!   obtains an item resets the timeouts, so a silent peer costs the next pass little.
 //!
 //! Memory: one entry per member.
 

@@ -134,9 +134,19 @@ impl Task {
         }
         if pass.has_obtained_items {
             (self.exhausted_peers, self.retry_delay) = (MemberSet::EMPTY, MIN_RETRY_DELAY);
+            self.holders.reset_timeouts();
         } else {
             self.exhausted_peers = pass.witnesses - pass.unverifiable.keys().copied().collect();
         }
+        tracing::debug!(
+            purpose = ?self.purpose,
+            targets = %self.targets,
+            has_obtained_items = pass.has_obtained_items,
+            exhausted_peers = ?self.exhausted_peers,
+            ?suspended,
+            unverifiable = ?pass.unverifiable,
+            "finished a pass"
+        );
         self.unverifiable = std::mem::take(&mut pass.unverifiable);
         (self.pass, self.finished_at) = (None, Some(now));
         Vec::new()

@@ -268,6 +268,14 @@ fn learner_is_promoted_only_with_the_blocks_below_the_damage_of_the_departing_me
 }
 
 #[test]
+fn silent_remaining_member_delays_a_promotion_by_one_initial_timeout_per_pass() {
+    let mut fixture = create_learner(false);
+    fixture.edit_holder(6, |disk| disk.damage_record(2));
+    fixture.run_steps(115, |peer, _, body| body.filter(|_| peer > 1));
+    assert_eq!((fixture.blocker, fixture.disk.records.len()), (None, 2));
+}
+
+#[test]
 fn learner_waits_for_its_scrub() {
     let mut fixture = create_learner(true);
     for (is_pending, expected) in [(true, Some(SyncBlocker::Scrub)), (false, None)] {
