@@ -1,7 +1,7 @@
 //! Reads of final blocks and their batches.
 //!
 //! Invariant: every result comes from a record whose checksum was verified; a failed read of a final, held height
-//! lists that height as damaged.
+//! lists that height as damaged, unless a repair has replaced the record meanwhile.
 //! Memory: [`CACHE_BYTES`] of decoded blocks.
 
 use std::{
@@ -40,7 +40,7 @@ const MAX_CACHED_BLOCKS: usize = 128;
 const BATCH_DIGEST_BYTES: usize = 32;
 
 /// The body of a final record.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct StoredBlock {
     pub block: Arc<FinalBlock>,
     /// Parallel to `block.batches`.
@@ -92,6 +92,8 @@ pub struct BlockStore {
     pub has_finished_first_scrub: AtomicBool,
     /// See [`crate::Reader::set_scrub_awaited`].
     pub is_scrub_awaited: AtomicBool,
+    /// Held while a record becomes the readable one, and while a reader updates the findings of the record that it has read.
+    publication_lock: Mutex<()>,
     extent: Mutex<Extent>,
     extent_changed: Condvar,
     appended_block_count: AtomicU64,
@@ -115,6 +117,7 @@ impl BlockStore {
             disk,
             has_finished_first_scrub: AtomicBool::new(false),
             is_scrub_awaited: AtomicBool::new(false),
+            publication_lock: Mutex::default(),
             extent: Mutex::new(Extent { head, ..Extent::default() }),
             extent_changed: Condvar::new(),
             appended_block_count: AtomicU64::new(0),
@@ -188,6 +191,7 @@ impl BlockStore {
     pub fn publish_block(&self, unpublished: &UnpublishedBlock) -> Result<(), StorageError> {
         let &UnpublishedBlock { ref stored, location, is_complete, is_appended } = unpublished;
         let (block, height) = (&stored.block, stored.block.header.height);
+        let _guard = self.publication_lock.lock();
         self.heights.write_entry(height, HeightEntry::new(block, location))?;
         self.summaries.write_summary(&block.summary);
         // The findings come first, so that no reader takes a new incomplete block for an intact one.
@@ -247,6 +251,33 @@ impl BlockStore {
         ReadError::Damaged { height }
     }
 
+    /// Runs `update` if `stored` is still the readable record of its height. Returns `None` otherwise.
+    fn update_unless_replaced<T>(&self, stored: &StoredBlock, update: impl FnOnce() -> T) -> Option<T> {
+        let height = stored.block.header.height;
+        let location = self.read_entry(height).ok()?.location;
+        self.read_block_at(height, location).ok().filter(|current| current == stored)?;
+        self.update_unless_moved(height, location, update)
+    }
+
+    /// Runs `update` unless the index has another location than `location` for `height`.
+    fn update_unless_moved<T>(
+        &self,
+        height: u64,
+        location: Location,
+        update: impl FnOnce() -> T,
+    ) -> Option<T> {
+        let _guard = self.publication_lock.lock();
+        self.heights.read_entry(height).is_none_or(|entry| entry.location == location).then(update)
+    }
+
+    /// Like [`Self::report_damage`], for a failed read of the content of `stored`.
+    pub fn report_content_damage(&self, stored: &StoredBlock) -> ReadError {
+        let height = stored.block.header.height;
+        (self.update_unless_replaced(stored, || self.report_damage(height)))
+            .or_else(|| self.extent.lock().check_height(height).err())
+            .unwrap_or(ReadError::Damaged { height })
+    }
+
     pub fn read_entry(&self, height: u64) -> Result<HeightEntry, ReadError> {
         self.extent.lock().check_height(height)?;
         let entry = self.heights.read_entry(height).or_else(|| {
@@ -260,7 +291,10 @@ impl BlockStore {
         let body = self.select_segments(location.position).read_record(location, RecordKind::Final);
         body.and_then(|body| borsh::from_slice::<StoredBlock>(&body).ok())
             .filter(|stored| stored.block.header.height == height)
-            .ok_or_else(|| self.report_damage(height))
+            .ok_or_else(|| {
+                let error = self.update_unless_moved(height, location, || self.report_damage(height));
+                error.unwrap_or(ReadError::Damaged { height })
+            })
     }
 
     /// Returns the summary whose digest `child` states, from its copy or else from the damaged record.
@@ -337,7 +371,7 @@ impl BlockStore {
 
     /// Returns the encoding of `stored.block.batches[batch_index]`.
     pub fn read_batch(&self, stored: &StoredBlock, batch_index: usize) -> Result<Bytes, ReadError> {
-        self.try_read_batch(stored, batch_index).ok_or_else(|| self.report_damage(stored.block.header.height))
+        self.try_read_batch(stored, batch_index).ok_or_else(|| self.report_content_damage(stored))
     }
 
     /// Returns the indexes of the batches of `stored` that cannot be read.
@@ -350,14 +384,11 @@ impl BlockStore {
     /// Like [`Self::find_missing_batches`] for the readable record of a height, and updates its findings.
     pub fn verify_batches(&self, stored: &StoredBlock) -> Vec<usize> {
         let missing_indexes = self.find_missing_batches(stored);
-        // A repair or pruning may have overtaken the reads.
-        let has_findings = !missing_indexes.is_empty() || stored.block.is_unconfirmed();
-        if !has_findings
-            || self.read_uncached_block(stored.block.header.height).is_ok_and(|current| {
-                current.batch_locations == stored.batch_locations && current.block == stored.block
-            })
-        {
-            self.update_findings(&stored.block, missing_indexes.is_empty());
+        let update = || self.update_findings(&stored.block, missing_indexes.is_empty());
+        if missing_indexes.is_empty() && !stored.block.is_unconfirmed() {
+            update();
+        } else {
+            self.update_unless_replaced(stored, update);
         }
         missing_indexes
     }

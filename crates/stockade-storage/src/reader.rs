@@ -170,7 +170,7 @@ impl Reader {
                 self.read_inline_message(&stored, entry.batch_index, entry.entry_index, &mut cursor)
             };
             let message = message.filter(|message| message.get_id() == entry.id);
-            let message = message.ok_or_else(|| self.shared.blocks.report_damage(height))?;
+            let message = message.ok_or_else(|| self.shared.blocks.report_content_damage(&stored))?;
             total_bytes += message.get_payload().len();
             messages.push(message);
             if total_bytes >= max_bytes {

@@ -233,6 +233,6 @@ impl Fixture {
             let model = history.get_block(height);
             self.store_block(model.block.clone(), model.batches.clone());
         }
-        self.sync_state(None).unwrap();
+        assert!(self.writer.flush_items());
     }
 }

@@ -125,3 +125,21 @@ fn automatic_rate_reads_what_was_appended_since_the_previous_step() {
     assert_eq!(rate.compute_budget_bytes(&blocks, Duration::ZERO), 0);
     assert!(rate.compute_budget_bytes(&blocks, Duration::from_secs(1)) > 4 << 20);
 }
+
+#[test]
+fn read_that_began_before_a_repair_does_not_list_the_repaired_block() {
+    let (history, directory) = (History::generate(2, 100), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let damaged_height = damage_batch(&config, &history, 20);
+    let fixture = Fixture::open(&config).unwrap();
+    let blocks = fixture.reader.get_blocks();
+    let replaced_record = blocks.read_block(damaged_height).unwrap();
+    assert!(blocks.read_batch(&replaced_record, 0).is_err());
+    assert_eq!(fixture.list_damaged_heights(), [damaged_height]);
+    fixture.repair_listed_blocks(&history);
+
+    assert!(blocks.read_batch(&replaced_record, 0).is_err());
+    assert_eq!(blocks.verify_batches(&replaced_record), [0]);
+    assert_eq!(fixture.list_damaged_heights(), [0u64; 0]);
+}
