@@ -50,6 +50,8 @@ The model had not ended that fault with the others, and now does. A member that 
 The simulator's seed 1000001136 found that a silent member's timeout doubled even in passes that obtained items from others, which delayed a promotion by 5, 10 and 20 s. Such a pass now resets the timeouts.
 A new claim does not, since a hostile member could then deny a slow holder its time.
 
+Seed 1000111 of the model found that a pass kept storing blocks that had expired meanwhile, below a certificate that was just pruned. It now discards the jobs below its lowest target.
+
 ## Measurement
 
 A new archive restored a snapshot, and then fetched 150 MB in 359 blocks from the only other archive. Four release processes shared a busy host, on loopback and tmpfs, with `transport.sync_bytes_per_s` = 200000000.

@@ -98,6 +98,12 @@ impl Pass {
         while outbox.has_capacity() {
             let is_last = self.windows.len() == 1;
             let Some(window) = self.windows.front_mut() else { return };
+            // The remaining heights have expired or were pruned. Storing them could leave blocks below a pruned certificate.
+            if window.jobs.front().is_some_and(|job| {
+                context.targets.get_first_height().is_none_or(|height| job.height < height)
+            }) {
+                window.discard_jobs();
+            }
             if window.jobs.is_empty() {
                 if is_last {
                     return;

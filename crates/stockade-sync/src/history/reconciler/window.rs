@@ -247,6 +247,11 @@ impl Window {
         if is_satisfied || has_all_listings { JobState::Finished } else { JobState::AwaitsListings }
     }
 
+    pub fn discard_jobs(&mut self) {
+        self.jobs.clear();
+        self.anchor = Anchor::default();
+    }
+
     /// Removes the first job. Its `refused_holders` include the peers whose offer has no proven summary.
     pub fn pop_job(&mut self) -> Option<Job> {
         let mut job = self.jobs.pop_front()?;

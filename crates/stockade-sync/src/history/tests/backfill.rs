@@ -124,6 +124,15 @@ fn omits_a_batch_only_once_every_linked_holder_lacks_it() {
 }
 
 #[test]
+fn stores_no_block_that_expires_during_its_transfer() {
+    let mut fixture = Fixture::from_snapshot(create_short_history(10), &[1; 6]);
+    fixture.run_steps(10, |_, request, body| body.filter(|_| is_listing(request)));
+    fixture.expired_height = 7;
+    fixture.run_steps(10, |_, _, body| body);
+    assert_eq!(fixture.list_stored_heights(), (7..=10).into());
+}
+
+#[test]
 fn merges_the_batches_of_holders_with_different_damage() {
     let mut fixture = Fixture::from_snapshot(create_short_history(1), &[1, 1]);
     fixture.edit_holder(1, |disk| [0, 3].into_iter().for_each(|index| disk.damage_batch(1, index)));

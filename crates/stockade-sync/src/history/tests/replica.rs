@@ -20,6 +20,7 @@ pub struct Fixture {
     pub epochs: EpochChain,
     pub now: Instant,
     pub disk: MemoryDisk,
+    pub expired_height: u64,
     /// Of the linked peers, from replica 1 on.
     pub holders: Vec<MemoryDisk>,
     pub blamed: MemberSet,
@@ -46,6 +47,7 @@ impl Fixture {
             history,
             now: Instant(0),
             disk: MemoryDisk::default(),
+            expired_height: 0,
             holders,
             blamed: MemberSet::EMPTY,
             blocker: None,
@@ -98,7 +100,9 @@ impl Fixture {
             peers: (1..7).map(ReplicaId::from_index).collect(),
             round_trip: STEP_DURATION,
         };
-        self.inputs.push(StorageInput::History(self.disk.describe_history(height)));
+        let stored =
+            StoredHistory { expired_height: self.expired_height, ..self.disk.describe_history(height) };
+        self.inputs.push(StorageInput::History(stored));
         self.inputs.drain(..).for_each(|input| self.catch_up.handle_storage_input(context, input));
         self.catch_up.run_tick(context);
         for (request, spec) in self.catch_up.collect_needs(context) {
