@@ -10,7 +10,8 @@ certified, and all replicas pruned the blocks from which either could have been 
 
 A root of the results in the block summary would give proofs from one member. It would also make voting wait for the
 service, or change the signed format. Instead each member answers without a proof, and a client needs `f + 1` equal answers.
-Results stay in 16 MiB of memory: clients ask within milliseconds, and a durable copy would double the service's writes.
+Results first stayed in 16 MiB of memory: clients ask within milliseconds, and a durable copy would double the service's writes.
+That was wrong, and [stored results](stored-results.md) replaced it.
 
 Queries run on the thread that applies blocks. The replica then knows the height of each answer without the service's
 help, and can answer at exactly a requested height, which lets members agree on a value that changes in every block. The

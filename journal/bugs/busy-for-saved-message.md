@@ -1,11 +1,10 @@
-# Both clients returned `busy` for a saved message
+# A retry of a saved message got `busy`
 
-Found by a model tester of the clients and the API. With a group file one epoch old and slow subscribers at the same address, 10
-of 10 saved messages ended as `busy`.
+Found by a model tester of the documented promises, 285 times in 25 runs. While a service was not current, its replica said `saved` to a lookup and `busy` to the retry.
 
-**Cause.** Verifying the receipt called `GetEpochs`, and the error code of that call was taken as the refusal of the submission.
+**Cause.** The event loop refused submissions before the replica had consulted its deduplication table. The refusals for a full or stalled disk did the same.
+Without a quorum, the code was `busy` although the cause was `no_quorum`.
 
-**Fix.** A failure to prove the epoch of a certificate is an invalid answer, whatever its code. The message counts as possibly
-admitted and is retried.
+**Fix.** Each of these refusals first asks `Protocol::find_refusal`, which knows duplicates, past expiries and whether the replica is ready.
 
-**Test.** `refused_epoch_request_is_not_a_refusal_of_the_saved_message`, and its counterpart in `test_failover.py`.
+**Tests.** `retry_gets_its_final_answer_while_the_service_is_down`, `new_message_is_unavailable_without_a_quorum_while_the_service_is_down`.

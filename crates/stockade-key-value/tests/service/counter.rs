@@ -18,6 +18,7 @@ pub struct CounterState {
     pub offset: u64,
     /// Each result is padded with spaces to this size.
     pub result_bytes: usize,
+    pub omits_results: bool,
     /// The service keeps its newest results, and returns them again.
     pub is_repeatable: bool,
     pub last_results: Vec<Bytes>,
@@ -73,7 +74,8 @@ impl Application for Counter {
         if !block.messages.is_empty() && std::mem::take(&mut state.loses_response) {
             return Err("the connection has closed".into());
         }
-        Ok(BlockOutcome { results: state.last_results.clone(), ..BlockOutcome::default() })
+        let results = if state.omits_results { Vec::new() } else { state.last_results.clone() };
+        Ok(BlockOutcome { results, ..BlockOutcome::default() })
     }
 
     fn count_repeatable_blocks(&self) -> u64 {

@@ -18,6 +18,18 @@ impl CounterGroup {
         index
     }
 
+    /// Saves messages until several samples are compared.
+    #[track_caller]
+    fn check_current_after_samples(&self) {
+        let get_timestamp_ms = || self.group.get_status(3)["block_timestamp_ms"].as_u64().unwrap();
+        let end_timestamp_ms = get_timestamp_ms() + 3_000;
+        wait_until("several samples are compared", || {
+            self.save_with_result(0..4);
+            get_timestamp_ms() > end_timestamp_ms
+        });
+        (0..4).for_each(|replica| assert_eq!(self.group.get_status(replica)["service_state"], "current"));
+    }
+
     fn read_error(&self, replica: usize, index: &Value) -> Value {
         retry_until_answered(|| self.group.get(replica, &format!("/v1/results/{index}"))).1["error"].clone()
     }
@@ -144,16 +156,20 @@ fn lost_response_is_repeated_or_else_reported_as_missing_at_that_member() {
     );
 
     // The gap in its chain does not make replica 3 diverge.
-    let timestamp_ms = counters.group.get_status(3)["block_timestamp_ms"].as_u64().unwrap();
-    wait_until("several samples are compared", || {
-        counters.save_with_result(0..4);
-        counters.group.get_status(3)["block_timestamp_ms"].as_u64() > Some(timestamp_ms + 3_000)
-    });
-    assert_eq!(counters.group.get_status(3)["service_state"], "current");
+    counters.check_current_after_samples();
 }
 
 #[test]
-fn member_that_restored_a_snapshot_says_that_it_lacks_the_earlier_results() {
+#[should_panic(expected = "no member has the result")]
+fn result_survives_a_lost_response_at_every_member_of_a_service_that_cannot_repeat_blocks() {
+    let counters = CounterGroup::start(|_| {});
+    counters.services.iter().for_each(|service| service.lock_state().loses_response = true);
+    let index = &counters.group.save_message(0, "add")["index"];
+    assert!((0..4).any(|replica| counters.read_error(replica, index).is_null()), "no member has the result");
+}
+
+/// Returns the index of a retained message whose result only the other members have stored.
+fn restore_replica_3_without_results() -> (CounterGroup, Value) {
     let mut counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
     let index = counters.save_with_result(0..4);
     let height = counters.group.get_status(3)["height"].as_u64();
@@ -167,21 +183,41 @@ fn member_that_restored_a_snapshot_says_that_it_lacks_the_earlier_results() {
     counters.reset_service(3, 0);
     counters.start_node(3);
     counters.save_with_result(0..4);
+    (counters, index)
+}
+
+#[test]
+fn member_that_restored_a_snapshot_says_that_it_lacks_the_earlier_results() {
+    let (counters, index) = restore_replica_3_without_results();
     assert_eq!(counters.read_error(3, &index)["code"], "pruned");
     assert_eq!(counters.group.wait_for_result(0, &index), "1");
 }
 
 #[test]
-fn large_results_count_toward_the_disk_and_are_pruned_with_their_blocks() {
-    let counters = CounterGroup::start(enable_retention);
+#[should_panic(expected = "the ready member lacks the result")]
+fn member_that_restored_a_snapshot_fetches_the_results_of_the_retained_blocks() {
+    let (counters, index) = restore_replica_3_without_results();
+    wait_until("replica 3 is ready", || counters.group.get_status(3)["is_ready"] == true);
+    assert!(counters.read_error(3, &index).is_null(), "the ready member lacks the result");
+}
+
+#[test]
+fn large_results_are_all_kept_and_count_toward_the_disk() {
+    let counters = CounterGroup::start(|_| {});
     counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);
     let first_index = counters.save_with_result(0..1);
     (0..300).for_each(|_| _ = counters.save_with_result(0..1));
-    let index = counters.save_with_result(0..1);
     assert_eq!(counters.group.wait_for_result(0, &first_index).len(), MAX_RESULT_BYTES);
     let get_used_bytes = || counters.group.get_status(0)["disk_used_bytes"].as_u64().unwrap();
     wait_until("the results are counted", || get_used_bytes() > 300 * MAX_RESULT_BYTES as u64);
+}
 
+#[test]
+fn results_are_pruned_with_their_blocks() {
+    let counters = CounterGroup::start(enable_retention);
+    counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);
+    (0..100).for_each(|_| _ = counters.group.save_message(0, "add"));
+    let index = counters.save_with_result(0..1);
     counters.group.write_until_pruned(0..4, index.as_u64().unwrap());
     assert_eq!(counters.read_error(0, &index)["code"], "pruned");
     let directory = counters.group.configs[0].data_directory.join("results");
@@ -192,6 +228,11 @@ fn large_results_count_toward_the_disk_and_are_pruned_with_their_blocks() {
     wait_until("the expired segments are deleted", || {
         directory.read_dir().unwrap().count() <= max_segment_count
     });
+    for index in first_index..message_count {
+        let (status, reply) = counters.group.get(0, &format!("/v1/results/{index}"));
+        let is_retained = counters.group.get_status(0)["first_index"].as_u64() <= Some(index);
+        assert!(status == 200 || !is_retained, "{reply}");
+    }
 }
 
 #[test]
@@ -208,6 +249,19 @@ fn results_of_many_times_the_disk_limit_are_pruned_before_the_log_fills_a_segmen
     let files = counters.group.configs[0].data_directory.join("results").read_dir().unwrap();
     let size_bytes: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.blocks() * 512)).sum();
     assert!(size_bytes < MAX_DISK_BYTES, "the results have {size_bytes} bytes");
+}
+
+#[test]
+fn service_without_results_stores_nothing_and_can_gain_them_one_member_at_a_time() {
+    let counters = CounterGroup::start(|_| {});
+    counters.services.iter().for_each(|service| service.lock_state().omits_results = true);
+    for replica in 0..4 {
+        let index = &counters.group.save_message(0, "add")["index"];
+        (replica..4).for_each(|other| assert_eq!(counters.read_error(other, index)["code"], "not_found"));
+        assert!(!counters.group.configs[replica].data_directory.join("results").exists());
+        counters.services[replica].lock_state().omits_results = false;
+    }
+    counters.check_current_after_samples();
 }
 
 #[test]
