@@ -4,7 +4,7 @@
 
 use std::{
     sync::{
-        Arc, Mutex, Weak,
+        Arc, Mutex, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -37,7 +37,7 @@ pub struct Connection {
     pub client: Arc<ClientQuota>,
     pub role: ClientRole,
     /// The reply to every request, if the connection is beyond a limit.
-    pub refusal: Option<ApiError>,
+    pub refusal: OnceLock<ApiError>,
     activity: Mutex<Activity>,
     /// The response frames of more than one chunk. Bound: `client_max_unsent_bytes`.
     large_frames: Mutex<Vec<Weak<UnsentFrame>>>,
@@ -54,7 +54,7 @@ impl Connection {
         Arc::new(Self {
             client,
             role,
-            refusal,
+            refusal: refusal.map(OnceLock::from).unwrap_or_default(),
             activity: Mutex::default(),
             large_frames: Mutex::default(),
             read_allowance_bytes: AtomicUsize::default(),
@@ -97,10 +97,17 @@ impl Connection {
 
     /// Returns once the client has sent no request, or has taken no response data, for too long.
     pub async fn wait_until_stalled(&self, request_timeout: Duration, idle_timeout: Duration) {
-        sleep(if self.refusal.is_some() { REFUSED_CONNECTION_LIFETIME } else { request_timeout }).await;
+        // The preface of HTTP/2 can cause a refusal after this call has begun.
+        let request_deadline = Instant::now() + request_timeout;
+        sleep(REFUSED_CONNECTION_LIFETIME.min(request_timeout)).await;
+        if self.refusal.get().is_none() {
+            sleep_until(request_deadline).await;
+        }
         loop {
             let activity = *lock(&self.activity);
-            let Some(changed_at) = activity.changed_at.filter(|_| self.refusal.is_none()) else { return };
+            let Some(changed_at) = activity.changed_at.filter(|_| self.refusal.get().is_none()) else {
+                return;
+            };
             let is_handler_working = activity.request_count > 0 && activity.unsent_chunk_count == 0;
             let deadline = if is_handler_working { Instant::now() } else { changed_at } + idle_timeout;
             if deadline <= Instant::now() {

@@ -5,7 +5,8 @@
 //! headers in both directions.
 //!
 //! Invariant: until it closes, a connection is charged for its receive window and for the most streams that it ever had
-//! open at once. A charge that does not fit closes the connection, because a refusal would be one more response to hold.
+//! open at once. A connection whose window does not fit is refused, and needs no window since its bodies are dropped at once.
+//! A stream that does not fit closes the connection, because a refusal would be one more response to hold.
 //! Before that, connections whose charge far exceeds their use are replaced, which loses no reply.
 //! Memory: one id per charged stream.
 
@@ -28,6 +29,8 @@ use super::{
 
 /// The library's tables, task and queued frames for one stream whose request is refused or finished.
 const STREAM_BYTES: usize = 3 << 10;
+/// New receive windows get this share of the limit, which leaves room for streams.
+const WINDOW_PERCENT: usize = 95;
 /// The library closes a connection that has about 130 unconsumed DATA frames below this size.
 const SMALL_FRAME_BYTES: usize = 256;
 /// The handlers run after this many small frames or cancellations.
@@ -95,6 +98,7 @@ pub struct MeteredStream<S> {
     /// Streams that the client has reset while writes were blocked, which stay in the library's send queue.
     reset_stream_count: usize,
     charged_stream_count: usize,
+    window_charge: Charge,
     stream_charge: Charge,
     /// The bytes received since some request body was last left unread.
     pinned_charge: Charge,
@@ -112,6 +116,7 @@ impl<S> MeteredStream<S> {
             is_write_blocked: false,
             reset_stream_count: 0,
             charged_stream_count: 0,
+            window_charge: connection.client.http2_bytes.force_charge(0),
             stream_charge: connection.client.http2_bytes.force_charge(0),
             pinned_charge: connection.client.http2_bytes.force_charge(0),
             connection,
@@ -126,6 +131,11 @@ impl<S> MeteredStream<S> {
             return Ok(());
         }
         bytes = &bytes[preface_length..];
+        if self.connection.refusal.get().is_none()
+            && let Err(error) = self.window_charge.try_raise_to(HTTP2_CONNECTION_BYTES, WINDOW_PERCENT)
+        {
+            self.connection.refusal.get_or_init(|| error);
+        }
         match self.connection.unread_body_count.load(Relaxed) {
             0 => self.pinned_charge.release_all(),
             _ => self.pinned_charge.try_increase(bytes.len())?,
@@ -153,7 +163,7 @@ impl<S> MeteredStream<S> {
         let stream_count = self.open_stream_ids.len() + self.reset_stream_count;
         self.charged_stream_count = self.charged_stream_count.max(stream_count);
         self.publish_use();
-        self.stream_charge.try_raise_to(HTTP2_CONNECTION_BYTES + stream_count * STREAM_BYTES, 100)
+        self.stream_charge.try_raise_to(stream_count * STREAM_BYTES, 100)
     }
 
     fn publish_use(&self) {

@@ -61,7 +61,7 @@ impl Router {
         let content_type = head.headers.get(CONTENT_TYPE);
         let is_grpc = content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
         let (client, role) = (connection.client.clone(), connection.role);
-        let admission = (connection.refusal.clone().map_or(Ok(()), Err))
+        let admission = (connection.refusal.get().cloned().map_or(Ok(()), Err))
             .and_then(|()| self.check_group_header(&head.headers))
             .and_then(|()| check_browser_request(&self.api, &head))
             .and_then(|()| match is_grpc {

@@ -1,6 +1,6 @@
 //! Ordinary HTTP/2 clients keep the replies of their calls.
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use stockade_proto as proto;
 
 use super::*;
@@ -60,4 +60,48 @@ async fn earlier_bursts_on_other_connections_cost_no_reply() {
         };
         tokio::try_join!(calls, deliver_block).unwrap();
     }
+}
+
+const SMALL_LIMIT_BYTES: usize = 4 << 20;
+
+/// Fails unless `status` is the API's `busy`.
+fn assert_is_busy(status: &tonic::Status) {
+    assert_eq!(status.code(), tonic::Code::ResourceExhausted, "the call ended without busy: {status}");
+}
+
+/// The receive windows of 64 connections equal the limit.
+#[tokio::test]
+async fn connection_whose_window_does_not_fit_gets_busy() {
+    let server = TestServer::start(ApiConfig {
+        client_max_in_flight_bytes: SMALL_LIMIT_BYTES,
+        ..ApiConfig::default()
+    });
+    let mut stubs: Vec<_> = (0..100).map(|_| server.create_stub()).collect();
+    let mut refusals = Vec::new();
+    for stub in &mut stubs {
+        refusals.extend(stub.get_status(proto::StatusRequest::default()).await.err());
+    }
+    refusals.iter().for_each(assert_is_busy);
+    assert!((36..50).contains(&refusals.len()), "refusal_count = {}", refusals.len());
+    // The admitted connections keep room for more streams.
+    let get_status = async |_| stubs[0].clone().get_status(proto::StatusRequest::default()).await.unwrap();
+    join_all((0..16).map(get_status)).await;
+}
+
+/// The windows of 56 connections leave room for fewer than 200 streams.
+#[tokio::test]
+#[should_panic(expected = "the call ended without busy")]
+async fn burst_of_calls_whose_streams_do_not_fit_gets_busy() {
+    let server = TestServer::start(ApiConfig {
+        client_max_in_flight_bytes: SMALL_LIMIT_BYTES,
+        ..ApiConfig::default()
+    });
+    let mut stubs: Vec<_> = (0..56).map(|_| server.create_stub()).collect();
+    for stub in &mut stubs {
+        stub.get_status(proto::StatusRequest::default()).await.unwrap();
+    }
+    server.lock_replica().is_delivering = false;
+    let submit = async |_| stubs[0].clone().submit(proto::Submission::default()).await.err();
+    let mut calls: FuturesUnordered<_> = (0..500).map(submit).collect();
+    assert_is_busy(&calls.next().await.flatten().expect("no block is delivered"));
 }
