@@ -48,10 +48,18 @@ seconds absorb any change of delay, and a group without blocks reports nobody.
 A member that votes for a third of the blocks, or for all of them late, still counts. The margin describes what members do, and a hostile one can
 stop at any time.
 
+The testbed's `advert_flood` is such a member, which the first diagnosis missed: besides its stale vote, it repeats every vote 16 blocks late. With seven members,
+two of them flooding, the page therefore still shows 2 spare votes. A limit on a vote's delay was not built. It would have to be under 400 ms beyond the round trip
+for this attacker, which is that of a slow disk, and an attacker with a shorter delay would pass it. The case is an expected failure.
+
 ## Missing measurements
 
 Progress now has three values. `doctor` keeps each member's first answer, and concludes a stall only from `f + 1` members that it has observed for 3 s.
 It continues for up to 12 s more while requests time out, but not if connections are refused.
+
+New blocks also outrank the count of votes. With syncs of 1.2 s at three of seven members, those take turns in completing the quorum and each skips most blocks.
+`doctor` said STALLED in 2 of 12 runs while all 15,000 messages were saved. It now observes such a group a second time, since the quorum may have been lost
+after those blocks, and reports no spare vote if blocks continue. The page and the metric can still show -1 there.
 
 ## Copies
 

@@ -1,7 +1,9 @@
 //! The reported margin is true: the group saves messages after that many members have stopped.
 
-use std::time::Duration;
+use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
+use stockade_consensus::{VOTES_PER_PHASE, Vote};
+use stockade_replica::wire::Status;
 use stockade_simulator::{Fault, Simulation};
 
 use crate::script::*;
@@ -49,4 +51,31 @@ fn member_that_votes_for_one_block_in_25_is_no_spare_vote() -> TestResult {
         }
     }
     Ok(())
+}
+
+/// The votes look like those of a member with a slow disk, but only later blocks release them.
+#[test]
+#[should_panic(expected = "the group halts although it had a spare vote")]
+fn member_that_votes_16_blocks_late_is_no_spare_vote() {
+    let mut config = create_wide_area_config(MEMBER_COUNT);
+    for host in 5..MEMBER_COUNT {
+        let withheld_votes = RefCell::new(BTreeMap::<_, Vec<Vote>>::new());
+        let delay_votes = move |peer, status: &mut Status| {
+            let mut withheld_votes = withheld_votes.borrow_mut();
+            let votes = withheld_votes.entry(peer).or_default();
+            votes.append(&mut status.votes);
+            let is_due = |vote: &mut Vote| vote.height + 16 <= status.position.height;
+            status.votes = votes.extract_if(.., is_due).take(VOTES_PER_PHASE).collect();
+        };
+        config.adversaries.insert(host, create_status_editor(delay_votes));
+    }
+    let mut simulation = start_steady_group(config).unwrap();
+    for _ in 0..250 {
+        submit_payload(&mut simulation, 1, 16);
+        simulation.run_for(Duration::from_millis(40)).unwrap();
+    }
+    if list_margins(&simulation, 0..5).iter().any(|&margin| margin > 0) {
+        simulation.apply_fault(Fault::Crash(4)).unwrap();
+        assert!(save_message(&mut simulation, 1).is_ok(), "the group halts although it had a spare vote");
+    }
 }

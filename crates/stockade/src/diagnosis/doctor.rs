@@ -45,12 +45,18 @@ pub struct DoctorArguments {
 }
 
 async fn examine_group(client: Client, interval: Duration) -> Diagnosis {
+    let diagnosis = observe_group(&client, interval).await;
+    // A group that lost its quorum during the first observation makes no block in the second.
+    if diagnosis.progress.is_margin_refuted { observe_group(&client, interval).await } else { diagnosis }
+}
+
+async fn observe_group(client: &Client, interval: Duration) -> Diagnosis {
     let (mut before, mut first_answer_times) = (Views::new(), BTreeMap::new());
     let (deadline, mut delay) = (Instant::now() + interval + MAX_EXTRA_DURATION, interval);
     let mut first_round_time = None;
     loop {
         let started_at = Instant::now();
-        let (after, errors) = collect_views(&client).await;
+        let (after, errors) = collect_views(client).await;
         let has_timed_out = started_at.elapsed() >= REQUEST_TIMEOUT;
         let membership = client.get_epochs().get_newest().clone();
         let witness_count = membership.thresholds.one_honest;

@@ -18,6 +18,10 @@ pub(super) struct Progress {
     pub is_progressing: Option<bool>,
     pub voters: Vec<ReplicaId>,
     pub spare_vote_count: Option<i64>,
+    /// Whether the members count less than a quorum of votes, although blocks became final. Either slow members take turns
+    /// in completing the quorum, or the group has lost it since those blocks.
+    #[serde(skip)]
+    pub is_margin_refuted: bool,
     /// Empty if the group makes progress and has a quorum.
     pub blockers: Vec<String>,
 }
@@ -55,11 +59,15 @@ impl Progress {
         let margins = || after.values().map(|view| view.status.count_spare_votes(quorum));
         let has_quorum = select_observed(margins().map(|margin| margin >= 0), witness_count);
         let margin = select_attested(margins(), witness_count).filter(|_| has_quorum.is_some());
+        let margin = margin.map(|margin| margin.min(voters.len() as i64 - quorum as i64));
+        let is_progressing = measure_progress(before, after, witness_count);
+        let is_margin_refuted = is_progressing == Some(true) && margin.is_some_and(|margin| margin < 0);
         let mut progress = Self {
             height: select_attested(after.values().map(|view| view.status.height), witness_count),
             leader: select_agreed(after.values().map(|view| view.status.leader), witness_count),
-            is_progressing: measure_progress(before, after, witness_count),
-            spare_vote_count: margin.map(|margin| margin.min(voters.len() as i64 - quorum as i64)),
+            is_progressing,
+            spare_vote_count: if is_margin_refuted { Some(0) } else { margin },
+            is_margin_refuted,
             voters,
             blockers: Vec::new(),
         };

@@ -131,6 +131,16 @@ fn names_the_missing_votes_although_one_member_claims_progress() {
     assert!(diagnosis.likely_attackers.is_empty());
 }
 
+/// Three members with slow disks take turns in completing the quorum, so each skips most blocks.
+#[test]
+fn new_blocks_refute_a_negative_margin() {
+    let views = create_views(0..MEMBER_COUNT, 20, |_, view| {
+        (4..MEMBER_COUNT).for_each(|slow| view["peers"][slow]["is_skipping_votes"] = json!(true));
+    });
+    let diagnosis = diagnose_views(&views);
+    assert_eq!((diagnosis.verdict, diagnosis.progress.spare_vote_count), (Verdict::Degraded, Some(0)));
+}
+
 #[test]
 fn full_disks_block_progress_once_more_than_f_members_report_them() {
     for (full_count, expected_blocker_count) in [(2, 0), (3, 1)] {
