@@ -19,7 +19,7 @@ use crate::{
 };
 
 #[derive(Debug)]
-pub(crate) struct EpochSync {
+pub(crate) struct EpochFetcher {
     pub recoveries: RecoveryClaims,
     pub notices: RecoveryNotices,
     /// See [`stockade_types::RecoveredState::unreplayed_headers`].
@@ -34,7 +34,7 @@ fn create_quota() -> TokenBucket {
     TokenBucket::new(EPOCH_PROOFS_PER_S, EPOCH_PROOFS_PER_S)
 }
 
-impl EpochSync {
+impl EpochFetcher {
     pub fn new() -> Self {
         Self {
             recoveries: RecoveryClaims::new(),

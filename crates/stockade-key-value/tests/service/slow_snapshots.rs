@@ -12,6 +12,7 @@ use std::{
 
 use stockade_key_value::KeyValueStore;
 use stockade_node::{Application, BlockOutcome, ServiceBlock, ServiceError};
+use stockade_replica::{Output, ServiceOutput};
 
 use crate::harness::{Group, enable_retention, wait_until};
 
@@ -85,4 +86,37 @@ fn prunes_while_every_quorum_has_a_service_that_finishes_three_intervals_later()
         group.save_message(0, "delete filler")["height"].as_u64() > Some(8 * INTERVAL_BLOCKS)
     });
     group.write_until_pruned(0..4, group.save_message(0, "delete filler")["index"].as_u64().unwrap());
+}
+
+/// The three holders need over 4 s for the snapshot, and replace each of theirs sooner.
+#[test]
+fn new_member_restores_the_first_snapshot_although_its_download_exceeds_the_interval() {
+    let group = Group::create(4, |config| {
+        enable_retention(config);
+        config.snapshots.interval_blocks = Some(INTERVAL_BLOCKS);
+        config.transport.sync_bytes_per_s = Some(500_000);
+    });
+    let _holders: Vec<_> =
+        (0..3).map(|replica| group.start_node(replica, Arc::new(KeyValueStore::default()))).collect();
+    for key in 0..8 {
+        group.save_message(0, &format!("set {key} {}", "x".repeat(1_000_000)));
+    }
+    group.write_until_pruned(0..3, group.save_message(0, "delete filler")["index"].as_u64().unwrap());
+
+    let (store, (sender, heights)) = (Arc::new(KeyValueStore::default()), std::sync::mpsc::channel());
+    let _late = group.start_filtered_node(3, store.clone(), move |output| {
+        if let Output::Service(ServiceOutput::OpenDownload(manifest)) = &output {
+            sender.send(manifest.height).ok();
+        }
+        Some(output)
+    });
+    let mut group_height = 0;
+    wait_until("the new member has restored a snapshot", || {
+        group_height = group.save_message(0, "delete filler")["height"].as_u64().unwrap();
+        store.get_value("7").is_some()
+    });
+    let heights: Vec<_> = heights.try_iter().collect();
+    assert_eq!(heights.len(), 1, "heights={heights:?}");
+    assert!(group_height > heights[0] + 3 * INTERVAL_BLOCKS, "the download outlasted no snapshot");
+    wait_until("the new member is ready", || group.get(3, "/readyz").0 == 200);
 }

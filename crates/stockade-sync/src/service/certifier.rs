@@ -34,7 +34,7 @@ pub(crate) const MAX_OFFERS: usize = MAX_SNAPSHOTS_AFTER_RECOVERY + 1;
 
 /// What is known of a held snapshot, in any epoch. It never moves up this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-enum Standing {
+enum CertificationState {
     Uncertified,
     Certified,
     Disputed,
@@ -45,7 +45,7 @@ enum Standing {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotStanding {
     pub offer: SnapshotOffer,
-    standing: Standing,
+    standing: CertificationState,
 }
 
 impl SnapshotStanding {
@@ -54,7 +54,7 @@ impl SnapshotStanding {
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.standing == Standing::Confirmed
+        self.standing == CertificationState::Confirmed
     }
 
     /// Returns the stored form: the Borsh encoding, and then its digest.
@@ -71,7 +71,7 @@ impl SnapshotStanding {
 
 #[derive(Clone, Copy, Debug)]
 struct HeldSnapshot {
-    standing: Standing,
+    standing: CertificationState,
     size_bytes: u64,
 }
 
@@ -119,7 +119,7 @@ impl Certifier {
 
     /// `stored` is the standing from an earlier process.
     pub fn add_snapshot(&mut self, id: SnapshotId, size_bytes: u64, stored: Option<SnapshotStanding>) {
-        let standing = stored.as_ref().map_or(Standing::Uncertified, |stored| stored.standing);
+        let standing = stored.as_ref().map_or(CertificationState::Uncertified, |stored| stored.standing);
         self.held.entry(id).or_insert(HeldSnapshot { standing, size_bytes });
         self.loaded_offers.extend(stored.map(|stored| stored.offer));
         self.has_work = true;
@@ -235,7 +235,7 @@ impl Certifier {
                     standing,
                 }));
                 match standing {
-                    Standing::Disputed => tracing::error!(
+                    CertificationState::Disputed => tracing::error!(
                         height = id.height,
                         "f + 1 members signed other snapshots than this replica, so nothing is pruned: a service has \
                          diverged, its snapshot is not deterministic, or only some members have a service"
@@ -256,14 +256,15 @@ impl Certifier {
         membership: &Membership,
     ) -> Vec<ServiceOutput> {
         let oldest_kept = self
-            .list_held(Standing::Confirmed)
+            .list_held(CertificationState::Confirmed)
             .nth_back(usize::from(!is_bug_planted("prunes_behind_one_snapshot")));
-        let newest_confirmed = self.list_held(Standing::Confirmed).next_back();
-        let best_restorable = newest_confirmed.or_else(|| self.list_held(Standing::Certified).next_back());
+        let newest_confirmed = self.list_held(CertificationState::Confirmed).next_back();
+        let best_restorable =
+            newest_confirmed.or_else(|| self.list_held(CertificationState::Certified).next_back());
         let mut unpinned: Vec<_> = self.held.iter().map(|(&id, held)| (id, held.standing)).collect();
         let newer = unpinned
             .iter()
-            .filter(|&&(id, standing)| Some(id) > best_restorable && standing < Standing::Disputed);
+            .filter(|&&(id, standing)| Some(id) > best_restorable && standing < CertificationState::Disputed);
         let prefers_newer = newer.count() >= 2
             && (select_abstainers(peers) & membership.members).len() >= membership.thresholds.one_honest;
         let is_newest_of_recovery = self.held.keys().next_back().map(|id| id.height) == self.recovery_height;
@@ -273,14 +274,14 @@ impl Certifier {
         while let Some(index) = unpinned.iter().position(|&(id, standing)| {
             Some(id) < oldest_kept
                 || (unpinned.len() > max_count
-                    && (standing != Standing::Confirmed || prefers_newer)
+                    && (standing != CertificationState::Confirmed || prefers_newer)
                     && Some(id) != best_restorable)
         }) {
             let (id, standing) = unpinned.remove(index);
             if Some(id) == pinned {
                 continue;
             }
-            if standing < Standing::Disputed && newest_confirmed < Some(id) {
+            if standing < CertificationState::Disputed && newest_confirmed < Some(id) {
                 tracing::warn!(
                     height = id.height,
                     quorum = membership.thresholds.quorum,
@@ -300,22 +301,29 @@ impl Certifier {
 
     /// Deletes the snapshots below the newest confirmed one, from which the stored log still continues.
     pub fn release_older_snapshots(&mut self) -> Vec<ServiceOutput> {
-        let Some(newest) = self.list_held(Standing::Confirmed).next_back() else { return Vec::new() };
+        let Some(newest) = self.list_held(CertificationState::Confirmed).next_back() else {
+            return Vec::new();
+        };
         self.has_work = true;
         self.held.extract_if(..newest, |_, _| true).map(|(id, _)| ServiceOutput::DeleteSnapshot(id)).collect()
     }
 
-    fn judge_snapshot(&self, id: SnapshotId, peers: &PeerInventory, membership: &Membership) -> Standing {
+    fn judge_snapshot(
+        &self,
+        id: SnapshotId,
+        peers: &PeerInventory,
+        membership: &Membership,
+    ) -> CertificationState {
         let threshold = membership.thresholds.one_honest;
         let supporters = (peers.get_snapshot_holders(id) | select_abstainers(peers)) & membership.members;
         if self.is_disputed(id, threshold) {
-            Standing::Disputed
+            CertificationState::Disputed
         } else if !self.has_certificate(id, threshold) {
-            Standing::Uncertified
+            CertificationState::Uncertified
         } else if supporters.len() + 1 < membership.thresholds.quorum {
-            Standing::Certified
+            CertificationState::Certified
         } else {
-            Standing::Confirmed
+            CertificationState::Confirmed
         }
     }
 
@@ -335,19 +343,22 @@ impl Certifier {
         signers.len() >= threshold
     }
 
-    fn list_held(&self, standing: Standing) -> impl DoubleEndedIterator<Item = SnapshotId> {
+    fn list_held(&self, standing: CertificationState) -> impl DoubleEndedIterator<Item = SnapshotId> {
         self.held.iter().filter(move |(_, held)| held.standing == standing).map(|(&id, _)| id)
     }
 
     /// Returns the held snapshots that may be restored: the confirmed ones, newest first, then the certified ones,
     /// oldest first, since a dispute of the newest may not have arrived yet.
     pub fn list_restorable(&self) -> Vec<SnapshotId> {
-        self.list_held(Standing::Confirmed).rev().chain(self.list_held(Standing::Certified)).collect()
+        self.list_held(CertificationState::Confirmed)
+            .rev()
+            .chain(self.list_held(CertificationState::Certified))
+            .collect()
     }
 
     pub fn get_disputed_height(&self) -> Option<u64> {
-        let height = self.list_held(Standing::Disputed).next_back()?.height;
-        self.list_held(Standing::Confirmed).all(|id| id.height < height).then_some(height)
+        let height = self.list_held(CertificationState::Disputed).next_back()?.height;
+        self.list_held(CertificationState::Confirmed).all(|id| id.height < height).then_some(height)
     }
 
     fn create_offer(&self, id: SnapshotId) -> SnapshotOffer {

@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use stockade_types::{Instant, ReplicaId};
+use stockade_types::{Instant, ReplicaId, is_bug_planted};
 
 use crate::SnapshotUse;
 use crate::tuning::pin::{BASE_DURATION, MAX_WRITER_DURATION, MIN_BYTES_PER_S};
@@ -75,7 +75,7 @@ impl SnapshotPin {
         let requests =
             uses.iter().filter(|(_, snapshot_use)| Some(snapshot_use.get_height()) <= newest_height);
         let request = match self.grant {
-            None if has_spare_space => {
+            None if has_spare_space && !is_bug_planted("snapshot_in_use_is_deleted") => {
                 requests.min_by_key(|&(&peer, _)| (Some(peer) <= self.last_peer, peer))
             }
             Some(Grant { state: GrantState::Reserved, peer, .. }) => {
