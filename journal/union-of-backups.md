@@ -27,7 +27,16 @@ The first oracle was too low by one block if a snapshot's own block had a certif
 | On an invalid merge, demote one source and repeat | It needs a copy of the log per attempt. A hostile member can withhold its backup anyway, so naming it is as good |
 | **One descending pass over all sources** | Chosen. `ProvenLog` records, per source, the heights whose summary an anchor proves. Merges, imports, truncation and restores read only from it |
 
-The pass keeps ranges and not summaries, so its memory does not grow with the log. It costs one more read of every record, which was not measured.
+The pass keeps ranges and not summaries, so its memory does not grow with the log. It costs one more read of every record.
+On 1.1 GB of 4 kB messages in memory, a model tester ran both releases alternately, three times each:
+
+| Command | `96fea77` | With the pass |
+|---|---|---|
+| `backup create` | 4.7, 5.1, 4.7 s | 4.5, 4.6, 4.6 s |
+| `backup verify` | 3.3, 3.6, 3.4 s | 3.3, 3.7, 3.8 s |
+| `recovery plan` | 3.6, 3.6, 3.6 s | 4.0, 3.5, 3.7 s |
+| `recovery apply` on an empty disk | 5.5, 4.9, 5.2 s | 5.6, 5.0, 5.3 s |
+
 A few edits pass every check of one block, and only a replay with another backup's blocks refutes them, such as the start of a lane's range. The error then names the supplier of that record.
 
 ## Unverified data
@@ -36,7 +45,7 @@ A few edits pass every check of one block, and only a replay with another backup
 
 - **A batch below a lost one.** The proposal was to refuse every block with a message at or below a lost batch, which is nearly every damaged block. Only a *kept* batch can be forged, so the rule
   is narrower: an intact batch directly precedes a lost one of its lane. A refusal of honest backups teaches operators to pass an option that also accepts an edited checkpoint.
-- **A range below a gap** whose certificates need retired keys has no anchor. It needs the option. The head of a backup counts as an anchor, as before; otherwise one replaced member would make most older backups unverified.
+- **A range below a gap** whose certificates need retired keys has no anchor. It needs the option. The head of a backup counts as an anchor unless retired keys alone could have attested it; see [the bug](bugs/restore-trusts-retired-keys.md).
 - **The plan states the heights and the allowed parts of its backup.** It bound only the head, so `apply` accepted the longest backup in place of the merged one, and silently lost the merged ranges.
   The runbook's own example did that. The check is in `apply`, which verifies the backup anyway. In `sign` it would add a full read per round.
 

@@ -202,12 +202,16 @@ pub fn apply_plan(
 
     let disk = LockedDisk::open(&member.storage)?;
     let state = disk.storage.recovered.signing_state.as_ref();
-    let may_have_voted = may_have_voted(member, recovery.get_epochs(), state);
+    let must_rejoin = may_have_voted(member, recovery.get_epochs(), state);
     let closing_height = backup.get_certified_height() + recovery.get_blocks().len() as u64;
     let has_run = disk.storage.reader.get_stored_height() > closing_height
         || state.is_some_and(|state| state.incarnation >= Some(epoch));
     if has_run && application.has_closing_proof(&disk) {
         return Ok(ApplyOutcome::Unchanged);
+    }
+    // The original may have had the same plan applied. An import would make the copy look like that original.
+    if disk.storage.recovered.is_file_copy && may_have_voted(member, recovery.get_epochs(), None) {
+        return Err(RecoveryError::FileCopy { directory: disk.directory, epoch });
     }
     application.prepare_log(disk)?;
 
@@ -216,6 +220,6 @@ pub fn apply_plan(
     // A convicted member keeps its incarnation, so only a rejoin can give it a new signing state.
     let is_new_incarnation = entry.incarnation == epoch;
     let new_state = SigningState { epoch, ..SigningState::default() };
-    disk.sync_state((is_new_incarnation && !may_have_voted).then_some(new_state))?;
-    Ok(if may_have_voted { ApplyOutcome::RecoveredWithoutSigningState } else { ApplyOutcome::Recovered })
+    disk.sync_state((is_new_incarnation && !must_rejoin).then_some(new_state))?;
+    Ok(if must_rejoin { ApplyOutcome::RecoveredWithoutSigningState } else { ApplyOutcome::Recovered })
 }

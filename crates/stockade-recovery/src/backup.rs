@@ -4,7 +4,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
@@ -24,6 +23,7 @@ use crate::{
     chain_state::ChainState,
     document::{DocumentFormat, read_document, write_document},
     error::IoContext,
+    output_directory::check_output_directory,
     proven_log::rank_damage,
     snapshots::{copy_snapshots, delete_snapshots_above},
 };
@@ -94,13 +94,6 @@ pub fn create_backup(
         .add_context("copy the results in", &source.directory)?;
     write_description(output_directory, source.group_id, prepared, unread_ends)?;
     Ok(results)
-}
-
-/// Fails unless `directory` is missing or empty. A new volume has the directory `lost+found`.
-pub(crate) fn check_output_directory(directory: &Path) -> Result<(), RecoveryError> {
-    let mut entries = fs::read_dir(directory).into_iter().flatten();
-    let is_empty = entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
-    is_empty.then_some(()).ok_or_else(|| RecoveryError::OutputNotEmpty(directory.to_owned()))
 }
 
 /// Completes the backup in `directory`.

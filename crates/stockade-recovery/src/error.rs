@@ -117,6 +117,17 @@ pub enum RecoveryError {
         "this group file has a later recovery, which started epoch {epoch} and abandoned this plan; apply that recovery's plan"
     )]
     SupersededPlan { epoch: u64 },
+    #[error(
+        "data directory {directory} is a file copy, and its original may have voted in epoch {epoch}. If the copy was \
+         made after the last use of the original, run `stockade replica adopt-directory` and repeat the command. \
+         Otherwise move it away and repeat the command; the replica then rejoins"
+    )]
+    FileCopy { directory: PathBuf, epoch: u64 },
+    #[error(
+        "a recovery has abandoned the log in data directory {directory}: {cause}; move that directory away, and \
+         repeat the command"
+    )]
+    AbandonedLog { directory: PathBuf, cause: ReceiptError },
     #[error("the plan is for group {actual}, not for group {expected}")]
     OtherGroup { actual: Digest, expected: Digest },
     #[error(

@@ -16,8 +16,9 @@ use stockade_types::{Checkpoint, EpochChain, HeightRanges, PublicKey};
 
 use crate::{
     Backup, BackupPart, RecoveryError, StatelessBackup,
-    backup::{check_output_directory, write_description},
+    backup::write_description,
     import::{install_log, select_staged_heights, stage_blocks},
+    output_directory::check_output_directory,
     plan::select_backup,
     proven_log::{LogSource, ProvenLog, rank_damage},
     snapshots::{copy_snapshots, verify_snapshots},

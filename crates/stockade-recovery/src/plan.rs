@@ -90,6 +90,14 @@ impl Plan {
         self.backup.as_ref().map_or(&[], |backup| &backup.unverified_parts)
     }
 
+    /// Returns the certified heights that the planner has not found intact. A plan of format version 2 states none.
+    pub(crate) fn list_missing_heights(&self) -> HeightRanges {
+        let certified_heights = HeightRanges::from(1..=self.content.base.0);
+        (self.backup.as_ref())
+            .map(|backup| certified_heights.compute_difference(&backup.verified_heights))
+            .unwrap_or_default()
+    }
+
     /// Fails if `backup` lacks a block of the planned backup, or has unverified data that the planner has not allowed.
     pub(crate) fn check_backup(&self, backup: &Backup) -> Result<(), RecoveryError> {
         let Some(planned) = &self.backup else { return Ok(()) };

@@ -18,9 +18,9 @@ use stockade_accountability::{ChangeError, PROPOSAL_INTERVAL_MS, apply_changes};
 use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
-    ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, LaneId,
-    MAX_KEPT_BLOCKS, MAX_RECORD_BYTES, Member, MemberSet, Membership, RECOVERED_EPOCH_VERSION, RECOVERY_VIEW,
-    RULES_VERSION, Record, ReplicaId, SecretKey, Signature, encode,
+    ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, HeightRanges,
+    KeptBlock, LaneId, MAX_KEPT_BLOCKS, MAX_RECORD_BYTES, Member, MemberSet, Membership,
+    RECOVERED_EPOCH_VERSION, RECOVERY_VIEW, RULES_VERSION, Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -63,8 +63,10 @@ pub struct RecoveryReport {
     pub kept_height: u64,
     /// The time of that block.
     pub kept_timestamp_ms: u64,
-    /// Every message below this index is kept, and any other that had a receipt may be lost.
+    /// Every message below this index is kept, except in `missing_ranges`, and any other that had a receipt may be lost.
     pub end_index: u64,
+    /// The certified blocks that are absent or damaged in the backup. Only a member's own disk can still have them.
+    pub missing_ranges: HeightRanges,
     /// The prepared blocks that the plan appends above `kept_height`. The group may have replaced them on the lost disks.
     pub uncertain_block_count: usize,
     /// The signers so far whose disks were intact and hold no vote beyond the kept blocks.
@@ -486,6 +488,7 @@ impl Recovery {
             kept_timestamp_ms: last_header.map_or(base.head.timestamp_ms, |header| header.timestamp_ms),
             end_index: if is_lossless { self.state.ledger.get_executed_head() } else { base.head }
                 .message_count,
+            missing_ranges: self.plan.list_missing_heights(),
             uncertain_block_count: if is_lossless { 0 } else { self.tail.len() },
             intact_members: intact_members.iter().collect(),
             required_intact_count: count_required(membership),

@@ -32,7 +32,7 @@ pub struct BackupReport {
     pub uncertified_ranges: HeightRanges,
     /// The number of messages in `uncertified_ranges`.
     pub uncertified_message_count: u64,
-    /// The blocks below a gap or a lost record that only certificates with retired keys prove.
+    /// The blocks that only certificates with retired keys prove.
     pub unanchored_ranges: HeightRanges,
     /// The first height of the head range.
     pub first_height: u64,

@@ -10,12 +10,13 @@ use stockade_storage::{LogImport, StorageConfig};
 use stockade_types::{HeightRanges, RECOVERY_VIEW};
 
 use crate::{
-    Backup, RecoveryError, StatelessBackup, UnverifiedPart, UnverifiedPolicy,
+    Backup, RecoveryError, StatelessBackup, UnverifiedPolicy,
     error::IoContext,
     import::{ImportOptions, import_backup},
     locked_disk::LockedDisk,
     proven_log::{LogSource, ProvenLog},
     report::UsableSnapshot,
+    unverified::list_unverified_blocks,
 };
 
 /// What a restore has done.
@@ -29,9 +30,11 @@ pub struct RestoreReport {
     pub held_ranges: HeightRanges,
     /// The heights that the backup holds, and the directory does not. They are above its newest block, or nothing proves them.
     pub omitted_ranges: HeightRanges,
+    /// The number of blocks whose results were copied. `None` unless the backup is trusted.
+    pub result_block_count: Option<u64>,
 }
 
-/// Restores `backup` into the data directory of `target`, unless that takes an [`UnverifiedPart`]. A repetition succeeds,
+/// Restores `backup` into the data directory of `target`, unless that takes an [`crate::UnverifiedPart`]. A repetition succeeds,
 /// and leaves the log unchanged.
 pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<RestoreReport, RecoveryError> {
     restore_with_policy(backup, target, UnverifiedPolicy::Refuse)
@@ -95,16 +98,22 @@ fn add_missing_blocks(
     for proof in &disk.storage.recovered.epoch_proofs {
         epochs.append_proof(proof.clone())?;
     }
+    // A proof that does not continue these epochs is of an abandoned history, or is false.
+    _ = backup.stored_proofs.iter().try_for_each(|proof| epochs.append_proof(proof.clone()));
     let head = reader.read_block(reader.get_final_height()).ok();
+    let headers = head.iter().map(|block| &block.header).chain(&disk.storage.recovered.unreplayed_headers);
+    for header in headers.filter(|header| epochs.get_membership(header.epoch).is_some()) {
+        (epochs.check_header(header))
+            .map_err(|cause| RecoveryError::AbandonedLog { directory: disk.directory.clone(), cause })?;
+    }
     let head = head.map(|block| (block.summary.height, block.summary.compute_digest()));
     let log = ProvenLog::new([LogSource::Disk(reader), LogSource::Backup(backup)], &epochs, head)?;
     let heights = disk.list_improvable_heights(&log, log.get_source_heights(1));
     // The disk's own record anchors a repair.
     let new_heights = heights.compute_difference(log.get_source_heights(0));
     let unanchored_heights = log.list_unanchored_heights().compute_intersection(&new_heights);
-    if !unanchored_heights.is_empty() {
-        policy.check_parts(backup, &[UnverifiedPart::Blocks { heights: unanchored_heights }])?;
-    }
+    let parts = list_unverified_blocks(&heights, |height| log.read_block(height), unanchored_heights);
+    policy.check_parts(backup, &parts)?;
     disk.store_blocks(&log, &heights)?;
     Ok(heights)
 }
@@ -118,11 +127,12 @@ fn finish_restore(
 ) -> Result<RestoreReport, RecoveryError> {
     let disk = LockedDisk::open(target)?;
     let held_ranges = disk.storage.reader.get_held_ranges();
-    if policy == UnverifiedPolicy::Allow {
-        copy_results(&backup.directory, &target.directory, disk.storage.reader.get_stored_height())
-            .add_context("copy the results in", &backup.directory)?;
-    }
+    let results = (policy == UnverifiedPolicy::Allow)
+        .then(|| copy_results(&backup.directory, &target.directory, disk.storage.reader.get_stored_height()))
+        .transpose()
+        .add_context("copy the results in", &backup.directory)?;
     Ok(RestoreReport {
+        result_block_count: results.map(|results| results.copied_block_count),
         was_empty: added_ranges.is_none(),
         added_ranges: added_ranges.unwrap_or_else(|| held_ranges.clone()),
         omitted_ranges: backup.reader.get_held_ranges().compute_difference(&held_ranges),

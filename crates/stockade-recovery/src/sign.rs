@@ -20,7 +20,8 @@ fn get_nonce_prefix(closing_digest: &Digest, has_intact_disk: bool) -> &[u8] {
     if has_intact_disk { first_half } else { second_half }
 }
 
-/// Returns whether the member's key may have voted in the recovered epoch on another disk than the one with `state`.
+/// Returns whether the member's key may have voted in the recovered epoch on another disk than the one with `state`. That
+/// is `None` for a disk whose state shows nothing.
 pub(crate) fn may_have_voted(
     member: &LocalMember,
     epochs: &EpochChain,

@@ -11,8 +11,9 @@ use stockade_types::{EpochChain, PublicKey};
 
 use crate::{
     Backup, BackupReport, RecoveryError,
-    backup::{check_output_directory, write_description},
+    backup::write_description,
     import::{install_log, select_staged_heights, stage_blocks},
+    output_directory::check_output_directory,
     snapshots::{read_manifests, verify_snapshots},
 };
 

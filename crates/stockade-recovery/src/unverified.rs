@@ -9,7 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use stockade_types::{Digest, HeightRanges, is_bug_planted};
 
-use crate::{Backup, BackupReport, RecoveryError, block_check::has_unlinked_batch, report::UsableSnapshot};
+use crate::{
+    Backup, BackupReport, RecoveryError, backup::WholeBlock, block_check::has_unlinked_batch,
+    report::UsableSnapshot,
+};
 
 /// What a command does with an [`UnverifiedPart`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +51,8 @@ impl fmt::Display for UnverifiedPart {
             ),
             Self::Blocks { heights } => write!(
                 formatter,
-                "the blocks at heights {heights}, whose certificates rest on retired keys, and which a gap separates from \
-                 every later block"
+                "the blocks at heights {heights}, whose certificates rest on retired keys, and from which no summaries lead \
+                 to a block that those keys cannot forge"
             ),
         }
     }
@@ -67,19 +70,28 @@ impl UnverifiedPolicy {
     }
 }
 
+/// Returns the parts for `unanchored_heights`, and for the unlinked batches of the blocks at `heights`.
+pub(crate) fn list_unverified_blocks(
+    heights: &HeightRanges,
+    read_block: impl Fn(u64) -> Option<WholeBlock>,
+    unanchored_heights: HeightRanges,
+) -> Vec<UnverifiedPart> {
+    let unlinked_heights: HeightRanges = (heights.iter_ranges().flatten())
+        .filter(|&height| read_block(height).is_some_and(|copy| has_unlinked_batch(&copy)))
+        .collect();
+    let batches =
+        (!unlinked_heights.is_empty()).then_some(UnverifiedPart::Batches { heights: unlinked_heights });
+    let blocks =
+        (!unanchored_heights.is_empty()).then_some(UnverifiedPart::Blocks { heights: unanchored_heights });
+    batches.into_iter().chain(blocks).collect()
+}
+
 impl Backup {
     /// Returns the unverified batches and blocks up to the certified height.
-    fn list_unverified_blocks(&self, report: &BackupReport) -> impl Iterator<Item = UnverifiedPart> + use<> {
+    fn list_unverified_blocks(&self, report: &BackupReport) -> Vec<UnverifiedPart> {
         let damaged_heights = report.list_missing_heights().compute_intersection(&report.held_ranges);
-        let unlinked_heights: HeightRanges = (damaged_heights.iter_ranges().flatten())
-            .filter(|&height| self.read_unproven_parts(height).is_ok_and(|copy| has_unlinked_batch(&copy)))
-            .collect();
-        let unanchored_heights = report.unanchored_ranges.clone();
-        let batches =
-            (!unlinked_heights.is_empty()).then_some(UnverifiedPart::Batches { heights: unlinked_heights });
-        let blocks = (!unanchored_heights.is_empty())
-            .then_some(UnverifiedPart::Blocks { heights: unanchored_heights });
-        batches.into_iter().chain(blocks)
+        let read_block = |height| self.read_unproven_parts(height).ok();
+        list_unverified_blocks(&damaged_heights, read_block, report.unanchored_ranges.clone())
     }
 
     /// Returns the unverified parts that a restore into an empty directory imports. It omits snapshots without signatures,

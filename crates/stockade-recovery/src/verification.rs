@@ -285,7 +285,11 @@ impl Backup {
         executed_blocks.keys().for_each(|&height| findings.unconfirmed_heights.remove_range(height..=height));
 
         let (head, epochs) = (state.ledger.get_head(), self.merge_known_epochs());
-        let log = ProvenLog::new([LogSource::Backup(self)], &epochs, Some((head.height, head.summary)))?;
+        // One retired key is in most certificates of its epoch, and cannot forge a block. It is accepted in the head's.
+        let is_head_forgeable = (self.reader.read_block_proof(head.height))
+            .is_ok_and(|proof| epochs.rests_on_retired_keys(&proof.certificate));
+        let anchor = (!is_head_forgeable).then_some((head.height, head.summary));
+        let log = ProvenLog::new([LogSource::Backup(self)], &epochs, anchor)?;
         Ok(BackupReport {
             held_ranges: self.reader.get_held_ranges(),
             verified_ranges: findings.verified_heights,

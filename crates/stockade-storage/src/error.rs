@@ -36,6 +36,10 @@ pub enum StorageError {
         "data directory {directory} already holds blocks up to height {stored_height}; move it away first"
     )]
     NotEmpty { directory: PathBuf, stored_height: u64 },
+    #[error(
+        "the log in {directory} claims {block_count} blocks, but its segments have only {size_bytes} bytes"
+    )]
+    ImplausibleHeight { directory: PathBuf, block_count: u64, size_bytes: u64 },
     #[error("cannot replay the log in {directory}: {cause}; start the replica again")]
     ReplayFailed { directory: PathBuf, cause: ReadError },
     #[error("final block has height {height}, but the log ends at height {stored_height}")]

@@ -33,6 +33,10 @@ use crate::{
 
 /// Bound on the batches that become unordered again when damage sets the start back. Peers supply the others.
 const MAX_REVERTED_BATCH_BYTES: u64 = 32 << 20;
+/// A record has over 250 bytes, so a copy that has lost 90% of its segments' bytes still opens.
+const MIN_BYTES_PER_BLOCK: u64 = 16;
+/// The blocks that a copy may hold beyond those for which its segments have room.
+const MAX_LOST_BLOCKS: u64 = 1 << 20;
 
 /// The final blocks that a starting replica replays, read one at a time. The iteration ends at a block that cannot
 /// be read, so the caller must call [`Self::check_reads`] after it.
@@ -97,6 +101,10 @@ pub fn recover_log_with_snapshots(
         extent.gaps = Arc::new(manifest.tail.gaps.compute_intersection(&earlier_log.gaps));
         (extent.stored_height, extent.proofs) = (stored_height, manifest.tail.proofs.clone());
     });
+
+    if blocks.disk.is_read_only {
+        check_block_count(blocks)?;
+    }
 
     let (checkpoint, final_height) = choose_replay_start(blocks, &manifest, read_snapshot)?;
     blocks.disk.find_bad_sector()?;
@@ -164,6 +172,20 @@ pub fn recover_log_with_snapshots(
         unreplayed_checkpoints,
     };
     Ok((recovered, replay, appender))
+}
+
+/// Bounds the cost of reading a copy, whose manifest is untrusted, by the size of its files.
+fn check_block_count(blocks: &BlockStore) -> Result<(), StorageError> {
+    let block_count = blocks.get_extent().get_held_ranges().count_heights();
+    let paths = [&blocks.segments, &blocks.earlier_segments]
+        .into_iter()
+        .flat_map(|segments| segments.list_segments().into_iter().map(|segment| segments.get_path(segment)));
+    let size_bytes = paths.filter_map(|path| Some(path.metadata().ok()?.len())).fold(0, u64::saturating_add);
+    if block_count > MAX_LOST_BLOCKS + size_bytes / MIN_BYTES_PER_BLOCK {
+        let directory = blocks.disk.directory.clone();
+        return Err(StorageError::ImplausibleHeight { directory, block_count, size_bytes });
+    }
+    Ok(())
 }
 
 /// In format version 2, a pruned log that is replayed from height 0 has a manifest that begins at height 1. Adds the gap

@@ -11,7 +11,8 @@ use serde_json::json;
 use stockade_node::{NodeConfig, read_key_file};
 use stockade_recovery::{
     Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, UnverifiedPolicy, create_backup,
-    restore_backup, restore_stateless_backup, restore_trusted_backup,
+    mark_backup_complete, mark_backup_incomplete, restore_backup, restore_stateless_backup,
+    restore_trusted_backup,
 };
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
@@ -104,20 +105,26 @@ pub fn load_member(config_path: &Path) -> anyhow::Result<(NodeConfig, LocalMembe
     Ok((config, member))
 }
 
-/// Runs `create` with `directory` locked. If it fails, deletes what it has added to the directory.
+/// Runs `create` with `directory` locked. If it fails, deletes what it has added to the directory. If it is killed, the
+/// next call does.
 pub fn fill_backup_directory<T>(
     directory: &Path,
     create: impl FnOnce() -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let _lock = lock_output_directory(directory, 0o700)?;
+    let is_marked = mark_backup_incomplete(directory)?;
     let list_paths =
         || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
     let earlier_paths = list_paths().with_context(|| format!("cannot list {}", directory.display()))?;
-    create().inspect_err(|_| {
+    let result = create().inspect_err(|_| {
         for path in list_paths().into_iter().flatten().filter(|path| !earlier_paths.contains(path)) {
             fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).ok();
         }
-    })
+    });
+    if is_marked {
+        mark_backup_complete(directory)?;
+    }
+    result
 }
 
 pub fn open_backup(directory: &Path, epochs: &EpochChain) -> anyhow::Result<Backup> {
@@ -283,6 +290,7 @@ fn print_restore_report(
             "\nOmitted: blocks {omitted_ranges}, which are above height {height} or have no proof; keep the backup"
         );
     }
+    text.extend(report.result_block_count.map(|count| format!("\nCopied the results of {count} blocks")));
     let mut result = json!(report);
     (result["data_directory"], result["height"]) = (json!(directory), height.into());
     format.print_result(&result, text)

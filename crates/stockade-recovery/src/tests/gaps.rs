@@ -6,11 +6,11 @@ use stockade_types::*;
 use super::fixture::*;
 use crate::*;
 
-fn get_archive(fixture: &Fixture, index: usize) -> LocalMember {
+pub(super) fn get_archive(fixture: &Fixture, index: usize) -> LocalMember {
     LocalMember { retention_s: None, ..fixture.get_member(index) }
 }
 
-fn open_reader(member: &LocalMember) -> Reader {
+pub(super) fn open_reader(member: &LocalMember) -> Reader {
     stockade_storage::open(&member.storage, drop).unwrap().reader
 }
 
@@ -30,7 +30,7 @@ fn list_served_heights(member: &LocalMember, chain: &[TestBlock]) -> HeightRange
 }
 
 /// Returns a fixture, a chain of 9 blocks, and a verifiable backup of member 0 with the heights 6 to 9.
-fn create_pruned_backup() -> (Fixture, Vec<TestBlock>, Backup) {
+pub(super) fn create_pruned_backup() -> (Fixture, Vec<TestBlock>, Backup) {
     let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
     let chain = fixture.build_expiring_chain(9);
     let backup = write_verifiable_disk(&fixture, 0, &chain);
@@ -48,7 +48,7 @@ fn write_verifiable_disk(fixture: &Fixture, index: usize, chain: &[TestBlock]) -
 }
 
 /// Merges `backups`, signs a plan that allows nothing unverified, and returns it with its backup.
-fn complete_plan(fixture: &Fixture, mut backups: Vec<Backup>) -> (Recovery, Backup) {
+pub(super) fn complete_plan(fixture: &Fixture, mut backups: Vec<Backup>) -> (Recovery, Backup) {
     backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
     let (mut recovery, backup) = fixture.plan_verified_recovery(&backups).unwrap();
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
@@ -212,11 +212,15 @@ fn reports_blocks_without_a_certificate_and_keeps_them_beside_their_successor() 
     assert_eq!(list_served_heights(&get_archive(&fixture, 3), &chain), create_ranges([[1, 9]]));
 }
 
-/// Recovers member 2 from `pruned`, with a new key for member 0, which has signed every certificate.
-fn retire_first_key(fixture: &Fixture, pruned: Backup) -> LocalMember {
-    let Member { replica, peer_address, api_address, .. } = fixture.group.membership.epoch.members[0].clone();
-    let public_key = SecretKey::from_seed([5; 32]).get_public_key();
-    let changes = vec![Change::Replace { replica, public_key, peer_address, api_address }];
+/// Recovers member 2 from `pruned`, with new keys for the first `key_count` members, which have signed every certificate.
+pub(super) fn retire_first_keys(fixture: &Fixture, pruned: Backup, key_count: u8) -> LocalMember {
+    let replace_key = |(member, seed): (&Member, u8)| {
+        let Member { replica, peer_address, api_address, .. } = member.clone();
+        let public_key = SecretKey::from_seed([seed; 32]).get_public_key();
+        Change::Replace { replica, public_key, peer_address, api_address }
+    };
+    let changes =
+        fixture.group.membership.epoch.members.iter().zip(100..100 + key_count).map(replace_key).collect();
     let backups = [pruned];
     let options = fixture.create_plan_options(&backups);
     let (plan, backup) = create_plan(&backups, options, |_| Ok::<_, RecoveryError>(changes)).unwrap();
@@ -231,7 +235,7 @@ fn keeps_a_range_that_rests_on_retired_keys_only_with_an_anchor_or_on_request() 
     // Block 6 anchors block 5.
     for (stored_height, is_anchored) in [(3, false), (5, true)] {
         let (fixture, chain, pruned) = create_pruned_backup();
-        let member = retire_first_key(&fixture, pruned);
+        let member = retire_first_keys(&fixture, pruned, 1);
         fixture.write_disk(3, list_records(&chain[..stored_height], &[]), None);
         create_backup(&member.storage, &fixture.get_backup_directory(2)).unwrap();
         let open_backup =

@@ -5,5 +5,6 @@ mod fixture;
 mod gaps;
 mod imports;
 mod merges;
+mod other_histories;
 mod plans;
 mod random_merges;

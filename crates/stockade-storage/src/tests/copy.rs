@@ -5,7 +5,10 @@ use std::{fs, sync::Arc};
 use stockade_types::{LogRecord, PublicKey};
 
 use super::{fixture::*, history::History};
-use crate::{StorageConfig, StorageError, copy_log, open_copy};
+use crate::{
+    StorageConfig, StorageError, appender::Appender, block_store::BlockStore, copy_log, disk::Disk,
+    earlier_log::EarlierLog, id_index::IdIndex, manifest::Manifest, open_copy,
+};
 
 #[test]
 fn copies_every_synced_block_while_the_writer_appends_and_prunes() {
@@ -81,4 +84,28 @@ fn copies_the_blocks_of_a_writer_that_requests_no_sync() {
         open_copy(&target.directory, target.group_id).unwrap().reader.get_final_height()
     };
     assert!((0..100).map(copy_height).any(|height| height == 5), "no copy has the appended blocks");
+}
+
+/// Returns the result of opening an imported log whose manifest claims `stored_height`, and that has no block.
+fn open_copy_with_claimed_height(stored_height: u64) -> Result<u64, StorageError> {
+    let (history, directory) = (History::generate(2, 1), create_directory());
+    let config = create_config(directory.path(), &history);
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config)?)?);
+    blocks.segments.set_end_position(0);
+    let manifest = Manifest { stored_height, ..Manifest::default() };
+    let earlier_log = EarlierLog::new(blocks.clone(), config.segment_bytes);
+    let mut appender = Appender::new(blocks.clone(), config.segment_bytes, manifest, None, earlier_log)?;
+    appender.switch_segment(0)?;
+    appender.sync_records(None)?;
+    IdIndex::open(blocks)?;
+    Ok(open_copy(directory.path(), config.group_id)?.reader.get_stored_height())
+}
+
+#[test]
+fn refuses_a_copy_that_claims_more_blocks_than_its_files_can_hold() {
+    assert_eq!(open_copy_with_claimed_height(60_000).unwrap(), 60_000);
+    for stored_height in [1 << 40, u64::MAX] {
+        let error = open_copy_with_claimed_height(stored_height).unwrap_err();
+        assert!(error.to_string().contains(&format!("claims {stored_height} blocks")), "{error}");
+    }
 }

@@ -10,6 +10,18 @@ use crate::{
 };
 
 pub fn describe_loss(report: &RecoveryReport) -> String {
+    let mut text = describe_lost_end(report);
+    text.extend((!report.missing_ranges.is_empty()).then(|| {
+        format!(
+            "\nMissing: blocks {} are pruned or damaged in every backup. Their messages are lost too, unless a \
+             surviving disk has them",
+            report.missing_ranges
+        )
+    }));
+    text
+}
+
+fn describe_lost_end(report: &RecoveryReport) -> String {
     let RecoveryReport { end_index, required_intact_count, intact_members, .. } = report;
     let (intact_count, intact_members) = (intact_members.len(), format_replicas(intact_members));
     if report.is_lossless && report.is_provisional {
@@ -47,8 +59,9 @@ fn describe_round(round: Option<&Round>) -> String {
 pub fn describe_recovery(recovery: &Recovery, report: &RecoveryReport) -> String {
     let mut lines = vec![
         format!(
-            "Kept: every message below index {}, in blocks up to height {}, of which {} were not yet stored as final",
+            "Kept: every message below index {}{}, in blocks up to height {}, of which {} were not yet stored as final",
             report.end_index,
+            if report.missing_ranges.is_empty() { "" } else { " that is not missing" },
             report.kept_height,
             report.kept_height - report.certified_height
         ),

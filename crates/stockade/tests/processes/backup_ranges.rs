@@ -1,7 +1,8 @@
 //! Recoveries and restores of logs with gaps, plans from edited or unverified backups, and `verify --confirm`.
 
-use std::{fs, sync::Arc};
+use std::{fs, os::unix::process::ExitStatusExt, process::Command, sync::Arc};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use stockade_node::read_key_file;
@@ -81,7 +82,13 @@ fn recovered_archive_serves_a_backup_that_ends_below_the_pruned_log() {
     let report = run_json_command(&path, &format_plan("pruned archive"));
     let ranges = report["backup_report"]["verified_ranges"].as_array().unwrap();
     assert_eq!((ranges.len(), &ranges[0][0]), (2, &json!(1)), "{report}");
-    complete_recovery(&group, report["backup"].as_str().unwrap());
+    let unsigned_plan = fs::read(path.join("recovery.plan")).unwrap();
+    let gap = [ranges[0][1].as_u64().unwrap() + 1, ranges[1][0].as_u64().unwrap() - 1];
+    let text = run_command(&path, &format_step("sign", 3, report["backup"].as_str().unwrap()));
+    assert!(text.contains(&format!("Missing: blocks {} to {} ", gap[0], gap[1])), "{text}");
+    fs::write(path.join("recovery.plan"), unsigned_plan).unwrap();
+    let applied = complete_recovery(&group, report["backup"].as_str().unwrap());
+    assert_eq!(applied["missing_ranges"], json!([gap]));
     assert_command_fails(
         &path,
         &format_step("apply", ARCHIVE, "pruned"),
@@ -307,4 +314,94 @@ fn confirms_no_evidence_that_a_removed_members_key_signs_later() {
         "verify --group group.toml --confirm evidence.json",
         "0 current members list a sanction",
     );
+}
+
+#[test]
+fn confirms_no_receipt_that_a_quorum_of_retired_keys_has_forged() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let (path, reply) = (group.get_path().to_owned(), group.save_message(0, &create_request(b"saved")));
+    for number in 0..4 {
+        group.save_message(0, &create_request(&[number]));
+    }
+    stop_all(&mut group);
+    back_up_replica(&group, 3, "backup");
+    let key_paths = [0, 1, 2].map(|replica| path.join(format!("replica-{replica}/replica.key")));
+    let retired_keys = key_paths.each_ref().map(|key_path| read_key_file(key_path).unwrap());
+    let changes = String::from_iter((0..3).map(|replica| {
+        format!(
+            " --rekey {replica},{}",
+            run_command(&path, &format!("keygen --output-file {replica}.key")).trim()
+        )
+    }));
+    run_command(&path, &format_plan(&format!("backup{changes}")));
+    for replica in [0, 1, 2, 0, 1, 2] {
+        run_command(&path, &format_step("sign", replica, "backup"));
+    }
+    for (replica, key_path) in key_paths.iter().enumerate() {
+        fs::rename(path.join(format!("{replica}.key")), key_path).unwrap();
+    }
+    for replica in 0..REPLICA_COUNT {
+        run_command(&path, &format_step("apply", replica, "backup"));
+    }
+    group.start_all();
+
+    let mut receipt: Receipt =
+        borsh::from_slice(&BASE64_STANDARD.decode(reply["receipt"].as_str().unwrap()).unwrap()).unwrap();
+    let message_id = Digest([7; 32]);
+    let root = MerkleTree::from_leaves(vec![message_id]).get_root();
+    let summary = DeliverySummary { root, message_count: 1, ..receipt.proof.summaries[0] };
+    let block = BlockRef { epoch: 0, view: 0, height: summary.height, digest: summary.block };
+    let statement = CommitStatement { block, summary: Some(summary.compute_digest()) };
+    let signing_id = group.read_epochs().get_genesis().signing_id;
+    let signatures = Vec::from_iter(retired_keys.iter().enumerate().map(|(index, key)| CommitSignature {
+        signer: ReplicaId::from_index(index),
+        attests_summary: true,
+        signature: key.sign_statement(signing_id, &statement),
+    }));
+    let certificate = Certificate { block, summary: summary.compute_digest(), signatures };
+    receipt.proof = BlockProof { summaries: vec![summary], certificate }.into();
+    receipt.inclusion = Inclusion { message_id, index: summary.first_index, path: Vec::new() };
+    let forged = json!({"receipt": BASE64_STANDARD.encode(encode(&receipt))});
+    for (name, document) in [("forged.json", forged), ("saved.json", reply)] {
+        fs::write(path.join(name), document.to_string()).unwrap();
+    }
+    assert_eq!(
+        run_json_command(&path, "verify --group group.toml forged.json")["retired_signers"],
+        json!([0, 1, 2])
+    );
+    assert_command_fails(
+        &path,
+        "verify --group group.toml --confirm forged.json",
+        "its log has another block",
+    );
+    assert_eq!(
+        run_json_command(&path, "verify --group group.toml --confirm saved.json")["is_confirmed"],
+        true
+    );
+}
+
+#[test]
+fn repeats_a_backup_and_a_plan_that_were_killed_after_their_first_file() {
+    let (group, _) = lose_disks_after_an_old_archive_backup();
+    let path = group.get_path();
+    let create_arguments =
+        "backup create --config replica-0/config.toml --output-directory repeated".to_owned();
+    let plan_arguments = format_plan("pruned archive");
+    for (arguments, name) in [(create_arguments, "repeated"), (plan_arguments, "recovery.plan.backup")] {
+        // The first write beyond `ulimit -f` kills the process with SIGXFSZ.
+        let script = format!("ulimit -c 0 -f 8; exec {} {arguments}", env!("CARGO_BIN_EXE_stockade"));
+        let output = Command::new("bash").args(["-c", &script]).current_dir(path).output().unwrap();
+        assert_eq!(output.status.signal(), Some(Signal::SIGXFSZ as i32), "{output:?}");
+        let other_path = path.join(name).join("notes.txt");
+        fs::write(&other_path, "no part of a backup").unwrap();
+        assert_command_fails(path, &arguments, "is not empty");
+        fs::remove_file(other_path).unwrap();
+        run_command(path, &arguments);
+        let verify_arguments = format!("backup verify --group group.toml --backup {name}");
+        run_command(path, &verify_arguments);
+        let create_arguments =
+            format!("backup create --config replica-0/config.toml --output-directory {name}");
+        assert_command_fails(path, &create_arguments, "is not empty");
+        run_command(path, &verify_arguments);
+    }
 }
