@@ -45,12 +45,13 @@ and a member that votes once a second lags by at most 25 blocks of 40 ms. A coun
 react in an idle group. So the rate is compared instead: the votes of about three seconds must reach the blocks of the middle second. The outer
 seconds absorb any change of delay, and a group without blocks reports nobody.
 
-A member that votes for a third of the blocks, or for all of them late, still counts. The margin describes what members do, and a hostile one can
-stop at any time.
+The margin describes what members do, and a hostile one can stop at any time.
 
 The testbed's `advert_flood` is such a member, which the first diagnosis missed: besides its stale vote, it repeats every vote 16 blocks late. With seven members,
-two of them flooding, the page therefore still shows 2 spare votes. A limit on a vote's delay was not built. It would have to be under 400 ms beyond the round trip
-for this attacker, which is that of a slow disk, and an attacker with a shorter delay would pass it. The case is an expected failure.
+two of them flooding, the page therefore still showed 2 spare votes. A model tester argued against a limit on a vote's delay: it also excludes a member with a slow disk, and an
+attacker with a shorter delay passes it. Both are true. It was built nevertheless, because understating is the safe error, and the rate rule already excluded syncs of 300 ms
+under load. A vote now counts only if it arrives within a round trip and 300 ms of its block becoming final at the observer. That reference needs no estimate of the group's
+speed, and the votes that complete a quorum always meet it. What still passes is a member that trails by up to seven blocks of 40 ms, or that inflates its round trip.
 
 ## Missing measurements
 

@@ -130,7 +130,7 @@ pub struct PeerStatus {
     pub height: u64,
     /// Delivered blocks since the newest block for which the peer's commit vote arrived.
     pub vote_lag_blocks: u64,
-    /// Whether the peer's votes arrive for fewer than about a third of the recent blocks.
+    /// Whether the peer's votes arrive in time for fewer than about a third of the recent blocks.
     #[serde(default)]
     pub is_skipping_votes: bool,
     /// Frames dropped because they were beyond credit, unrequested or malformed.

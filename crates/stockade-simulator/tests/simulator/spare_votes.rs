@@ -55,7 +55,6 @@ fn member_that_votes_for_one_block_in_25_is_no_spare_vote() -> TestResult {
 
 /// The votes look like those of a member with a slow disk, but only later blocks release them.
 #[test]
-#[should_panic(expected = "the group halts although it had a spare vote")]
 fn member_that_votes_16_blocks_late_is_no_spare_vote() {
     let mut config = create_wide_area_config(MEMBER_COUNT);
     for host in 5..MEMBER_COUNT {
@@ -74,8 +73,7 @@ fn member_that_votes_16_blocks_late_is_no_spare_vote() {
         submit_payload(&mut simulation, 1, 16);
         simulation.run_for(Duration::from_millis(40)).unwrap();
     }
-    if list_margins(&simulation, 0..5).iter().any(|&margin| margin > 0) {
-        simulation.apply_fault(Fault::Crash(4)).unwrap();
-        assert!(save_message(&mut simulation, 1).is_ok(), "the group halts although it had a spare vote");
-    }
+    assert_eq!(list_margins(&simulation, 0..5), [0; 5]);
+    simulation.apply_fault(Fault::Crash(4)).unwrap();
+    assert!(save_message(&mut simulation, 1).is_err(), "the late votes sustain the group");
 }
