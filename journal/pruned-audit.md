@@ -19,3 +19,9 @@ Replicas that a wrapper starts with a shorter retention than the scenario states
 
 One archive cannot pass: after an outage longer than the retention, nobody holds its gap. `retention_faults.toml` therefore has two, and empties each in turn, so every early block passes through a single holder twice.
 The bit flips come last, since emptying the only intact copy before the scrub has run would be the scenario's fault.
+
+The first version had separate outages, so a returning archive could replay from the other one. They now overlap, and it must vote with a gap.
+With storage version 2 the group then saved nothing for 32 s, until the other archive returned; now the longest pause is 1.4 s. The scenario reports that pause without asserting it, since it must pass on a busy machine.
+Two earlier runs of the old binary showed no halt, because `--previous-binary` omits the scenario's `[config]`, and so they had no retention.
+
+With debug builds, the final scenario had no violation in two runs with 4 members and one with 7. Neither had five random schedules with stale disks, three of them with an embedded service and two with a withholding member.
