@@ -196,13 +196,12 @@ fn new_archive_proves_and_backs_up_the_last_block_of_its_stalled_replay() {
     assert!(group.stop_replica(3, Signal::SIGTERM));
     group.start_replica(2);
     wait_until("replica 2 has started", || group.get(2, "/v1/status").1["message_count"].as_u64() > Some(0));
-    let message_count = fetch_status_number(&group, 2, "message_count");
-    let path = format!("/v1/messages?from_index={}&limit=1&allow_stale=true", message_count - 1);
-    let page = group.get(2, &path).1;
-    assert_eq!(page["messages"][0]["index"], message_count - 1, "page={page}");
+    let height = fetch_status_number(&group, 2, "height");
+    let (status, block) = group.get(2, &format!("/v1/blocks/{height}?allow_stale=true"));
+    assert_eq!(status, 200, "height={height}, block={block}");
     let output =
         run_command(group.get_path(), "backup create --config replica-2/config.toml --output-directory copy");
-    assert!(output.contains(&format!("holds {message_count} messages")), "output={output}");
+    assert!(output.contains(&format!("in blocks 1 to {height},")), "output={output}");
 }
 
 #[test]
