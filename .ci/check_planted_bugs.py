@@ -62,19 +62,22 @@ def list_tests(filterset: str) -> list[RustTest]:
     ]
 
 
-def run_test(test: RustTest, bug: str) -> subprocess.CompletedProcess[bytes]:
+def run_test(test: RustTest, bug: str) -> str | None:
+    """Return "ok" or "FAILED", or None after a timeout, a crash or the failure of a `should_panic` test."""
     environment = {**os.environ, "STOCKADE_PLANTED_BUG": bug, "PROPTEST_DISABLE_FAILURE_PERSISTENCE": "1"}
     command = [test.binary_path, "--exact", test.name]
-    return subprocess.run(command, cwd=test.directory, env=environment, capture_output=True, timeout=TEST_TIMEOUT_S)
+    try:
+        run = subprocess.run(command, cwd=test.directory, env=environment, capture_output=True, timeout=TEST_TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        return None
+    if run.returncode == 0:
+        return "ok"
+    return "FAILED" if f"test {test.name} ... FAILED".encode() in run.stdout else None
 
 
 def detects_bug(test: RustTest, bug: str) -> bool:
-    """A timeout, a crash and a changed outcome of an expected failure do not count."""
-    try:
-        output = run_test(test, bug).stdout
-        return f"test {test.name} ... FAILED".encode() in output and run_test(test, "").returncode == 0
-    except subprocess.TimeoutExpired:
-        return False
+    """The test must fail twice, so that a chance failure among the many tests of a search does not count."""
+    return run_test(test, bug) == "FAILED" and run_test(test, "") == "ok" and run_test(test, bug) == "FAILED"
 
 
 def search_tests(tests: list[RustTest], bug: str, package: str, job_count: int) -> RustTest | None:
