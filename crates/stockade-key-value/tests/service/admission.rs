@@ -11,6 +11,8 @@ fn retry_gets_its_final_answer_while_the_service_is_down() {
     let (group, request) = (&counters.group, create_request("saved", 120_000));
     let (status, saved) = group.post_until_answered(0, &request);
     assert_eq!(status, 200, "{saved}");
+    // A replica starts with the state `down`, which its status may still show.
+    counters.wait_for_state(0, "current");
     counters.services.iter().for_each(|service| service.lock_state().is_down = true);
     counters.wait_for_state(0, "down");
 
@@ -27,6 +29,7 @@ fn retry_gets_its_final_answer_while_the_service_is_down() {
 fn new_message_is_unavailable_without_a_quorum_while_the_service_is_down() {
     let mut counters = CounterGroup::start(|_| {});
     counters.group.save_message(0, "first");
+    counters.wait_for_state(0, "current");
     counters.services[0].lock_state().is_down = true;
     counters.wait_for_state(0, "down");
     counters.nodes[2..].fill_with(|| None);

@@ -113,8 +113,11 @@ fn damaged_archive_makes_no_other_archive_discardable_and_blocks_no_empty_archiv
 
 /// Returns a group whose only archive, replica 3, has a damaged record or batch above the first message, and that message's id.
 fn start_group_with_damaged_only_archive(is_record_damaged: bool) -> (Group, Digest) {
+    start_group_with_damaged_message(b"the payload of a later message", is_record_damaged)
+}
+
+fn start_group_with_damaged_message(payload: &[u8], is_record_damaged: bool) -> (Group, Digest) {
     let (mut group, message_id) = start_pruned_group(3);
-    let payload = b"the payload of a later message";
     wait_until("the later message is saved", || post_expiring_message(&group, payload));
     let height = fetch_status_number(&group, 0, "height") + 1;
     post_until_pruned(&group, 3, |replica| fetch_status_number(&group, replica, "first_height") > height);
@@ -134,7 +137,10 @@ fn start_group_with_damaged_only_archive(is_record_damaged: bool) -> (Group, Dig
 
 #[test]
 fn damaged_only_archive_is_removed_only_beside_a_learner_and_a_backup_keeps_its_blocks() {
-    let (mut group, message_id) = start_group_with_damaged_only_archive(false);
+    // A restore refuses a batch below a lost one of its lane. In the main lane a barrier can precede the message in its
+    // block, so the message is large enough for the bulk lane.
+    let payload = b"the payload of a later message".repeat(1_200);
+    let (mut group, message_id) = start_group_with_damaged_message(&payload, false);
     let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
     let key = run_command(&path, "keygen --output-file 4.key");
     let learner = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
