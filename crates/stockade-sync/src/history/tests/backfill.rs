@@ -502,3 +502,14 @@ fn serves_an_unconfirmed_record_only_to_the_reconciler() {
         disk.edit_block(1, |block, _| *block = block.to_unconfirmed());
     }
 }
+
+/// Each lost record is the preceding header of an intact block, which then counts toward [`UNPROVEN_BLOCK_BURST`].
+#[test]
+#[should_panic(expected = "intact blocks wait for the quota")]
+fn fetches_the_successors_of_more_than_64_lost_records_without_a_delay() {
+    let mut fixture = Fixture::from_snapshot(create_short_history(200), &[1]);
+    fixture.edit_holder(1, |disk| (1..200).step_by(2).for_each(|height| disk.damage_record(height)));
+    fixture.run_steps(300, |_, _, body| body);
+    assert!(fixture.disk.records.len() as u64 >= UNPROVEN_BLOCK_BURST);
+    assert_eq!(fixture.disk.records.len(), 100, "intact blocks wait for the quota");
+}

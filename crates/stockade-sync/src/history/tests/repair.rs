@@ -200,3 +200,44 @@ fn certificate_of_retired_keys_is_no_anchor() {
     assert_eq!(fixture.list_stored_heights(), (4..=5).into());
     assert!(!fixture.catch_up.has_retained_history());
 }
+
+#[test]
+fn forged_certificate_of_retired_keys_does_not_make_correct_records_invalid() {
+    let mut history = create_short_history(4);
+    let genuine = FinalBlock::clone(&history.blocks[1].0);
+    let summary = DeliverySummary { first_index: genuine.summary.first_index + 1, ..genuine.summary };
+    let certificate =
+        history.group.create_certificate(genuine.certificate.unwrap().block, summary.compute_digest());
+    history.replace_keys();
+    // Without block 3, no stored summary anchors block 2.
+    let mut fixture = create_damaged_record(history, 2, &[1; 6]);
+    for disk in fixture.holders.iter_mut().chain([&mut fixture.disk]) {
+        disk.damage_record(3);
+        disk.summaries.remove(&3);
+    }
+    fixture.edit_holder(1, |disk| {
+        disk.edit_block(2, |forged, _| {
+            (forged.summary, forged.certificate) = (summary, Some(certificate.into()))
+        })
+    });
+    fixture.run_steps(100, |_, _, body| body);
+    assert_eq!(*fixture.disk.records[&2], *fixture.history.blocks[1].0);
+    assert!((fixture.blamed - MemberSet::EMPTY.with(ReplicaId::from_index(1))).is_empty());
+}
+
+#[test]
+fn blames_no_holder_whose_record_changes_between_two_parts() {
+    let append_entry = |block: &mut FinalBlock| {
+        block.records.push((ReplicaId::from_index(1), vec![7; MAX_FRAME_BYTES].into()))
+    };
+    for step_count in 1..8 {
+        let mut history = create_short_history(2);
+        append_entry(Arc::make_mut(&mut history.blocks[1].0));
+        let mut fixture = create_damaged_record(history, 2, &[1; 6]);
+        fixture.run_steps(step_count, |_, _, body| body);
+        fixture.edit_holder(1, |disk| disk.edit_block(2, |block, _| append_entry(block)));
+        fixture.run_steps(30, |_, _, body| body);
+        fixture.assert_history_is_restored();
+        assert!(fixture.blamed.is_empty(), "step_count={step_count}");
+    }
+}
