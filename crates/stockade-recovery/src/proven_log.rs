@@ -262,12 +262,20 @@ impl<'a> ProvenLog<'a> {
         self.unanchored_heights.compute_intersection(&self.list_proven_heights())
     }
 
-    /// Returns the heights that a source with a proven record holds, intact or damaged.
+    /// Returns the heights that a source with a proven record holds, intact or damaged, without its abandoned end.
     pub fn list_held_heights(&self) -> HeightRanges {
-        let sources = self.sources.iter().filter(|source| !source.proven_heights.is_empty());
-        sources.fold(HeightRanges::default(), |heights, source| {
-            heights.compute_union(&source.log.get_reader().get_held_ranges())
-        })
+        let list_source_heights = |source: &ProvenSource| {
+            let mut heights = source.log.get_reader().get_held_ranges();
+            let proven_height = source.proven_heights.get_last_height()?;
+            let newest =
+                (heights.iter_ranges().flatten().rev()).find_map(|height| source.log.read_record(height))?;
+            if source.abandoned_height.is_some() || self.epochs.check_header(&newest.header).is_err() {
+                heights.remove_range(proven_height.saturating_add(1)..=u64::MAX);
+            }
+            Some(heights)
+        };
+        (self.sources.iter().filter_map(list_source_heights))
+            .fold(HeightRanges::default(), |union, heights| union.compute_union(&heights))
     }
 
     /// Returns the first whole and confirmed copy, or else the most complete record with the intact batches of every copy.

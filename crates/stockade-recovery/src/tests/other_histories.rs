@@ -9,7 +9,10 @@ use super::{
     fixture::*,
     gaps::{complete_plan, create_pruned_backup, get_archive, open_reader, retire_first_keys},
 };
-use crate::*;
+use crate::{
+    proven_log::{LogSource, ProvenLog},
+    *,
+};
 
 fn copy_directory(source: &Path, target: &Path) {
     assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
@@ -165,4 +168,28 @@ fn restores_the_results_between_those_of_the_disk() {
         [0, 1].map(|index| open_store(index).read_result(&chain[1].block.summary, 1).unwrap());
     assert_eq!(expected, ResultLookup::Found(b"result".into()));
     assert_eq!(actual, expected, "the result of the backup is omitted");
+}
+
+#[test]
+fn merges_a_gap_and_no_damage_in_place_of_the_abandoned_blocks_of_a_backup() {
+    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    let chain = fixture.build_expiring_chain(14);
+    let (recovery, backup) =
+        complete_plan(&fixture, vec![fixture.write_disk(0, list_records(&chain[..3], &[]), None)]);
+    let abandoned = fixture.write_disk(3, list_records(&chain, &[]), None).directory;
+    apply_plan(&recovery, &backup, &fixture.get_member(1)).unwrap();
+    // The recovered log is pruned below its closing block, at height 5.
+    let source = open_reader(&fixture.get_member(1));
+    let (closing_block, epochs) = (source.read_block(5).unwrap(), recovery.get_epochs());
+    let (directory, group_id) = (fixture.get_backup_directory(1), epochs.get_group_id());
+    let config = stockade_storage::StorageConfig::new(&directory, group_id, PublicKey([0; 32]));
+    let import = stockade_storage::LogImport::start(&config).unwrap();
+    let records = [(5, Some(vec![LogRecord::Final(closing_block)]))];
+    import.write_log((5, 3), epochs.get_proofs(), records.into_iter()).unwrap();
+    import.install_log().unwrap();
+    let pruned = stockade_storage::open_copy(&directory, group_id).unwrap().reader;
+    let (abandoned, _) = Backup::open_with_state_error(&abandoned, epochs).unwrap();
+    let sources = [LogSource::Disk(&pruned), LogSource::Backup(&abandoned)];
+    let log = ProvenLog::new(sources, epochs, None).unwrap();
+    assert_eq!(log.list_held_heights(), HeightRanges::from_iter([1..=3, 5..=5]));
 }
