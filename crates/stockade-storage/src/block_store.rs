@@ -201,6 +201,8 @@ impl BlockStore {
             if is_appended {
                 extent.final_height = extent.final_height.max(height);
                 extent.stored_height = extent.stored_height.max(height);
+            }
+            if height <= extent.final_height {
                 extent.message_count = extent.message_count.max(block.summary.get_end_index());
             }
             extent.proofs.remove_obsolete_proofs(block);

@@ -333,7 +333,12 @@ fn publish_final_height(blocks: &BlockStore, final_height: u64) {
     let message_count = (blocks.read_entry(final_height).map(|entry| entry.get_end_index()).ok())
         .or_else(|| gaps.find_gap_end(final_height).map(|next| next.index))
         .or_else(|| blocks.read_entry(final_height + 1).map(|entry| entry.first_index).ok())
-        .unwrap_or_else(|| gaps.find_range_start(final_height).index);
+        .unwrap_or_else(|| {
+            // A lower bound, until the final block is repaired or the next one is appended.
+            let start = gaps.find_range_start(final_height);
+            let entry = (start.height..final_height).rev().find_map(|height| blocks.read_entry(height).ok());
+            entry.map_or(start.index, |entry| entry.get_end_index())
+        });
     let held_ranges = gaps.to_held_ranges(final_height);
     let certified_height =
         held_ranges.iter_ranges().flatten().rfind(|&height| is_certified(blocks, height)).unwrap_or(0);

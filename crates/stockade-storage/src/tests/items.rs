@@ -244,3 +244,34 @@ fn counts_a_directory_as_a_file_copy_until_it_signs_a_batch_or_is_adopted() {
     assert!(crate::adopt_directory(&create_config(&directory.path().join("absent"), &history)).is_err());
     assert!(!directory.path().join("absent").exists());
 }
+
+#[test]
+fn counts_the_messages_below_a_final_block_whose_record_and_index_entry_are_lost() {
+    let (history, directory) = (History::generate(2, 60), create_directory());
+    let config = create_config(directory.path(), &history);
+    let summary = history
+        .blocks
+        .iter()
+        .map(|model| model.block.summary)
+        .rfind(|summary| summary.message_count > 0)
+        .unwrap();
+    let height = summary.height;
+    let fixture = Fixture::open(&config).unwrap();
+    let checkpoint = Checkpoint { height, replay_from_height: height + 1, state: Default::default() };
+    for record in &history.records[..history.count_records_through(height)] {
+        fixture.writer.append(record.clone());
+    }
+    fixture.writer.install_checkpoint(checkpoint.into(), Vec::new(), summary.get_end_index());
+    drop(fixture);
+    damage_pattern(directory.path(), &encode(&summary));
+    fs::remove_file(directory.path().join("heights")).unwrap();
+
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(
+        (fixture.reader.get_final_height(), fixture.reader.get_message_count()),
+        (height, summary.first_index)
+    );
+    store_blocks(&fixture, &history, [height]);
+    assert_eq!(fixture.reader.get_message_count(), summary.get_end_index());
+    fixture.check_all_reads(&history);
+}
