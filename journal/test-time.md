@@ -68,6 +68,6 @@ No test is retried. The causes of the flaky tests in [test-build.md](test-build.
 | `replica_with_an_empty_disk_is_ready_only_with_the_retained_blocks` | Once, with syncs of 250 ms: `DirectoryNotEmpty` after the node had returned | The product: by the code, nothing joined the thread that writes snapshots | The node joins it |
 | `retry_gets_its_final_answer_while_the_service_is_down` | 4 of 400 runs | The test stopped the service and waited for the state `down`, which is also the state at a start. It could read that old status | It first waits for `current`. 0 of 800 runs failed |
 | `damaged_only_archive_is_removed_only_beside_a_learner_and_a_backup_keeps_its_blocks` | 1 of 14 runs | The damaged batch followed another of its lane in the same block, probably a barrier. A restore rightly refuses the earlier batch as unverified | The damaged message is in the bulk lane, which has no barriers. 0 of 40 runs failed |
-| `keeps_every_item_until_it_is_pruned_or_damaged` | Once at `a243f57d`, with seed 8: `get_unconfirmed_ranges` lacked an unconfirmed record | Not found. The test reads the ranges before the blocks, and storage has since had two fixes of rebuilt index entries | None. 0 of 146 later runs failed |
+| `keeps_every_item_until_it_is_pruned_or_damaged` | Once at `a243f57d`, with seed 8: `get_unconfirmed_ranges` lacked an unconfirmed record | By the code, the simulated power loss copied the directory while a file was being replaced, and missed it | The copy, in `9ec4d2f9`. 0 of 146 later runs failed |
 
 **Wrong guess.** The key-value timeouts looked like a shortage of CPU. Twelve of those tests at once on one shared core took 136 s each, and passed.
