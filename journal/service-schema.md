@@ -52,7 +52,14 @@ On four real processes, services of format 1 applied `CREATE INDEX`. Each upgrad
 A reset ledger cannot know which release began the log, and two fixes had guessed it from a view and from block 1. Admission now reads only the replicated rows: before the activation, only the issuer's
 version 2 is admitted. Nobody else has money then. The implicit activation needs every member's answer, so a new group with a silent member needs `activate`. That is the cost.
 
+## `initialize_state` at later starts
+
+At first every start ran it, to learn the objects that it creates. A service that imports its initial rows from a file then no longer started once the file was gone, and 300,000 rows raised a start from 1.5 s to 2.2 s.
+It now runs only if `schema` alone does not give the stored initial objects. A database of format 2 with an empty record shows them too; with another record, the previous release had already run it again.
+
+The cost: if `initialize_state` gains its first object, existing members do not refuse it. They keep their objects, and a new member is `diverged` by its `runtime_version`, as it is by its digest after an edit of the rows.
+
 ## Cost
 
-Each start runs `schema` and `initialize_state` on a temporary database, and the first one checks all indexes. Storing the digest and the newest outcomes raises an empty block from 43–66 µs to 79–81 µs of CPU.
+Each start runs `schema` on a temporary database, and the first one checks all indexes. Storing the digest and the newest outcomes raises an empty block from 43–66 µs to 79–81 µs of CPU.
 A block of 160 messages took 5.6 ms in three runs, against 5.6–8.9 ms before, on a busy machine. Hashing `repr(message)` for every block had first cost about 1.4 ms more.

@@ -34,11 +34,12 @@ from .schema import (
     Objects,
     apply_changes,
     create_initial_database,
-    initialize_database,
     list_normalized_objects,
     normalize_schema,
     read_record,
     read_schema_rows,
+    run_initialization,
+    run_schema,
     sort_objects,
 )
 from .service import Service
@@ -100,18 +101,19 @@ def prepare_database(database: Connection, path: Path, service: Service, pragmas
     format_version = len(list_tables(database) & {PROGRESS_TABLE, SCHEMA_TABLE, METADATA_TABLE})
     store_pragmas(database, pragmas)
     if format_version == 0:
-        initialize_database(database, service)
+        run_schema(database, service)
+        run_initialization(database, service)
     for table, definition in TABLE_DEFINITIONS.items():
         database.run_statement(f"CREATE TABLE IF NOT EXISTS {table} {definition}")
     if format_version == 0:
         initial = list_normalized_objects(database)
     else:
-        with contextlib.closing(create_initial_database(service, pragmas)) as initial_database:
+        required = find_initial_objects(database, format_version)
+        with contextlib.closing(create_initial_database(service, pragmas, required)) as initial_database:
+            check_encoding(database, path, initial_database)
             initial = list_normalized_objects(initial_database)
-            if format_version < 3:
+            if required is None or format_version < 3:
                 required = convert_database(database, path, initial_database, format_version)
-            else:
-                required = {tuple(key): text for key, text in json.loads(read_metadata(database, "initial_objects"))}
         if list(required.items()) != list(initial.items()):
             raise SchemaMismatchError(path, initial, required)
         check_objects(database, path, initial)
@@ -122,6 +124,26 @@ def prepare_database(database: Connection, path: Path, service: Service, pragmas
     if format_version < 2:
         store_boolean_defaults(database, read_columns(database))
     return initial
+
+
+def find_initial_objects(database: Connection, format_version: int) -> Objects | None:
+    """Return the initial objects if `database` shows them. Format 2 does until a message changes one."""
+    if format_version == 3:
+        return {tuple(key): text for key, text in json.loads(read_metadata(database, "initial_objects"))}
+    if format_version == 2 and not read_record(database):
+        objects = list_normalized_objects(database)
+        return {key: text for key, text in objects.items() if (key[0].upper(), key[1]) not in OBSOLETE_OBJECTS}
+    return None
+
+
+def check_encoding(database: Connection, path: Path, initial_database: Connection) -> None:
+    """Snapshots and the digest have the stored bytes of a text, which another encoding reads as other characters."""
+    stored, expected = (own.read_pragma("encoding") for own in (database, initial_database))
+    if stored != expected:
+        raise ValueError(
+            f"{path} has the encoding {stored} and is unchanged, but `schema` gives {expected}. "
+            f"To open it, put PRAGMA encoding = '{stored}' in `schema` on every member"
+        )
 
 
 def convert_database(database: Connection, path: Path, initial_database: Connection, format_version: int) -> Objects:

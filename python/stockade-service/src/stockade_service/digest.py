@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, WRITTEN_KEYS_TABLE, Connection, quote_name
 from .guards import format_guards, install_delete_tracking
-from .rows import encode_row, encode_table, format_expressions, read_columns
+from .rows import encode_row, encode_table, format_expressions, format_text_cast, read_columns
 
 DIGEST_BYTES = 32
 # Bounds the keys per table in memory. A table with more written keys is summed again.
@@ -76,9 +76,8 @@ def format_triggers(table: str, columns: list[str], key_columns: Iterable[str], 
 
 def format_lookup(table: str, columns: list[str], collations: dict[str, str]) -> str:
     """Return the query of `encode_row`'s arguments for a logged key."""
-    # `substr` gives a bound BLOB the text encoding of the database.
     condition = " AND ".join(
-        f"source.{name} = iif(?{2 * index + 1}, CAST(ifnull(substr(?{2 * index + 2}, 1), '') AS TEXT), "
+        f"source.{name} = iif(?{2 * index + 1}, {format_text_cast(f'?{2 * index + 2}')}, "
         f"?{2 * index + 2}) COLLATE {collation}"
         for index, (name, collation) in enumerate(collations.items())
     )

@@ -8,6 +8,14 @@ from .service import Service
 
 # They write to the database file, unlike the settings of a connection.
 STORED_PRAGMAS = {"application_id", "auto_vacuum", "default_cache_size", "user_version"}
+# They change results or answers. So does `case_sensitive_like`, which cannot be read.
+ANSWER_PRAGMAS = [
+    "encoding",
+    "foreign_keys",
+    "ignore_check_constraints",
+    "legacy_alter_table",
+    "reverse_unordered_selects",
+]
 
 
 def read_pragmas(service: Service) -> dict[str, str]:
@@ -43,3 +51,8 @@ def configure_connection(database: Connection, pragmas: dict[str, str]) -> None:
 
 def store_pragmas(database: Connection, pragmas: dict[str, str]) -> None:
     set_pragmas(database, {name: value for name, value in pragmas.items() if name in STORED_PRAGMAS})
+
+
+def read_answer_settings(database: Connection) -> list[object]:
+    """Return the effective values, so that `= 1` and `= ON` are equal."""
+    return [*map(database.read_pragma, ANSWER_PRAGMAS), *database.run_statement("SELECT 'a' LIKE 'A'").fetchone()]

@@ -31,6 +31,11 @@ def format_expressions(columns: list[str], row_name: str) -> str:
     )
 
 
+def format_text_cast(parameter: str) -> str:
+    """Return the SQL for the TEXT whose stored bytes are bound. `substr` gives a BLOB the encoding of the database."""
+    return f"CAST(ifnull(substr({parameter}, 1), '') AS TEXT)"
+
+
 def convert_value(value: Value) -> object:
     if isinstance(value, bytes):
         return value.decode(errors="surrogateescape")
@@ -56,7 +61,12 @@ def decode_row(line: bytes) -> tuple[str, list[Value]]:
     return table, values
 
 
+def decode_text(database: Connection, value: Value) -> str:
+    """Return the characters of a TEXT value of `decode_row`, which has the bytes that `database` stores."""
+    return str(value).encode(errors="surrogateescape").decode(str(database.read_pragma("encoding")))
+
+
 def insert_row(database: Connection, table: str, values: list[Value]) -> None:
-    placeholders = ", ".join("CAST(? AS TEXT)" if isinstance(value, str) else "?" for value in values)
+    placeholders = ", ".join(format_text_cast("?") if isinstance(value, str) else "?" for value in values)
     parameters = (value.encode(errors="surrogateescape") if isinstance(value, str) else value for value in values)
     database.run_statement(f"INSERT INTO main.{quote_name(table)} VALUES ({placeholders})", *parameters)

@@ -23,22 +23,37 @@ Key = tuple[str, str]
 Objects = dict[Key, str]
 
 
-def initialize_database(database: Connection, service: Service) -> None:
+def run_schema(database: Connection, service: Service) -> None:
     """The caller has begun a transaction."""
     with database.restrict_to_service(ignores_pragmas=True):
         database.executescript(f"{service.schema}\n;")
+
+
+def run_initialization(database: Connection, service: Service) -> None:
     with database.restrict_to_service():
         service.initialize_state(database)
 
 
-def create_initial_database(service: Service, pragmas: dict[str, str]) -> Connection:
-    """Return a temporary database with the state before the first block."""
+def create_initial_database(service: Service, pragmas: dict[str, str], expected: Objects | None) -> Connection:
+    """Return a temporary database with the initial objects.
+
+    `initialize_state` can be slow or import a file, so it runs only if `schema` alone does not create `expected`.
+    """
     database = Connection("")
     configure_connection(database, {name: value for name, value in pragmas.items() if name != "journal_mode"})
     store_pragmas(database, pragmas)
     database.create_sequence_table()
     database.run_statement("BEGIN")
-    initialize_database(database, service)
+    run_schema(database, service)
+    if expected is None or list(expected.items()) != list(list_normalized_objects(database).items()):
+        try:
+            run_initialization(database, service)
+        except Exception as error:
+            error.add_note(
+                "`initialize_state` ran on a temporary database, because `schema` alone does not describe the "
+                "service's database, which is unchanged. Revert any edit of `schema`, or give it its original inputs"
+            )
+            raise
     return database
 
 

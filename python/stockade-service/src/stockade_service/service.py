@@ -45,7 +45,10 @@ class Service(ABC):
     """
 
     def initialize_state(self, database: sqlite3.Connection) -> None:  # noqa: B027
-        """Insert the rows that exist before the first block. Each later start runs it on a temporary database."""
+        """Insert the rows that exist before the first block.
+
+        A later start runs it on a temporary database if it creates objects, or to check an edit or an upgrade.
+        """
 
     @abstractmethod
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:

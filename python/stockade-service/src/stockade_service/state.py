@@ -54,8 +54,8 @@ from .guards import (
     list_unguarded_tables,
 )
 from .outcomes import BlockOutcome, count_outcomes, find_outcome, store_outcome
-from .pragmas import configure_connection, read_pragmas
-from .rows import decode_row, encode_row, encode_table, read_columns
+from .pragmas import configure_connection, read_answer_settings, read_pragmas
+from .rows import decode_row, decode_text, encode_row, encode_table, read_columns
 from .schema_checks import check_schema
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
@@ -117,6 +117,7 @@ class State:
             self._committed = connections.enter_context(contextlib.closing(self._open_connection(is_read_only=True)))
             # A restore turns the pragma off while it creates the digest's triggers.
             self._has_foreign_keys = bool(self._database.read_pragma("foreign_keys"))
+            self._answer_settings = read_answer_settings(self._database)
             self._open_database()
             connections.pop_all()
         # Only some replicas run a query, so even one that writes must not use the connection of the messages.
@@ -207,7 +208,8 @@ class State:
 
     def describe_runtime(self) -> str:
         """Name what the answers depend on, and the digest omits. SQLite versions differ in `round` and `sum`."""
-        schema_digest = hashlib.sha256(json.dumps(list(self._initial_objects.values())).encode()).hexdigest()
+        description = json.dumps([*self._initial_objects.values(), *self._answer_settings])
+        schema_digest = hashlib.sha256(description.encode()).hexdigest()
         return f"SQLite {sqlite3.sqlite_version} with schema {schema_digest[:16]}"
 
     def count_repeatable_blocks(self) -> int:
@@ -416,7 +418,8 @@ class State:
             if table != SCHEMA_TABLE:
                 break
         record = sorted(row for table, row in leading_rows if table == SCHEMA_TABLE)
-        changes = {(str(kind), str(name)): str(statement) for _, kind, name, statement in record}
+        texts = ([decode_text(database, value) for value in row[1:]] for row in record)
+        changes = {(kind, name): statement for kind, name, statement in texts}
         objects = [(kind, sql) for (kind, _), sql in schema.apply_changes(self._initial_objects, changes).items()]
         drop_digest_triggers(database)
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
