@@ -24,6 +24,8 @@ def test_service_with_another_sqlite_version_is_diverged_until_a_quorum_has_it(g
     assert group.run_ledger(transfer).returncode == 0
     upgrade_sqlite(0)
     group.wait_for_status(0, service_state="diverged")
+    error = group.read_api(0, "/v1/status")["service_error"]
+    assert "SQLite 9.0.0" in error and "give all the same one and reset nothing" in error
     assert group.run_ledger(transfer).returncode == 0
     upgrade_sqlite(1)
     for replica in range(4):

@@ -176,12 +176,15 @@ impl Progress {
         let (state, message) = if let Some(outage) = &health.outage {
             return Some(outage.clone());
         } else if let Some(height) = health.sync.diverged_height {
-            let runtime = health.runtime_version.as_ref();
-            let runtime =
-                runtime.map_or(String::new(), |version| format!(", or a runtime other than {version}"));
+            let runtime = health.runtime_version.as_ref().map_or(";".to_owned(), |version| {
+                format!(
+                    ", or a runtime other than {version}; if the members' runtimes differ, give all the same one and \
+                     reset nothing, since the services continue once a quorum agrees; otherwise"
+                )
+            });
             let message = format!(
                 "the service has diverged: at height {height}, f + 1 members had another state digest or other \
-                 results{runtime}; go back to the rules that wrote the group's results, and only then reset its state"
+                 results{runtime} go back to the rules that wrote the group's results, and only then reset its state"
             );
             (ServiceState::Diverged, message)
         } else if health.applying_since.is_some_and(|since| since.elapsed() > APPLY_TIMEOUT) {
