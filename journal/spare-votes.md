@@ -36,7 +36,11 @@ The rows had to reach every member, since the status page has one replica's know
 | The existing frame, to all, every 200 ms | 195 packets/s with 40 members, and a timer |
 | A reliable frame at each change | Nothing normally, but a hostile member causes changes at will |
 | In statuses without a slice only | One byte beside a slice, but stale while commits and prepares coincide |
-| In every status | Chosen: 17 bytes of a status of 142 without votes. No timer, no expiry and no unknown state, and the frame is deleted |
+| In every status | Chosen. No timer, no expiry and no unknown state, and the frame is deleted |
+
+The first version added 17 bytes to the status, on the guess that they would cost 0.5% of the traffic. The status and a symbol then no longer fitted one
+packet. With 40 members (`wan40.toml`, three alternating runs against `96fea77`), a replica sent 8,664 to 8,669 packets/s instead of 6,773 to 6,786, and 8.20 MB/s instead
+of 7.32 to 7.34; p99 and CPU did not change. No test noticed. The position's numbers are now varints, so the status is smaller than before, and a test bounds it.
 
 ## Whose votes arrive
 

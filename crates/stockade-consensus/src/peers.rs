@@ -7,6 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     BatchStatement, Instant, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Thresholds,
+    read_varint, write_varint,
 };
 
 use crate::{select_largest, tuning::*};
@@ -28,11 +29,15 @@ pub enum SuspicionKind {
 /// A replica's position and its opinion of the leader. Each status replaces the previous one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Position {
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub epoch: u64,
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub view: u64,
     /// Height of the newest delivered block.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub height: u64,
     /// The sender's wall clock.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub clock_ms: u64,
     pub is_voter: bool,
     /// The sender is about to stop, and asks not to lead.
@@ -46,8 +51,10 @@ pub struct Position {
     /// The sender leads, and its budget has recently left batches waiting.
     pub is_limiting: bool,
     /// The sender has irrevocably voted to leave every view below this one.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub next_view: u64,
     /// The sender suspects the leader of every view below this one. Retractable.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub suspected_until: u64,
     pub suspicion_kind: SuspicionKind,
     /// The round trip within which the sender reaches a quorum of responsive members.
@@ -59,6 +66,7 @@ pub struct Position {
     /// The shortest block interval that the sender's host sustains.
     pub requested_pace_ms: u8,
     /// The other members whose votes do not arrive at the sender.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub missing_voters: MemberSet,
     /// The sender admits nothing because its service is not current.
     pub has_service_outage: bool,

@@ -159,6 +159,19 @@ impl MemberSet {
     }
 }
 
+/// Bit `i` stands for replica `i`.
+impl From<u128> for MemberSet {
+    fn from(bits: u128) -> Self {
+        Self(bits)
+    }
+}
+
+impl From<MemberSet> for u128 {
+    fn from(members: MemberSet) -> Self {
+        members.0
+    }
+}
+
 impl FromIterator<ReplicaId> for MemberSet {
     fn from_iter<I: IntoIterator<Item = ReplicaId>>(members: I) -> Self {
         members.into_iter().fold(Self::EMPTY, Self::with)

@@ -59,6 +59,7 @@ mod result_chain;
 pub mod testing;
 mod time;
 mod toml_file;
+mod varint;
 
 pub use address::*;
 pub use batch::*;
@@ -87,6 +88,7 @@ pub use result_chain::{
 };
 pub use time::*;
 pub use toml_file::*;
+pub use varint::{read_varint, write_varint};
 
 /// Version of every hashed, signed and transmitted format.
 pub const FORMAT_VERSION: u16 = 1;
