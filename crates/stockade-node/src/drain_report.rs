@@ -7,9 +7,9 @@ use stockade_replica::{PeerStatus, ReplicaStatus, VoteGraph};
 use stockade_storage::Reader;
 use stockade_types::{HeightRanges, MemberSet, ReplicaId};
 
-use crate::NodeSnapshot;
+use crate::{HeldResults, NodeSnapshot};
 
-/// The part of `GET /v1/status` that describes a replica's blocks.
+/// The part of `GET /v1/status` that describes a replica's blocks and results.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeldHistory {
     pub held_ranges: HeightRanges,
@@ -18,6 +18,8 @@ pub struct HeldHistory {
     pub retention_s: Option<u64>,
     /// The blocks up to this height are older than `retention_s`.
     pub expired_height: u64,
+    /// `None` without a service.
+    pub held_results: Option<HeldResults>,
     pub is_ready: bool,
     pub is_draining: bool,
 }
@@ -29,6 +31,7 @@ impl HeldHistory {
             damaged_ranges: reader.get_damaged_ranges(),
             retention_s,
             expired_height: snapshot.service.expired_height,
+            held_results: snapshot.service.held_results.clone(),
             is_ready: snapshot.get_health().problem.is_none(),
             is_draining: snapshot.status.is_draining,
         }

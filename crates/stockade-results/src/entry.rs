@@ -25,6 +25,14 @@ pub struct Entry {
     pub content_bytes: u64,
     /// How many slots of the segment were durable when this one was written.
     pub durable_count: u32,
+    pub run_start: RunStart,
+}
+
+/// The first of the entries whose indexes are consecutive up to a given one. It lets a reader skip from gap to gap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunStart {
+    pub height: u64,
+    pub index: u64,
 }
 
 impl Entry {
@@ -34,6 +42,13 @@ impl Entry {
 
     pub fn get_first_index(&self) -> u64 {
         self.chain.end_index.saturating_sub(self.result_count.into())
+    }
+
+    /// Returns the start of this entry's run if it is stored after `previous`.
+    pub fn compute_run_start(&self, previous: Option<Self>) -> RunStart {
+        let index = self.get_first_index();
+        (previous.filter(|previous| previous.chain.end_index == index))
+            .map_or(RunStart { height: self.get_height(), index }, |previous| previous.run_start)
     }
 
     pub fn get_body_bytes(&self) -> u64 {

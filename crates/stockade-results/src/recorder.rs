@@ -82,7 +82,7 @@ impl ResultRecorder {
         }
         if let Some(root) = root.filter(|_| block.height > self.store.get_last_height() && !is_withdrawn) {
             let (result_count, content_bytes) = (block.message_count, results.get_content_bytes());
-            let (body_offset, durable_count) = (0, 0);
+            let (body_offset, durable_count, run_start) = Default::default();
             let entry = Entry {
                 chain,
                 epoch,
@@ -92,6 +92,7 @@ impl ResultRecorder {
                 body_offset,
                 content_bytes,
                 durable_count,
+                run_start,
             };
             self.store.append_entry(entry, |file, offset| results.write_body(root, file, offset))?;
             self.unsynced_height.get_or_insert(block.height);

@@ -62,6 +62,8 @@ struct State {
     tail: Option<Tail>,
     /// Of the newest intact entry; 0 without one.
     last_height: u64,
+    /// That entry, unless the newest segment has no intact one.
+    last_entry: Option<Entry>,
     /// The entries up to this height are durable.
     durable_height: u64,
     withdrawn: HeightRanges,
@@ -95,9 +97,9 @@ impl ResultStore {
 
     /// Deletes the entries from `height` and those after a torn write, and makes the others durable.
     fn recover_tail(&self, height: u64) -> io::Result<()> {
-        let (tail, last_height) = loop {
+        let (tail, last_entry) = loop {
             let Some(first_height) = self.state.lock().segments.keys().next_back().copied() else {
-                break (None, 0);
+                break (None, None);
             };
             let segment = Segment::open(&self.directory, first_height, true)?;
             segment.sync_data()?;
@@ -117,9 +119,12 @@ impl ResultStore {
             let end_offset = (segment.file.metadata()?.len().max(FIRST_BODY_OFFSET))
                 .max(last_entry.map_or(0, |entry| entry.get_body_end()));
             let tail = Tail { segment: segment.into(), slot_count, durable_count: slot_count, end_offset };
-            break (Some(tail), last_entry.map_or(first_height, |entry| entry.get_height()));
+            break (Some(tail), last_entry);
         };
+        let first_height = tail.as_ref().map_or(0, |tail| tail.segment.first_height);
+        let last_height = last_entry.map_or(first_height, |entry| entry.get_height());
         let mut state = self.state.lock();
+        state.last_entry = last_entry;
         (state.tail, state.last_height, state.durable_height) = (tail, last_height, last_height);
         Ok(())
     }
@@ -180,6 +185,34 @@ impl ResultStore {
         Ok(slot.and_then(|slot| segment.read_entry(slot)).map(|entry| (segment, entry)))
     }
 
+    /// Returns the indexes whose results are stored and not withdrawn, from the newest `max_run_count` runs without a gap.
+    /// It costs one lookup per run, so it finds no damage within a run.
+    pub fn list_stored_indexes(&self, max_run_count: usize) -> io::Result<HeightRanges> {
+        let state = self.state.lock();
+        let (mut height, withdrawn) = (state.last_height, state.withdrawn.clone());
+        let first_height = state.segments.keys().next().copied().unwrap_or(0);
+        drop(state);
+        let find_entry = |height| self.find_last_entry(height).map(|found| found.map(|(_, entry)| entry));
+        let mut indexes = HeightRanges::default();
+        for _ in 0..max_run_count {
+            let Some(entry) = find_entry(height)? else { break };
+            indexes.insert_range(entry.run_start.index..=entry.chain.end_index.saturating_sub(1));
+            height = entry.run_start.height.saturating_sub(1);
+        }
+        let find_end_index =
+            |height| find_entry(height).map(|entry| entry.map_or(0, |entry| entry.chain.end_index));
+        // A run can start in a pruned segment.
+        let mut excluded = vec![0..find_entry(first_height)?.map_or(0, |entry| entry.get_first_index())];
+        for heights in withdrawn.iter_ranges() {
+            excluded
+                .push(find_end_index(heights.start().saturating_sub(1))?..find_end_index(*heights.end())?);
+        }
+        for range in excluded.into_iter().filter(|range| !range.is_empty()) {
+            indexes.remove_range(range.start..=range.end - 1);
+        }
+        Ok(indexes)
+    }
+
     /// Returns the result of the message at `index`, which `block` of the caller's log delivers.
     pub fn read_result(&self, block: &DeliverySummary, index: u64) -> io::Result<ResultLookup> {
         if self.is_withdrawn(block.height) {
@@ -213,7 +246,9 @@ impl ResultStore {
         });
         // A segment's name is the height of its first entry.
         let tail = tail.filter(|tail| tail.slot_count > 0).map_or_else(|| self.start_segment(height), Ok)?;
-        let entry = Entry { body_offset: tail.end_offset, durable_count: tail.durable_count, ..entry };
+        let run_start = entry.compute_run_start(self.state.lock().last_entry);
+        let entry =
+            Entry { body_offset: tail.end_offset, durable_count: tail.durable_count, run_start, ..entry };
         write_body(&tail.segment.file, entry.body_offset)?;
         tail.segment.write_entry(tail.slot_count, &entry)?;
 
@@ -225,6 +260,7 @@ impl ResultStore {
             (tail.slot_count, tail.end_offset) = (tail.slot_count + 1, entry.get_body_end());
         });
         (state.used_bytes, state.last_height) = (state.used_bytes + size_bytes, height);
+        state.last_entry = Some(entry);
         Ok(())
     }
 

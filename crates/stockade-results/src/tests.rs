@@ -398,6 +398,31 @@ fn nothing_becomes_readable_after_a_failed_sync() {
 }
 
 #[test]
+fn stored_indexes_exclude_gaps_withdrawn_blocks_and_pruned_segments() {
+    let mut replica = Replica::with_results(40);
+    for height in 41..=80 {
+        replica.extend_log(0, if height == 50 { 0 } else { 2 });
+        if height != 41 && height != 60 {
+            replica.apply_block(height, 0);
+        }
+        if height == 70 {
+            replica.store.withdraw_results(68).unwrap();
+        }
+        if height % 3 == 0 {
+            replica.reopen_store();
+        }
+    }
+    for pruned_height in [0, 30, 65, 80] {
+        replica.store.prune_below(pruned_height).unwrap();
+        replica.store.sync_results().unwrap();
+        let is_found =
+            |height: &u64| matches!(replica.read_results(*height).first(), Some(ResultLookup::Found(_)));
+        let expected = (1..=80).filter(is_found).flat_map(|height| list_indexes(&replica.get_block(height)));
+        assert_eq!(replica.store.list_stored_indexes(3).unwrap(), expected.collect(), "{pruned_height}");
+    }
+}
+
+#[test]
 fn pruning_frees_the_counted_space() {
     let replica = Replica::with_results(100);
     let used_bytes = replica.store.get_used_bytes();

@@ -1,7 +1,8 @@
-//! Which blocks the group would lose with one replica's disk.
+//! Which blocks and results the group would lose with one replica's disk.
 //!
 //! Invariant: a block has another copy only at a member that has answered, is not draining, states that the block is
 //! intact, and keeps it permanently if the replica does. A member's statement is not verified.
+//! A result needs `f + 1` such copies, since it has no proof, and no member fetches it from another.
 
 use stockade_client::Client;
 use stockade_node::HeldHistory;
@@ -16,6 +17,7 @@ pub fn create_complete_archive() -> HeldHistory {
         damaged_ranges,
         retention_s: None,
         expired_height: 0,
+        held_results: None,
         is_ready: false,
         is_draining: false,
     }
@@ -26,9 +28,14 @@ pub async fn fetch_history(client: Client, replica: ReplicaId) -> Option<HeldHis
     serde_json::from_value(client.get_status(replica).await.ok()?).ok()
 }
 
+/// Returns whether `other` stays, and is an archive if `member` is one.
+fn is_lasting_holder(other: &HeldHistory, member: &HeldHistory) -> bool {
+    !other.is_draining && (member.retention_s.is_some() || other.retention_s.is_none())
+}
+
 /// Returns the heights of `member` that `other` makes dispensable.
 fn list_covered_heights(other: &HeldHistory, member: &HeldHistory) -> HeightRanges {
-    if other.is_draining || (member.retention_s.is_none() && other.retention_s.is_some()) {
+    if !is_lasting_holder(other, member) {
         return HeightRanges::default();
     }
     let mut heights = other.held_ranges.clone();
@@ -56,12 +63,56 @@ pub fn list_sole_ranges<'a>(
     })
 }
 
-/// Asks `replicas` for their histories, and stops once those leave no sole range at any of `members`.
+/// Returns the indexes for which `other` counts as a copy of the results of `member`.
+fn list_covered_indexes(other: &HeldHistory, member: &HeldHistory) -> HeightRanges {
+    // A replica whose service has diverged serves no results.
+    let is_counted = other.is_ready && is_lasting_holder(other, member);
+    let Some(results) = other.held_results.as_ref().filter(|_| is_counted) else {
+        return HeightRanges::default();
+    };
+    let mut indexes = results.index_ranges.clone();
+    indexes.extend(results.next_index.map(|index| index..=u64::MAX));
+    if other.retention_s >= member.retention_s {
+        indexes.extend(results.expired_end_index.checked_sub(1).map(|index| 0..=index));
+    }
+    indexes
+}
+
+/// Returns the indexes of the unexpired results of `member` that fewer than `min_copy_count` of `others` have.
+pub fn list_needed_results(
+    member: &HeldHistory,
+    others: &[HeldHistory],
+    min_copy_count: usize,
+) -> HeightRanges {
+    let Some(results) = &member.held_results else { return HeightRanges::default() };
+    let unexpired = results.index_ranges.compute_intersection(&(results.expired_end_index..=u64::MAX).into());
+    // Element `k` has the indexes with at most `k` copies so far.
+    let mut indexes_by_copy_count = vec![unexpired; min_copy_count];
+    for covered in others.iter().map(|other| list_covered_indexes(other, member)) {
+        let mut with_fewer_copies = HeightRanges::default();
+        for indexes in &mut indexes_by_copy_count {
+            let remaining = indexes.compute_difference(&covered).compute_union(&with_fewer_copies);
+            with_fewer_copies = std::mem::replace(indexes, remaining);
+        }
+    }
+    indexes_by_copy_count.pop().unwrap_or_default()
+}
+
+/// Returns from how many members a client needs a result.
+pub fn get_min_result_copies(client: &Client) -> usize {
+    client.get_epochs().get_newest().thresholds.one_honest
+}
+
+/// Asks `replicas` for their histories, and stops once those leave no sole range and no needed result at any of `members`.
 pub async fn fetch_copies(client: &Client, replicas: MemberSet, members: &[HeldHistory]) -> Vec<HeldHistory> {
     let mut fetches: JoinSet<_> =
         replicas.iter().map(|replica| fetch_history(client.clone(), replica)).collect();
     let mut copies = Vec::new();
-    while members.iter().any(|member| !list_sole_ranges(member, &copies).is_empty())
+    let is_needed = |member, copies: &[HeldHistory]| {
+        !list_sole_ranges(member, copies).is_empty()
+            || !list_needed_results(member, copies, get_min_result_copies(client)).is_empty()
+    };
+    while members.iter().any(|member| is_needed(member, &copies))
         && let Some(answer) = fetches.join_next().await
     {
         copies.extend(answer.ok().flatten());
@@ -122,6 +173,30 @@ mod tests {
             assert_sole_ranges(&json!({}), &others, expected);
         }
         assert_sole_ranges(&with_damage, &[json!({"damaged_ranges": [[7, 8]]})], "7 to 8");
+    }
+
+    #[test]
+    fn result_needs_enough_copies_at_ready_members_until_it_expires() {
+        let create_holder = |index_ranges: Value, expired_end_index: u64, next_index: u64| {
+            let results = json!({"index_ranges": index_ranges, "expired_end_index": expired_end_index, "next_index": next_index});
+            create_history(&json!({"retention_s": 60, "held_results": results}))
+        };
+        let member = create_holder(json!([[0, 99]]), 10, 100);
+        let (complete, restored) = (member.clone(), create_holder(json!([[50, 99]]), 10, 100));
+        for (others, expected) in [
+            (vec![], "10 to 99"),
+            (vec![complete.clone(), create_history(&json!({}))], "10 to 99"),
+            (vec![restored.clone(), complete.clone(), restored.clone()], "10 to 49"),
+            (vec![restored.clone(), complete.clone(), create_holder(json!([[0, 39]]), 10, 100)], "40 to 49"),
+            (vec![complete.clone(), restored, complete.clone()], "none"),
+            (vec![complete.clone(), create_holder(json!([[12, 89]]), 12, 90)], "none"),
+            (vec![complete.clone(), HeldHistory { is_ready: false, ..complete.clone() }], "10 to 99"),
+            (vec![complete.clone(), HeldHistory { is_draining: true, ..complete.clone() }], "10 to 99"),
+        ] {
+            assert_eq!(list_needed_results(&member, &others, 2).to_string(), expected, "{others:?}");
+        }
+        let archive = HeldHistory { retention_s: None, ..create_holder(json!([[0, 99]]), 0, 100) };
+        assert_eq!(list_needed_results(&archive, &[archive.clone(), complete], 2).to_string(), "0 to 99");
     }
 
     #[test]

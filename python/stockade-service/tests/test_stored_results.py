@@ -35,6 +35,13 @@ class Group(Launcher):
     def start_service(self, replica, increment=1):
         self.launch_process("service", replica, sys.executable, "-c", SERVICE, increment)
 
+    def start_members(self):
+        for replica in REPLICAS:
+            self.start_replica(replica)
+            self.start_service(replica)
+        for replica in REPLICAS:
+            wait_until("the replica is ready", lambda replica=replica: self.call_api(replica, "/readyz")[0] == 200)
+
     def restart_service(self, replica, increment, deletes_state):
         self.kill_process("service", replica)
         for path in self.get_path(replica, "").glob("counter.db*") if deletes_state else []:
@@ -68,11 +75,7 @@ class Group(Launcher):
 @pytest.fixture
 def group():
     with Group("--set", "service.socket_path=service.sock") as group:
-        for replica in REPLICAS:
-            group.start_replica(replica)
-            group.start_service(replica)
-        for replica in REPLICAS:
-            wait_until("the replica is ready", lambda replica=replica: group.call_api(replica, "/readyz")[0] == 200)
+        group.start_members()
         yield group
 
 
@@ -170,3 +173,45 @@ def test_recovery_keeps_the_results_of_a_backup_and_serves_none_of_an_abandoned_
         group.start_service(replica, increment=5)
     assert group.save_message() == 1
     assert [group.read_results(index) for index in (0, 1)] == [["1"] * 4, ["6"] * 4]
+
+
+def test_disk_is_not_discarded_while_fewer_than_f_plus_1_other_members_have_its_results():
+    with Group("--set", "service.socket_path=service.sock", "--set", "snapshots.interval_blocks=16") as group:
+
+        def get_status(replica):
+            return group.call_api(replica, "/v1/status")[1] or {}
+
+        def drain_disk(replica, timeout_s):
+            options = ["--config", group.get_config_path(replica), "--timeout-s", str(timeout_s), "--json"]
+            return subprocess.run([BINARY, "drain", "--discard-disk", *options], capture_output=True, text=True)
+
+        group.start_members()
+        assert group.read_results(group.save_message()) == ["1"] * 4
+        backup, height = group.directory / "backup", get_status(0)["height"]
+        wait_until(
+            "each snapshot includes the message",
+            lambda: all(min(get_status(i)["snapshot_heights"], default=0) > height for i in REPLICAS),
+        )
+        for replica in (0, 1):
+            process = drain_disk(replica, timeout_s=30)
+            assert process.returncode == 0, process.stderr
+            # Like a member on a new disk, it has the block, and a snapshot instead of its result.
+            group.kill_process("replica", replica)
+            shutil.rmtree(group.get_path(replica, "data/results"))
+            group.restart_service(replica, increment=1, deletes_state=True)
+            group.start_replica(replica)
+            wait_until("the replica is ready", lambda replica=replica: get_status(replica).get("is_ready"))
+        assert group.read_results(group.save_message()) == ["2"] * 4
+        assert group.read_results(0) == ["pruned", "pruned", "1", "1"]
+        process = drain_disk(2, timeout_s=3)
+        assert process.returncode == 1 and "would lose the results at the indexes 0" in process.stderr, process.stderr
+        assert json.loads(process.stdout)["needed_results"] == [[0, 0]]
+
+        run_command("backup", "create", "--config", group.get_config_path(2), "--output-directory", backup)
+        group.kill_process("replica", 0)
+        options = ["--config", group.get_config_path(0), "--backup", backup, "--allow-unverified-state"]
+        run_command("backup", "restore", *options)
+        group.start_replica(0)
+        process = drain_disk(2, timeout_s=30)
+        assert process.returncode == 0, process.stderr
+        assert group.read_results(0) == ["1", "pruned", "1", "1"]

@@ -159,7 +159,9 @@ impl Attachment {
         let state = outage.as_ref().map_or(ServiceState::Current, |outage| outage.state);
         self.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);
         self.store_findings();
+        self.results.set_expired_height(status.expired_height);
         ServiceStatus {
+            held_results: Some(self.results.get_held_results()),
             is_service_current: Some(outage.is_none()),
             service_state: Some(state),
             service_error: outage.map(|outage| outage.message),

@@ -33,7 +33,7 @@ pub use handle::{ArtifactEvent, ArtifactSubscription, ServiceHandle};
 pub(crate) use host::{ServiceHost, ServiceNotification};
 pub(crate) use results::ServiceAnswer;
 pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
-pub use status::{ServiceState, ServiceStatus};
+pub use status::{HeldResults, ServiceState, ServiceStatus};
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};
 pub use stockade_results::MAX_RESULT_BYTES;
 pub use stockade_types::{Digest, Message, ReplicaId};

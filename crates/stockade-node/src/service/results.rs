@@ -4,7 +4,7 @@
 //! - Neither the event loop nor a receipt waits for this thread, and a result is answered only once it is durable.
 //! - `Unsupported` is said only of a block to which this process saw the service return no results.
 //!
-//! Memory: [`MAX_RESULTLESS_RANGES`] ranges.
+//! Memory: [`MAX_RESULTLESS_RANGES`] and [`MAX_STATED_RUNS`] ranges.
 
 use std::{
     io,
@@ -16,7 +16,7 @@ use std::{
         mpsc,
     },
     thread::JoinHandle,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -25,7 +25,7 @@ use stockade_storage::{ReadError, Reader};
 use stockade_types::{DeliverySummary, HeightRanges, PublicKey};
 use tokio::sync::watch;
 
-use super::{ServiceCallError, ServiceSetupError, lock, spawn_thread};
+use super::{HeldResults, ServiceCallError, ServiceSetupError, lock, spawn_thread};
 use crate::NodeConfig;
 
 /// Results that no client waits for are synced this rarely, since each sync competes with those of the log.
@@ -33,6 +33,8 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(250);
 /// The newest segment is never pruned, so it is small beside `max_disk_bytes`.
 const MIN_SEGMENT_COUNT: u64 = 16;
 const MAX_RESULTLESS_RANGES: usize = 1_024;
+/// Each costs a lookup per [`SYNC_INTERVAL`]. The results below more gaps are served, but not stated.
+const MAX_STATED_RUNS: usize = 256;
 
 /// What the service answered, and the height of its state at that time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +67,10 @@ pub(super) struct Results {
     resultless_indexes: Mutex<HeightRanges>,
     /// The log may be pruned below this height, though it frees only whole segments.
     prunable_height: AtomicU64,
+    expired_height: AtomicU64,
+    /// The end index of the last recorded block.
+    next_index: Mutex<Option<u64>>,
+    held_results: Mutex<HeldResults>,
     requests: mpsc::SyncSender<Request>,
 }
 
@@ -80,7 +86,8 @@ impl Results {
             ServiceSetupError::ResultDirectory { path: storage.directory.join(RESULT_DIRECTORY), cause }
         })?;
         let (requests, receiver) = mpsc::sync_channel(1);
-        let (changes, resultless_indexes, prunable_height) = Default::default();
+        let (changes, resultless_indexes, prunable_height, expired_height, next_index, held_results) =
+            Default::default();
         let (store, data_directory) = (store.into(), storage.directory);
         let results = Arc::new(Self {
             store,
@@ -89,6 +96,9 @@ impl Results {
             changes,
             resultless_indexes,
             prunable_height,
+            expired_height,
+            next_index,
+            held_results,
             requests,
         });
         let (shared, has_retention) = (results.clone(), config.snapshots.retention_s.is_some());
@@ -99,11 +109,15 @@ impl Results {
     }
 
     fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>, has_retention: bool) {
-        let (mut is_failing, mut is_stopped) = (false, false);
+        let (mut is_failing, mut is_stopped, mut listing_due_at) = (false, false, Instant::now());
         loop {
-            let outcome = self.maintain_store(has_retention);
+            let mut outcome = self.maintain_store(has_retention);
+            if Instant::now() >= listing_due_at {
+                outcome = outcome.and(self.update_held_results());
+                listing_due_at = Instant::now() + SYNC_INTERVAL;
+            }
             if let (Err(error), false) = (&outcome, is_failing) {
-                tracing::error!(%error, "cannot sync or prune the service's results");
+                tracing::error!(%error, "cannot sync, prune or list the service's results");
             }
             if is_stopped {
                 return;
@@ -126,6 +140,32 @@ impl Results {
         let outcome = self.store.prune_below(height);
         self.reader.set_result_bytes(self.store.get_used_bytes());
         outcome
+    }
+
+    fn update_held_results(&self) -> io::Result<()> {
+        // In this order, the ranges have every stored result below `next_index`.
+        let next_index = *lock(&self.next_index);
+        let held_indexes = (self.reader.get_lowest_index()..=u64::MAX).into();
+        let index_ranges =
+            self.store.list_stored_indexes(MAX_STATED_RUNS)?.compute_intersection(&held_indexes);
+        let expired_block = self.reader.read_block(self.expired_height.load(Ordering::Relaxed));
+        let mut held_results = lock(&self.held_results);
+        let expired_end_index =
+            expired_block.map_or(held_results.expired_end_index, |block| block.summary.get_end_index());
+        *held_results = HeldResults { index_ranges, expired_end_index, next_index };
+        Ok(())
+    }
+
+    pub fn get_held_results(&self) -> HeldResults {
+        lock(&self.held_results).clone()
+    }
+
+    pub fn set_expired_height(&self, height: u64) {
+        self.expired_height.store(height, Ordering::Relaxed);
+    }
+
+    pub fn set_next_index(&self, index: u64) {
+        *lock(&self.next_index) = Some(index);
     }
 
     pub fn request_sync(&self) {

@@ -1,6 +1,7 @@
 //! The state of the service and of the snapshots, for the API.
 
 use serde::{Deserialize, Serialize};
+use stockade_types::HeightRanges;
 
 use super::ServiceGateway;
 
@@ -64,6 +65,17 @@ impl Outage {
     }
 }
 
+/// The results that a replica stores. It is up to a second old, and includes results with damage.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldResults {
+    /// The indexes of the held messages that have a stored result.
+    pub index_ranges: HeightRanges,
+    /// The messages below this index are older than `retention_s`.
+    pub expired_end_index: u64,
+    /// The service has yet to apply the messages from this index. `None` before its first block in this process.
+    pub next_index: Option<u64>,
+}
+
 /// The `Option`s about the service are `None` without one.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ServiceStatus {
@@ -73,6 +85,7 @@ pub struct ServiceStatus {
     /// Why the service is not current.
     pub service_error: Option<String>,
     pub service_applied_height: Option<u64>,
+    pub held_results: Option<HeldResults>,
     /// Of the complete snapshots on this replica's disk.
     pub snapshot_heights: Vec<u64>,
     /// The newest of those that `f + 1` members have signed.

@@ -26,7 +26,7 @@ use crate::{
     diagnosis::format_ids,
     group_update::read_stored_epochs,
     output::OutputFormat,
-    sole_ranges::{fetch_copies, list_sole_ranges},
+    sole_ranges::{fetch_copies, get_min_result_copies, list_needed_results, list_sole_ranges},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,8 +50,8 @@ pub struct DrainArguments {
     /// Votes beyond the quorum that must remain without this replica
     #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "undo")]
     min_spare_votes: u8,
-    /// Also fail while the replica holds blocks of which no other member has an intact copy; for an archive, only other
-    /// archives count
+    /// Also fail while the replica holds blocks of which no other member has an intact copy, or results that fewer than
+    /// f + 1 others have; for an archive, only other archives count
     #[arg(long, conflicts_with = "undo")]
     discard_disk: bool,
     /// How long to wait
@@ -72,6 +72,8 @@ struct DrainResult {
     is_safe_to_stop: bool,
     /// The blocks that would be lost with the disk. `None` without `--discard-disk`.
     sole_ranges: Option<HeightRanges>,
+    /// The indexes of the results that fewer than `f + 1` members would have. `None` without `--discard-disk`.
+    needed_results: Option<HeightRanges>,
     /// How many members have stated their blocks.
     #[serde(skip)]
     answer_count: usize,
@@ -115,6 +117,13 @@ impl DrainResult {
                 "--discard-disk would lose the blocks {ranges}: none of the {answer_count} members that answer keeps them intact \
                  for as long, apart from any that are draining. Let an archive fetch them, or back up this replica"
             ),
+        }),
+        self.needed_results.as_ref().filter(|indexes| !indexes.is_empty() && self.answer_count > 0).map(|indexes| {
+            format!(
+                "--discard-disk would lose the results at the indexes {indexes}: fewer than f + 1 other ready members keep \
+                 them for as long, and a new disk does not fetch them. Wait until they are older than snapshots.retention_s, \
+                 or back up this replica and restore it on the new disk with --allow-unverified-state"
+            )
         }),
     ];
         obstacles.into_iter().flatten().collect()
@@ -164,6 +173,8 @@ impl DrainCommand {
             )
             .await;
             result.sole_ranges = Some(list_sole_ranges(&history, &copies));
+            result.needed_results =
+                Some(list_needed_results(&history, &copies, get_min_result_copies(&client)));
             result.answer_count = copies.len();
         }
         Ok(())
@@ -209,6 +220,7 @@ impl DrainCommand {
                 report,
                 is_safe_to_stop: false,
                 sole_ranges: None,
+                needed_results: None,
                 answer_count: 0,
                 dependent_archives: None,
             };
@@ -250,7 +262,9 @@ impl DrainCommand {
         let DrainReport { replica, leader, spare_vote_count, is_draining, is_only_archive, .. } =
             result.report;
         let disk_advice = match (&result.sole_ranges, is_only_archive) {
-            (Some(_), _) => "\nOther members have each of its blocks, so its disk can be discarded",
+            (Some(_), _) => {
+                "\nOther members have each of its blocks and results, so its disk can be discarded"
+            }
             (None, true) => {
                 "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks without damage, \
                  apart from any that are draining or unavailable"

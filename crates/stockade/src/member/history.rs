@@ -7,7 +7,10 @@ use stockade_types::{Change, MemberSet, ReplicaId};
 use tokio::task::JoinSet;
 
 use super::format_replicas;
-use crate::sole_ranges::{create_complete_archive, fetch_copies, fetch_history, list_sole_ranges};
+use crate::sole_ranges::{
+    create_complete_archive, fetch_copies, fetch_history, get_min_result_copies, list_needed_results,
+    list_sole_ranges,
+};
 
 /// Fails if `changes` remove or replace a member that has the only copy of a block, and returns warnings otherwise.
 ///
@@ -39,6 +42,14 @@ pub async fn check_history(
 
     let (mut warnings, mut unreachable) = (Vec::new(), Vec::new());
     for ((replica, answer), history) in answers.iter().zip(&histories) {
+        let indexes = list_needed_results(history, &copies, get_min_result_copies(client));
+        if !indexes.is_empty() {
+            warnings.push(format!(
+                "replica {replica} states that it has the results at the indexes {indexes}, which fewer than f + 1 remaining \
+                 members keep for as long, and which no member fetches. Back it up, and restore that on a member that lacks \
+                 them with --allow-unverified-state"
+            ));
+        }
         let ranges = list_sole_ranges(history, &copies);
         let role = if history.retention_s.is_none() { "archive" } else { "holder" };
         if ranges.is_empty() {
