@@ -39,7 +39,17 @@ Four key-value replicas on one disk, release builds, eight closed-loop HTTP clie
 | Receipt p50, every result is read | 35.9, 35.3, 35.0 | 34.4, 34.4, 35.9 |
 | Result after the receipt, p50 | 3.8, 4.3, 4.6 | 5.4, 5.2, 5.0 |
 
-That is about 200 messages/s. The cost at thousands per second, and on a disk with slow syncs, is not measured.
+That is about 200 messages/s. A model tester repeated it at 4,000 messages/s for 12 s, against the release without stored results, with one client that read a result per block.
+The load average was about 50, and a disk with slow syncs is not measured. Per replica:
+
+| | In memory | Stored |
+|---|---|---|
+| CPU, s | 1.15, 1.08, 1.06 | 1.15, 1.20, 1.19 |
+| Written, MB | 103.5, 103.6, 104.1 | 106.3, 106.1, 105.6 |
+| Syncs, in one more run under `strace` | 1,475 | 1,501 |
+| Receipt p50, ms | 38.9, 39.2, 39.4 | 38.4, 37.1, 38.4 |
+| Result after the receipt, p50 and p99, ms | 0.7 and 3.1, 0.6 and 3.3, 0.6 and 3.7 | 1.5 and 6.1, 2.3 and 11.4, 1.5 and 5.5 |
+
 In 50 s with 50 kills of one, two or all four replicas, all 5,326 saved messages had the same result at all four members afterwards, and it was the one that the client had seen.
 
 ## The chain
@@ -83,6 +93,19 @@ withdrew all of that member's results. The range now starts after those that ear
 
 The first rule for abandoned entries truncated the store at any entry that differed from the log. A service that restores a recovery's snapshot skips the abandoned heights, and appends
 valid entries behind them. A later replay then met an abandoned entry and deleted the valid ones, at seed 7. Entries are now deleted only from the end, and only while the last one is provably abandoned.
+
+## Replacing disks
+
+A model tester replaced the four disks of a pruning group within 35 s, at `retention_s = 45`. Every `drain --discard-disk` succeeded, although each new disk had only the results after its snapshot.
+
+| Option | Result |
+|---|---|
+| Fetch the results on which `f + 1` members agree | The complete cure, also for a dead disk. It needs a request type, listings from each holder, and entries below the store's end, and proofs would then replace the listings. Left to the proofs |
+| Replay the retained blocks on the new disk | There is no state to start from: members keep only their newest snapshots |
+| **The drain counts copies of results** (chosen) | The same run was refused at the third disk until the results had expired, 33 s later. It does not help when a disk dies |
+
+The count is by index. By height, the empty blocks around a gap look like missing results, and an idle group would never pass.
+Scanning the slots for gaps reads 4 MiB per 8,192 blocks, so each entry names the start of its run instead.
 
 ## For proofs, streams and followers
 

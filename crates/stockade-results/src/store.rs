@@ -202,7 +202,8 @@ impl ResultStore {
         let find_end_index =
             |height| find_entry(height).map(|entry| entry.map_or(0, |entry| entry.chain.end_index));
         // A run can start in a pruned segment.
-        let mut excluded = vec![0..find_entry(first_height)?.map_or(0, |entry| entry.get_first_index())];
+        let pruned = 0..find_entry(first_height)?.map_or(0, |entry| entry.get_first_index());
+        let mut excluded = vec![pruned];
         for heights in withdrawn.iter_ranges() {
             excluded
                 .push(find_end_index(heights.start().saturating_sub(1))?..find_end_index(*heights.end())?);

@@ -21,7 +21,7 @@ pub struct WithdrawResultsArguments {
     /// The replica's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The height that `service_error` in the replica's status names
+    /// The height that `service_error` in the replica's status names, or the one at which the wrong rules began if that is lower
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     from_height: u64,
     #[command(flatten)]

@@ -96,6 +96,7 @@ def test_changed_rule_and_reset_do_not_change_a_result(group):
         group.wait_for_service(replica, "diverged", "differ from the stored ones")
     doctor = subprocess.run([BINARY, "doctor", "--group", group.group_file], capture_output=True, text=True)
     assert doctor.returncode != 0 and "go back to the rules that wrote them" in doctor.stdout, doctor.stdout
+    assert "`stockade replica withdraw-results --help`" in doctor.stdout, doctor.stdout
 
     # Replicas 0 and 1 have stored a result of the changed rule.
     for replica in REPLICAS:

@@ -125,6 +125,28 @@ fn even_split_of_the_results_is_diverged_and_withdraws_none() {
 }
 
 #[test]
+#[should_panic(expected = "the error names a height above the first wrong result")]
+fn mismatch_after_a_reset_names_the_first_wrong_result_below_the_restored_snapshot() {
+    let counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
+    counters.save_with_result(0..4);
+    counters.services[..2].iter().for_each(|service| service.lock_state().is_down = true);
+    counters.services[2..].iter().for_each(|service| service.lock_state().offset = 9);
+    let wrong_height = counters.group.save_message(2, "add")["height"].as_u64();
+    wait_until("a certified snapshot includes the wrong result", || {
+        counters.group.get_status(2)["certified_snapshot_height"].as_u64() > wrong_height
+    });
+    counters.services[2].lock_state().refuses_snapshots = true;
+    counters.save_with_result(2..4);
+    counters.reset_service(2, 0);
+    counters.wait_for_error(2, MISMATCH);
+    let error = counters.group.get_status(2)["service_error"].to_string();
+    assert!(
+        error.contains(&format!("at height {} differ", wrong_height.unwrap())),
+        "the error names a height above the first wrong result: {error}"
+    );
+}
+
+#[test]
 fn member_with_an_empty_disk_is_diverged_if_its_replay_has_other_results() {
     let mut counters = CounterGroup::start(|_| {});
     counters.save_with_result(0..4);

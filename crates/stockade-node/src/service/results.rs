@@ -164,8 +164,8 @@ impl Results {
         self.expired_height.store(height, Ordering::Relaxed);
     }
 
-    pub fn set_next_index(&self, index: u64) {
-        *lock(&self.next_index) = Some(index);
+    pub fn set_next_index(&self, index: Option<u64>) {
+        *lock(&self.next_index) = index;
     }
 
     pub fn request_sync(&self) {

@@ -72,7 +72,7 @@ pub struct HeldResults {
     pub index_ranges: HeightRanges,
     /// The messages below this index are older than `retention_s`.
     pub expired_end_index: u64,
-    /// The service has yet to apply the messages from this index. `None` before its first block in this process.
+    /// The service has yet to apply the messages from this index. `None` until its first block after a start or a restore.
     pub next_index: Option<u64>,
 }
 

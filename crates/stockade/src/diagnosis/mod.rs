@@ -31,7 +31,8 @@ pub use verdict::{Causes, Verdict};
 
 use crate::status::query_current_members;
 
-const MAX_TEXT_CHARACTERS: usize = 240;
+/// It bounds what a hostile member can add to a report, and fits the advice for a diverged service.
+const MAX_TEXT_CHARACTERS: usize = 400;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One member's reply to `GET /v1/status`. Every field is that member's claim.

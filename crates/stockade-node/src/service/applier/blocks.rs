@@ -186,7 +186,7 @@ impl Applier {
                 return Err(outage);
             }
         }
-        self.results.set_next_index(summary.get_end_index());
+        self.results.set_next_index(Some(summary.get_end_index()));
         Ok(())
     }
 

@@ -129,6 +129,7 @@ impl Applier {
     /// Only `height` 0 ends a dispute, since the service may have stored any later state after it diverged.
     fn forget_state_above(&mut self, height: u64) -> Result<(), Outage> {
         self.recorder.reset_chain();
+        self.results.set_next_index(None);
         if height > 0 {
             return Ok(());
         }
