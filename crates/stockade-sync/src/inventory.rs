@@ -1,7 +1,7 @@
 //! What each peer states to hold: its delivered height, its stored blocks and its snapshots.
 //!
 //! Invariant: a statement only selects holders and starts requests. Whatever is fetched is verified.
-//! Memory: per member, twice [`MAX_STATED_RANGES`] ranges and [`MAX_OFFERS`] offers, with at most one
+//! Memory: per member, three times [`MAX_STATED_RANGES`] ranges and [`MAX_OFFERS`] offers, with at most one
 //! signature per member in each.
 
 use std::{collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
@@ -73,6 +73,8 @@ pub struct Inventory {
     /// The heights at which the sender can read the record and all batches. The range that contains its head ends at
     /// `u64::MAX`, so a new block does not change the inventory.
     pub held_ranges: HeightRanges,
+    /// Includes every other height at which the sender may read some items of the block.
+    pub damaged_ranges: HeightRanges,
     /// Includes every height whose record is unconfirmed at the sender.
     pub unconfirmed_ranges: HeightRanges,
     pub snapshot_use: Option<SnapshotUse>,
@@ -87,6 +89,7 @@ impl Default for Inventory {
     fn default() -> Self {
         Self {
             held_ranges: (1..=u64::MAX).into(),
+            damaged_ranges: HeightRanges::default(),
             unconfirmed_ranges: HeightRanges::default(),
             snapshot_use: None,
             snapshot_policy: SnapshotPolicy::None,
@@ -99,8 +102,9 @@ impl Default for Inventory {
 
 impl Inventory {
     fn is_within_limits(&self) -> bool {
-        self.held_ranges.count_ranges() <= MAX_STATED_RANGES
-            && self.unconfirmed_ranges.count_ranges() <= MAX_STATED_RANGES
+        [&self.held_ranges, &self.damaged_ranges, &self.unconfirmed_ranges]
+            .iter()
+            .all(|ranges| ranges.count_ranges() <= MAX_STATED_RANGES)
             && self.offers.len() <= MAX_OFFERS
             && self.offers.iter().all(|offer| offer.signatures.len() <= MAX_MEMBERS)
     }
@@ -193,6 +197,18 @@ impl PeerInventory {
     }
 
     /// Returns `None` if `peer` has sent no inventory on its current link.
+    pub fn get_inventory(&self, peer: ReplicaId) -> Option<&Inventory> {
+        self.inventories.get(&peer)
+    }
+
+    /// Returns the delivered heights at which a correct `peer` has the whole block. It is empty if the inventory may
+    /// include merged gaps.
+    pub fn get_exact_ranges(&self, peer: ReplicaId) -> HeightRanges {
+        let ranges = self.get_held_ranges(peer).filter(|ranges| ranges.count_ranges() < MAX_STATED_RANGES);
+        let delivered_heights = HeightRanges::from(0..=self.get_head(peer).height);
+        ranges.map(|ranges| ranges.compute_intersection(&delivered_heights)).unwrap_or_default()
+    }
+
     pub fn get_held_ranges(&self, peer: ReplicaId) -> Option<&HeightRanges> {
         self.inventories.get(&peer).map(|inventory| &inventory.held_ranges)
     }

@@ -1,6 +1,6 @@
 //! Decides whether a learner without retention may replace the departing members, whose blocks may be the only copies.
 //!
-//! Invariant: it is promoted only after its scrub, and once no departing member can supply an item that it lacks.
+//! Invariant: it is promoted only after its scrub, and once no departing member claims or can supply an item that it lacks.
 //! No timeout distinguishes a paused member from a lost one, so only the operator ends the wait for a silent member.
 //! Memory: constant.
 
@@ -25,9 +25,14 @@ impl Promotion {
             return None;
         }
         let scrub = self.is_scrub_pending.then_some(SyncBlocker::Scrub);
-        let Some(missing_height) = reconciler.get_missing_ranges().get_first_height() else { return scrub };
+        let missing_ranges = reconciler.get_missing_ranges();
+        let Some(missing_height) = missing_ranges.get_first_height() else { return scrub };
         let unlinked_member = (awaited_members - peers.get_stating_peers()).iter().next();
-        let may_supply = awaited_members.iter().any(|member| !reconciler.has_exhausted(member));
+        let may_supply = awaited_members.iter().any(|member| {
+            // A read that has failed without being listed as damage can succeed later.
+            let claimed = peers.get_exact_ranges(member).compute_intersection(&missing_ranges);
+            !claimed.is_empty() || !reconciler.has_exhausted(member, peers)
+        });
         let find_unverifiable_block = |member| {
             let height = reconciler.get_unverifiable_ranges(member).get_last_height()?;
             Some(SyncBlocker::Unverifiable { member, height })

@@ -114,8 +114,6 @@ pub mod reconciler {
     /// Bounds the number of unstored blocks, and makes a transfer of empty blocks count as progress.
     pub const MIN_BLOCK_CHARGE_BYTES: u64 = 4 << 10;
     pub const EXPECTED_LISTING_BYTES_PER_BLOCK: u64 = 256;
-    /// A pass that skips to a claimed height starts this far above it, since the claim omits damaged blocks.
-    pub const UNCLAIMED_MARGIN_BLOCKS: u64 = 64;
     /// After this time without `f + 1` equal digests, a record is taken from one holder, as unconfirmed.
     pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
     /// A holder that delivers at this rate never times out.

@@ -292,7 +292,8 @@ impl CatchUp {
 
     fn update_gap_wait(&mut self, context: &SyncContext) {
         let (gaps, stating_peers) = (self.list_gaps(), self.peers.get_stating_peers());
-        let is_exhausted = |&peer: &ReplicaId| !gaps.is_empty() && self.reconciler.has_exhausted(peer);
+        let is_exhausted =
+            |&peer: &ReplicaId| !gaps.is_empty() && self.reconciler.has_exhausted(peer, &self.peers);
         let progress = GapProgress {
             gaps: &gaps,
             linked: self.peers.get_linked_peers() & context.peers,

@@ -54,6 +54,7 @@ impl CatchUp {
             .or(self.driver.written_snapshot_height.map(|height| SnapshotUse::Write { height }));
         let inventory = Inventory {
             held_ranges: limit_ranges(self.reconciler.get_readable_ranges()),
+            damaged_ranges: limit_ranges(self.reconciler.get_damaged_ranges()),
             unconfirmed_ranges: limit_ranges(self.reconciler.get_unconfirmed_ranges()),
             snapshot_use,
             snapshot_policy: self.schedule.policy,

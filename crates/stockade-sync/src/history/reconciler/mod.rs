@@ -11,6 +11,7 @@
 //! Memory: three tasks, and [`MAX_UNSTORED_BYTES`] and one block on their way to the disk.
 
 mod block_copy;
+mod claim;
 mod disk;
 mod holders;
 mod job;
@@ -151,9 +152,9 @@ impl Reconciler {
 
     /// Returns whether `peer` has answered a whole pass over the missing items, which obtained nothing, and in which it offered
     /// nothing unverifiable. It is `true` if nothing is missing.
-    pub fn has_exhausted(&self, peer: ReplicaId) -> bool {
-        let [repair, backfill, _] = &self.tasks;
-        repair.has_exhausted(peer) && backfill.has_exhausted(peer)
+    pub fn has_exhausted(&self, peer: ReplicaId, peers: &PeerInventory) -> bool {
+        let ([repair, backfill, _], inventory) = (&self.tasks, peers.get_inventory(peer));
+        repair.has_exhausted(peer, inventory) && backfill.has_exhausted(peer, inventory)
     }
 
     /// While `is_paused`, the replica needs its links for newer blocks. It then only repairs, as it does while space is low.
@@ -176,7 +177,7 @@ impl Reconciler {
             find_confirmable_heights(stored, peers, linked, epochs.get_newest().thresholds.one_honest);
         self.tasks[Purpose::Confirmation as usize].set_targets(confirmable);
         for (index, task) in self.tasks.iter_mut().enumerate().filter(|(_, task)| !task.is_idle()) {
-            task.set_claims(linked.iter().map(|peer| (peer, peers.get_held_ranges(peer))));
+            task.set_claims(linked.iter().map(|peer| (peer, peers.get_inventory(peer))));
             let is_paused = index != Purpose::Repair as usize && (is_paused || stored.is_space_low);
             let needs = task.advance(now, epochs, is_paused, &mut self.outbox);
             self.needs.extend(needs.into_iter().map(|(request, spec)| (SyncRequest::Blocks(request), spec)));

@@ -11,6 +11,7 @@ use stockade_gossip::{FetchSpec, Outcome, Urgency};
 use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId, is_bug_planted};
 
 use super::{
+    claim::Claim,
     disk::{Inspection, LocalBlocks, Outbox},
     holders::{Holders, Wait},
     job::InvalidItem,
@@ -22,7 +23,7 @@ use crate::{
     history::encoding::MAX_CHUNK_BYTES,
     tuning::reconciler::{
         EXPECTED_LISTING_BYTES_PER_BLOCK, LISTING_CREDIT_BYTES, MAX_BUFFERED_BYTES, MAX_CHUNKS, MAX_JOBS,
-        MAX_WINDOWS, MIN_BLOCK_CHARGE_BYTES, UNCLAIMED_MARGIN_BLOCKS,
+        MAX_WINDOWS, MIN_BLOCK_CHARGE_BYTES,
     },
 };
 
@@ -31,8 +32,8 @@ pub(super) struct PassContext<'a> {
     pub now: Instant,
     pub epochs: &'a EpochChain,
     pub targets: &'a HeightRanges,
-    /// The targets that each linked peer claims.
-    pub claims: &'a BTreeMap<ReplicaId, HeightRanges>,
+    /// Of each linked peer.
+    pub claims: &'a BTreeMap<ReplicaId, Claim>,
     /// The linked peers that are not suspended.
     pub available: MemberSet,
 }
@@ -133,7 +134,7 @@ impl Pass {
     }
 
     /// Returns the next heights: the highest of each range of targets, those below a proven summary, and those that a peer
-    /// claims. An inventory omits damaged blocks, so the first two need no claim.
+    /// claims. A former member sends no inventory, so the first two need no claim.
     fn plan_inspection(&self, context: &PassContext) -> Option<Inspection> {
         let previous = self.windows.back();
         let end_height = previous.map_or(u64::MAX, |window| *window.heights.start());
@@ -148,10 +149,10 @@ impl Pass {
                 let remaining = HeightRanges::from(first_height..=end_height - 1);
                 let claims = context.claims.iter().filter(|(peer, _)| context.available.contains(**peer));
                 let claimed_height = claims
-                    .filter_map(|(_, claim)| claim.compute_intersection(&remaining).get_last_height())
+                    .filter_map(|(_, claim)| claim.stored.compute_intersection(&remaining).get_last_height())
                     .max();
                 (first_height, last_height) = match claimed_height {
-                    Some(height) => (first_height, (height + UNCLAIMED_MARGIN_BLOCKS).min(end_height - 1)),
+                    Some(height) => (first_height, height),
                     None => ranges.next()?.into_inner(),
                 };
             }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a peer is exhausted only if it answered every request of a whole pass that obtained nothing, and neither the
 //! targets nor its claims have grown since that pass began.
-//! Memory: one [`Pass`], and [`crate::MAX_STATED_RANGES`] ranges per member beside those of the targets.
+//! Memory: one [`Pass`], and one [`Claim`] per member.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,19 +10,21 @@ use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId};
 
 use super::{
+    claim::Claim,
     disk::{LocalBlocks, Outbox},
     holders::Holders,
     pass::{Pass, PassContext},
     wire::{BlockRequest, Purpose},
 };
+use crate::Inventory;
 use crate::tuning::reconciler::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 
 #[derive(Debug)]
 pub(super) struct Task {
     purpose: Purpose,
     targets: HeightRanges,
-    /// The targets that each linked peer claims.
-    claims: BTreeMap<ReplicaId, HeightRanges>,
+    /// Of each linked peer.
+    claims: BTreeMap<ReplicaId, Claim>,
     holders: Holders,
     pass: Option<Pass>,
     finished_at: Option<Instant>,
@@ -73,14 +75,12 @@ impl Task {
         self.retry_delay = MIN_RETRY_DELAY;
     }
 
-    /// `claims` has an entry for each linked peer.
-    pub fn set_claims<'a>(&mut self, claims: impl Iterator<Item = (ReplicaId, Option<&'a HeightRanges>)>) {
-        let select_targets = |claim: &HeightRanges| claim.compute_intersection(&self.targets);
-        let claims: BTreeMap<_, _> =
-            claims.map(|(peer, claim)| (peer, claim.map(select_targets).unwrap_or_default())).collect();
-        let has_grown = |(peer, claim): &(&ReplicaId, &HeightRanges)| {
-            self.claims.get(peer).is_none_or(|previous| !claim.compute_difference(previous).is_empty())
-        };
+    /// `inventories` has an entry for each linked peer.
+    pub fn set_claims<'a>(&mut self, inventories: impl Iterator<Item = (ReplicaId, Option<&'a Inventory>)>) {
+        let claims: BTreeMap<_, _> = inventories
+            .map(|(peer, inventory)| (peer, Claim::from_inventory(inventory, &self.targets)))
+            .collect();
+        let has_grown = |(peer, claim): &(&ReplicaId, &Claim)| self.has_claim_grown(**peer, claim);
         let peers: MemberSet = claims.iter().filter(has_grown).map(|(&peer, _)| peer).collect();
         if !peers.is_empty() {
             self.retract_answers(peers);
@@ -89,14 +89,21 @@ impl Task {
         self.claims = claims;
     }
 
+    fn has_claim_grown(&self, peer: ReplicaId, claim: &Claim) -> bool {
+        self.claims.get(&peer).is_none_or(|previous| claim.exceeds_claim(previous))
+    }
+
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.retract_answers(MemberSet::EMPTY.with(peer));
         self.holders.reset_member(peer);
         self.pass.iter_mut().for_each(|pass| pass.reset_member(peer));
     }
 
-    pub fn has_exhausted(&self, peer: ReplicaId) -> bool {
-        self.targets.is_empty() || self.exhausted_peers.contains(peer)
+    /// `inventory` is the newest of `peer`, which may have arrived after the last [`Self::set_claims`].
+    pub fn has_exhausted(&self, peer: ReplicaId, inventory: Option<&Inventory>) -> bool {
+        self.targets.is_empty()
+            || (self.exhausted_peers.contains(peer)
+                && !self.has_claim_grown(peer, &Claim::from_inventory(inventory, &self.targets)))
     }
 
     pub fn get_unverifiable_ranges(&self, peer: ReplicaId) -> HeightRanges {

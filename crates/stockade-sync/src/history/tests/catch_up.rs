@@ -340,3 +340,56 @@ fn learner_does_not_wait_for_records_that_are_damaged_at_the_departing_member() 
     fixture.run_steps(10, |_, _, body| body);
     assert_eq!(fixture.blocker, None);
 }
+
+/// The learner replaces replica 6, which has only blocks 1 to 3 of 300. Its link is new, and has no inventory yet.
+fn create_learner_above_gap() -> Fixture {
+    let mut history = History::new(7);
+    history.append_blocks(300, 0, 0, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[301; 6]);
+    let departing = ReplicaId::from_index(6);
+    fixture.holders[5] = MemoryDisk::new(&fixture.history, 1..=3);
+    fixture.catch_up.reset_link(fixture.now, departing, true);
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
+    fixture
+}
+
+#[track_caller]
+fn assert_promotion_follows_transfer(fixture: &mut Fixture) {
+    for step in 0..400 {
+        fixture.run_steps(1, |_, _, body| body);
+        let has_all_blocks = fixture.disk.records.len() == fixture.holders[5].records.len();
+        assert!(has_all_blocks || !fixture.catch_up.has_retained_history(), "step={step}");
+    }
+    assert!(fixture.catch_up.has_retained_history());
+}
+
+#[test]
+fn learner_is_not_promoted_by_a_pass_that_precedes_the_inventory_of_the_departing_member() {
+    let mut fixture = create_learner_above_gap();
+    fixture.run_steps(100, |_, _, body| body);
+    fixture.edit_holder(6, |_| {});
+    assert_promotion_follows_transfer(&mut fixture);
+}
+
+#[test]
+fn learner_fetches_the_damaged_blocks_of_the_departing_member_below_a_gap() {
+    let mut history = History::new(7);
+    history.append_blocks(3, 2, 100, 1);
+    history.append_blocks(297, 0, 0, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[301; 6]);
+    fixture.holders[5] = MemoryDisk::new(&fixture.history, 1..=3);
+    fixture.edit_holder(6, |disk| (1..=3).for_each(|height| disk.damage_batch(height, 0)));
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(6)));
+    assert_promotion_follows_transfer(&mut fixture);
+}
+
+#[test]
+fn learner_waits_for_blocks_that_the_departing_member_claims_and_fails_to_read() {
+    let mut fixture = create_learner(false);
+    fixture.catch_up.record_claim(ReplicaId::from_index(6), 3, 0);
+    let disk = std::mem::take(&mut fixture.holders[5]);
+    fixture.run_steps(100, |_, _, body| body);
+    assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(1)));
+    fixture.holders[5] = disk;
+    assert_promotion_follows_transfer(&mut fixture);
+}

@@ -73,8 +73,12 @@ impl Fixture {
         let stored = disk.describe_history(height);
         let mut held_ranges = stored.held_ranges.compute_difference(&stored.damaged_ranges);
         held_ranges.insert_range(height + 1..=u64::MAX);
-        let inventory =
-            Inventory { held_ranges, unconfirmed_ranges: stored.unconfirmed_ranges, ..Inventory::default() };
+        let inventory = Inventory {
+            held_ranges,
+            damaged_ranges: stored.damaged_ranges,
+            unconfirmed_ranges: stored.unconfirmed_ranges,
+            ..Inventory::default()
+        };
         self.catch_up.handle_frame(self.now, ReplicaId::from_index(index), SyncFrame::Inventory(inventory));
     }
 
