@@ -4,7 +4,8 @@ use std::{convert::Infallible, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_replica::{
-    Input, Protocol, ServiceInput, ServiceOutput, StorageInput, StoredHistory, SyncBlocker, SyncStatus,
+    Input, Protocol, ServiceInput, ServiceOutput, SnapshotManifest, StorageInput, StoredHistory, SyncBlocker,
+    SyncStatus,
 };
 use stockade_storage::{Reader, Writer};
 use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now};
@@ -65,6 +66,24 @@ impl HistoryReader for ServedHistory {
 
     fn read_snapshot_part(&self, digest: Digest, chunk_index: Option<u32>) -> Option<Vec<u8>> {
         self.1.read_part(digest, chunk_index)
+    }
+}
+
+/// See [`ServiceInput::FirstNeededHeight`]. `manifests` are those of the certified snapshots on the disk.
+fn find_first_needed_height(
+    applied_height: u64,
+    manifests: &[Arc<SnapshotManifest>],
+    history: &StoredHistory,
+) -> u64 {
+    let with_state = manifests.iter().filter(|manifest| manifest.service_bytes.is_some());
+    match with_state.map(|manifest| manifest.height).max() {
+        Some(height) => height.max(applied_height).saturating_add(1),
+        // A restore can allow pruning before its snapshot is listed here.
+        None if manifests.is_empty() => {
+            applied_height.saturating_add(1).min(history.held_ranges.get_first_height().unwrap_or(1))
+        }
+        // The group's snapshots lack the service's state. Unconfirmed records can be derived only from height 1.
+        None => 1,
     }
 }
 
@@ -167,14 +186,10 @@ impl ServiceHost {
             ..ServiceStatus::default()
         };
         let Some(attachment) = &mut self.attachment else { return status };
-        let manifests = self.sync.certified_snapshots.iter().filter_map(|&id| self.store.get_manifest(id));
-        let state_heights =
-            manifests.filter(|manifest| manifest.service_bytes.is_some()).map(|manifest| manifest.height);
-        let state_height = state_heights.fold(attachment.progress.get_applied_height(), u64::max);
-        protocol.handle_input(
-            now,
-            Input::Service(ServiceInput::FirstNeededHeight(state_height.saturating_add(1))),
-        );
+        let manifests: Vec<_> =
+            self.sync.certified_snapshots.iter().filter_map(|&id| self.store.get_manifest(id)).collect();
+        let height = find_first_needed_height(attachment.progress.get_applied_height(), &manifests, &history);
+        protocol.handle_input(now, Input::Service(ServiceInput::FirstNeededHeight(height)));
         attachment.refresh_status(now, protocol, status)
     }
 

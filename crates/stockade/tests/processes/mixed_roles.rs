@@ -107,3 +107,32 @@ fn keeps_the_replay_from_a_paused_archive_if_the_snapshot_lacks_the_state_of_the
     handle.stop_node();
     node.join().unwrap().unwrap();
 }
+
+/// The records of the outage come from one archive, so the replica must derive them from height 1.
+#[test]
+fn only_service_continues_after_an_outage_whose_blocks_only_one_archive_has() {
+    let mut group = initialize_group_with_archive();
+    (0..3).for_each(|replica| group.start_replica(replica));
+    let config = NodeConfig::read_from(&group.get_path().join("replica-3/config.toml")).unwrap();
+    let counter = Arc::new(MessageCounter::default());
+    wait_until("replica 0 is ready", || group.get(0, "/readyz").0 == 200);
+    for is_disk_lost in [false, false, true] {
+        if is_disk_lost {
+            fs::remove_dir_all(&config.data_directory).unwrap();
+        }
+        let height = fetch_status_number(&group, 0, "height") + 32;
+        wait_until("replicas 0 and 1 have pruned the service's next block", || {
+            post_large_message(&group);
+            (0..2).all(|replica| fetch_status_number(&group, replica, "first_height") > height)
+        });
+        let (message_count, handle) =
+            (fetch_status_number(&group, 0, "message_count"), ServiceHandle::default());
+        let (node_config, node_counter, node_handle) = (config.clone(), counter.clone(), handle.clone());
+        let node = thread::spawn(move || run_service(&node_config, node_counter, &node_handle));
+        wait_until("the service has every message", || {
+            counter.message_count.load(Ordering::Relaxed) >= message_count && group.get(3, "/readyz").0 == 200
+        });
+        handle.stop_node();
+        node.join().unwrap().unwrap();
+    }
+}
