@@ -30,9 +30,15 @@ pin does not help a member that returns after the others have deleted its height
 **Counting inherited intervals** would let the inheritors outvote an operator's change, so only configured ones count. An inherited interval is dropped only if `f + 1` members run a
 service, or every member states that it has none configured. With a quorum instead, one hostile member could end it during an outage.
 
-## Open
+## Pins that are out of phase
 
-A slow writer needs a quorum of holders to pin its height at the same time, and each holder has its own round-robin. Writers that the node's schedule aligns share one pin, so
-correct members are served. A hostile member can put the holders' turns out of phase, and so stop pruning if the quorum needs a service that finishes over one interval late.
-A download needs only `f + 1` holders, and is not known to fail that way. The cure would be a turn that all holders derive from the log. It was not built.
-Expected failure: `holders_pin_for_a_slow_writer_together_beside_a_hostile_member`.
+A snapshot was first confirmed only while a quorum offered it at the same time, so a slow writer needed the pins of all holders together. Each holder has its own
+round-robin, and a hostile member could keep them out of phase, which stopped pruning.
+
+| Option | Result |
+|---|---|
+| Derive the turn from the log | Not built. All holders need one duration, which must exceed the slowest writer's, so each hostile member would cost that much |
+| **Count an offer even after its sender has deleted the snapshot** | Chosen. One holder's pin suffices, and the writer remembers the offers of the height that it writes |
+
+The quorum exists to show that the services agree, which no deletion changes. It does not provide the copies: each member prunes only behind two snapshots on its own disk,
+and offers them with their certificates. A download needs only one holder. Test: `prunes_with_a_slow_writer_although_a_hostile_member_keeps_the_pins_out_of_phase`.

@@ -100,7 +100,7 @@ impl CatchUp {
             StorageInput::Scrub { is_pending } => self.promotion.is_scrub_pending = is_pending,
             StorageInput::Report(report) => self.reconciler.handle_report(context, report),
             StorageInput::SpareSpace(has_spare_space) => self.driver.has_spare_space = has_spare_space,
-            StorageInput::SnapshotInProgress(height) => self.driver.written_snapshot_height = height,
+            StorageInput::SnapshotInProgress(height) => self.certifier.set_written_height(height),
             StorageInput::SnapshotStored { id, size_bytes, standing } => {
                 self.certifier.add_snapshot(id, size_bytes, standing);
             }

@@ -36,8 +36,6 @@ struct DriverState {
     is_space_low: bool,
     /// See [`crate::StorageInput::SpareSpace`].
     has_spare_space: bool,
-    /// See [`crate::StorageInput::SnapshotInProgress`].
-    written_snapshot_height: Option<u64>,
     /// See [`crate::ServiceInput::FirstNeededHeight`]. `None` without a service.
     first_service_height: Option<u64>,
 }
@@ -82,7 +80,6 @@ impl CatchUp {
                 has_retention: false,
                 is_space_low: false,
                 has_spare_space: true,
-                written_snapshot_height: None,
                 first_service_height: None,
             },
             peers: PeerInventory::default(),

@@ -51,7 +51,7 @@ impl CatchUp {
         self.group_space = group_space;
         let restored_height = self.downloader.get_snapshot().map(|id| id.height).or(self.restored_height);
         let snapshot_use = (restored_height.map(|height| SnapshotUse::Restore { height }))
-            .or(self.driver.written_snapshot_height.map(|height| SnapshotUse::Write { height }));
+            .or(self.certifier.get_written_height().map(|height| SnapshotUse::Write { height }));
         let inventory = Inventory {
             held_ranges: limit_ranges(self.reconciler.get_readable_ranges()),
             damaged_ranges: limit_ranges(self.reconciler.get_damaged_ranges()),

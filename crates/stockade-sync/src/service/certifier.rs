@@ -3,8 +3,9 @@
 //! Invariants:
 //! - A snapshot is *certified* once `f + 1` members of the newest known epoch have signed its manifest digest, so a
 //!   correct replica computed it, unless it is *disputed*: `f + 1` have signed other digests for its height.
-//! - It is *confirmed* once a quorum also offers it or takes no snapshots, so that no split of the services can go
-//!   unseen. Only two confirmed snapshots allow pruning, and the two newest are kept, unless the snapshot that replaces the
+//! - It is *confirmed* once a quorum has also offered it or takes no snapshots, so that no split of the services can go
+//!   unseen. The offers need not be simultaneous, so one holder's pin suffices for a slow writer.
+//! - Only two confirmed snapshots allow pruning, and the two newest are kept, unless the snapshot that replaces the
 //!   log needs the space of the older one. If `f + 1` members take no snapshots, two newer unconfirmed ones displace it too:
 //!   one outage can then prevent all certificates, and pruning needs two of them afterwards, perhaps without a new block.
 //! - The snapshot of the [`SnapshotPin`] is kept in addition, and no block after it is pruned.
@@ -12,6 +13,7 @@
 //!
 //! Rationale: the older of the two lets a download begin while its successor appears.
 //! Memory: the signatures of [`MAX_OFFERS`] snapshots per member, with at most one signature per member in each.
+//! Per member also one offered snapshot for each height that is held or being written.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -82,6 +84,10 @@ pub(crate) struct Certifier {
     loaded_offers: Vec<SnapshotOffer>,
     held: BTreeMap<SnapshotId, HeldSnapshot>,
     pin: SnapshotPin,
+    /// See [`crate::StorageInput::SnapshotInProgress`].
+    written_height: Option<u64>,
+    /// By height that is held or being written: the digest that each peer last offered, even if it has since deleted it.
+    offered_digests: BTreeMap<(u64, ReplicaId), Digest>,
     /// The height of a recovery's last block, if the log ended there at the start.
     recovery_height: Option<u64>,
     /// Verified under `epoch`, for snapshots that are held or offered.
@@ -117,6 +123,14 @@ impl Certifier {
         self.recovery_height = recovery_height;
     }
 
+    pub fn get_written_height(&self) -> Option<u64> {
+        self.written_height
+    }
+
+    pub fn set_written_height(&mut self, written_height: Option<u64>) {
+        (self.written_height, self.has_work) = (written_height, true);
+    }
+
     /// `stored` is the standing from an earlier process.
     pub fn add_snapshot(&mut self, id: SnapshotId, size_bytes: u64, stored: Option<SnapshotStanding>) {
         let standing = stored.as_ref().map_or(CertificationState::Uncertified, |stored| stored.standing);
@@ -134,6 +148,7 @@ impl Certifier {
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.signature_quotas.remove(&peer);
         self.pin.reset_member(peer);
+        self.offered_digests.retain(|&(_, holder), _| holder != peer);
     }
 
     /// Signs, verifies, and selects the snapshots to keep. See [`crate::StorageInput::SpareSpace`] for `has_spare_space`.
@@ -160,6 +175,7 @@ impl Certifier {
             return Vec::new();
         }
         self.update_signatures(now, peers, membership, signer);
+        self.record_offers(peers);
         let mut outputs = self.update_standings(peers, membership);
         outputs.extend(self.delete_replaced_snapshots(peers, membership));
         if is_new_epoch
@@ -222,6 +238,15 @@ impl Certifier {
         self.uncertified_heights = uncertified.into_iter().map(|id| id.height).collect();
         self.certified_offers =
             certified.into_iter().filter(|&id| !self.is_disputed(id, threshold)).collect();
+    }
+
+    fn record_offers(&mut self, peers: &PeerInventory) {
+        for (peer, inventory) in peers.iter_inventories() {
+            self.offered_digests
+                .extend(inventory.offers.iter().map(|offer| ((offer.id.height, peer), offer.id.digest)));
+        }
+        let heights: BTreeSet<_> = self.held.keys().map(|id| id.height).chain(self.written_height).collect();
+        self.offered_digests.retain(|(height, _), _| heights.contains(height));
     }
 
     fn update_standings(&mut self, peers: &PeerInventory, membership: &Membership) -> Vec<ServiceOutput> {
@@ -315,7 +340,11 @@ impl Certifier {
         membership: &Membership,
     ) -> CertificationState {
         let threshold = membership.thresholds.one_honest;
-        let supporters = (peers.get_snapshot_holders(id) | select_abstainers(peers)) & membership.members;
+        let has_offered =
+            |&peer: &ReplicaId| self.offered_digests.get(&(id.height, peer)) == Some(&id.digest);
+        let earlier_holders: MemberSet = membership.members.iter().filter(has_offered).collect();
+        let supporters = (earlier_holders | peers.get_snapshot_holders(id) | select_abstainers(peers))
+            & membership.members;
         if self.is_disputed(id, threshold) {
             CertificationState::Disputed
         } else if !self.has_certificate(id, threshold) {

@@ -318,26 +318,64 @@ fn pin_of_a_writer_doubles_after_each_expiry_up_to_an_hour() {
     assert_eq!(durations_s, [70, 140, 280, 560, 1_120, 2_240, 3_600, 3_600]);
 }
 
-/// Open, see `journal/snapshot-pin.md`. Peer 6 is hostile, and begins its statements 30 s later at the second holder. Peer 5
-/// writes each snapshot for 5 s, and needs it at both holders.
+/// Of four members, replica 3 is hostile and offers nothing. It puts the pins of replicas 0 and 1 out of phase. Replica 2
+/// writes every sixth snapshot, and finishes it four intervals after them.
 #[test]
-#[should_panic(expected = "the holders never pin for the writer at the same time")]
-fn holders_pin_for_a_slow_writer_together_beside_a_hostile_member() {
-    let mut pins: [pin::SnapshotPin; 2] = Default::default();
-    let is_pinned_together = (0..3_600).any(|second| {
-        let written_height = 2 + second / 5;
-        let sizes_bytes = [(1, 0), (written_height, 0)].into();
-        for (pin, start_second) in pins.iter_mut().zip([0, 30]) {
-            let hostile_use =
-                (second >= start_second).then_some((to_id(6), SnapshotUse::Restore { height: 1 }));
-            let writer_use =
-                (second > 30).then_some((to_id(5), SnapshotUse::Write { height: written_height }));
-            let uses = hostile_use.into_iter().chain(writer_use).collect();
-            pin.update_grant(Instant(0) + Duration::from_secs(second), &uses, &sizes_bytes, true);
+fn prunes_with_a_slow_writer_although_a_hostile_member_keeps_the_pins_out_of_phase() {
+    let group = TestGroup::new(4);
+    let mut certifiers: [Certifier; 3] = Default::default();
+    let mut earlier_heights = [0; 3];
+    for second in 1..=3_600 {
+        let now = Instant(0) + Duration::from_secs(second);
+        let writer = &mut certifiers[2];
+        match (second % 6, writer.get_written_height()) {
+            (0, _) => writer.set_written_height(Some(second)),
+            (4, Some(height)) => writer.add_snapshot(create_snapshot_id(height), 0, None),
+            (5, _) => writer.set_written_height(None),
+            _ => {}
         }
-        pins.iter().all(|pin| pin.get_height() == Some(written_height))
-    });
-    assert!(is_pinned_together, "the holders never pin for the writer at the same time");
+        certifiers[..2]
+            .iter_mut()
+            .for_each(|holder| holder.add_snapshot(create_snapshot_id(second), 0, None));
+        for index in [0, 1, 2, 0, 1, 2] {
+            let mut peers = PeerInventory::default();
+            for peer in (0..3).filter(|&peer| peer != index) {
+                let inventory = Inventory {
+                    snapshot_policy: create_policy(1, true),
+                    snapshot_use: certifiers[peer]
+                        .get_written_height()
+                        .map(|height| SnapshotUse::Write { height }),
+                    offers: certifiers[peer].get_own_offers().to_vec(),
+                    ..Inventory::default()
+                };
+                peers.set_inventory(to_id(peer), inventory);
+                certifiers[index].record_inventory_change(to_id(peer));
+            }
+            // The writer gets the pin of one holder at a time.
+            let is_occupied = second / 48 % 2 == index as u64;
+            let height = certifiers[index].get_own_offers().first().map(|offer| offer.id.height);
+            peers.set_snapshot_use(
+                to_id(3),
+                height.filter(|_| is_occupied).map(|height| SnapshotUse::Restore { height }),
+            );
+            certifiers[index].update_snapshots(
+                now,
+                &peers,
+                &group.membership,
+                (to_id(index), &group.keys[index]),
+                true,
+            );
+        }
+        if second % 600 == 0 {
+            for (certifier, earlier_height) in certifiers.iter().zip(&mut earlier_heights) {
+                let height = certifier.get_prunable_height();
+                assert!(
+                    height > std::mem::replace(earlier_height, height),
+                    "second={second}, height={height}"
+                );
+            }
+        }
+    }
 }
 
 #[test]
