@@ -116,6 +116,12 @@ fn start_group_with_damaged_only_archive(is_record_damaged: bool) -> (Group, Dig
     start_group_with_damaged_message(b"the payload of a later message", is_record_damaged)
 }
 
+/// A restore refuses a batch below a lost one of its lane. In the main lane a barrier can precede the message in its
+/// block, so the message is large enough for the bulk lane.
+fn start_group_with_damaged_bulk_batch() -> (Group, Digest) {
+    start_group_with_damaged_message(&b"the payload of a later message".repeat(1_200), false)
+}
+
 fn start_group_with_damaged_message(payload: &[u8], is_record_damaged: bool) -> (Group, Digest) {
     let (mut group, message_id) = start_pruned_group(3);
     wait_until("the later message is saved", || post_expiring_message(&group, payload));
@@ -137,10 +143,7 @@ fn start_group_with_damaged_message(payload: &[u8], is_record_damaged: bool) -> 
 
 #[test]
 fn damaged_only_archive_is_removed_only_beside_a_learner_and_a_backup_keeps_its_blocks() {
-    // A restore refuses a batch below a lost one of its lane. In the main lane a barrier can precede the message in its
-    // block, so the message is large enough for the bulk lane.
-    let payload = b"the payload of a later message".repeat(1_200);
-    let (mut group, message_id) = start_group_with_damaged_message(&payload, false);
+    let (mut group, message_id) = start_group_with_damaged_bulk_batch();
     let (path, port) = (group.get_path().to_owned(), crate::harness::reserve_base_port());
     let key = run_command(&path, "keygen --output-file 4.key");
     let learner = format!("4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim());
@@ -308,7 +311,7 @@ fn initialize_learner_with_two_damaged_blocks(group: &Group) -> Group {
 
 #[test]
 fn learner_repairs_a_block_below_the_damage_of_the_only_archive_before_it_replaces_it() {
-    let (group, message_id) = start_group_with_damaged_only_archive(false);
+    let (group, message_id) = start_group_with_damaged_bulk_batch();
     let mut learner = initialize_learner_with_two_damaged_blocks(&group);
     learner.start_replica(0);
     wait_until("the learner is a ready member with the first message", || {
@@ -320,7 +323,7 @@ fn learner_repairs_a_block_below_the_damage_of_the_only_archive_before_it_replac
 
 #[test]
 fn learner_replaces_an_only_archive_with_which_it_shares_two_damaged_blocks() {
-    let (mut group, _) = start_group_with_damaged_only_archive(false);
+    let (mut group, _) = start_group_with_damaged_bulk_batch();
     let mut learner = initialize_learner_with_two_damaged_blocks(&group);
     restart_with_damage(&mut group, 3, FIRST_PAYLOAD);
     learner.start_replica(0);
