@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tomllib
 
 import pytest
 from stockade_test_support import BINARY, Launcher, run_command, wait_until
@@ -207,6 +208,13 @@ def test_disk_is_not_discarded_while_fewer_than_f_plus_1_other_members_have_its_
         process = drain_disk(2, timeout_s=3)
         assert process.returncode == 1 and "would lose the results at the indexes 0" in process.stderr, process.stderr
         assert json.loads(process.stdout)["needed_results"] == [[0, 0]]
+        wait_until("the drain is undone", lambda: get_status(2)["is_ready"])
+        key = json.loads(run_command("keygen", "--output-file", group.directory / "new.key", "--json"))["public_key"]
+        member = tomllib.loads(group.get_config_path(2).read_text())
+        addresses = f"{member['peer_listen_address']},{member['api_listen_address']}"
+        options = ["--config", group.get_config_path(3), "--replace", f"2,{key},{addresses}", "--dry-run"]
+        process = subprocess.run([BINARY, "member", "propose", *options], capture_output=True, text=True)
+        assert "has the results at the indexes 0" in process.stdout + process.stderr, process
 
         run_command("backup", "create", "--config", group.get_config_path(2), "--output-directory", backup)
         group.kill_process("replica", 0)
