@@ -45,6 +45,9 @@ The real code of both earlier releases wrote 200 random histories of each of fou
 | Format 1, with DDL | 200 open at once or after one refusal, and equal their restore |
 | The same, converted and continued by format 2 | 200 likewise, with the same snapshot |
 
+A model tester then edited `schema` between the blocks of format 2, in 1,335 histories. 811 opened at once and 519 after the named edit, all with their snapshot and equal to their restore.
+In 5, format 2 had recorded an edited constraint that the table never got, so no `schema` describes them. Their refusal had blamed another program; it now says to replace the table with a message, which repaired all 5.
+
 On four real processes, services of format 1 applied `CREATE INDEX`. Each upgraded one was refused, opened after the named edit, and a reset one restored a snapshot and stayed `current`.
 
 ## The ledger

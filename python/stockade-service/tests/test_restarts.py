@@ -114,3 +114,13 @@ def test_restore_and_undone_block_keep_text_in_every_encoding(tmp_path, encoding
     assert apply_statements(state, 2).state_digest == outcome.state_digest
     for copy in (state, check_copies(tmp_path, service, state, 2)):
         assert copy.answer_query(b"SELECT * FROM items") == expected
+
+
+def test_refusal_names_a_table_whose_edit_format_2_has_recorded(tmp_path):
+    """With foreign keys, format 2 recorded the successors of an altered table as the edited `schema` had them."""
+    State(ScriptRunner(INDEXED_SCHEMA), path := tmp_path / "state")
+    edited_schema = INDEXED_SCHEMA.replace("note)", "note NOT NULL)")
+    record = f"INSERT INTO stockade_schema VALUES (0, 'table', 'items', '{edited_schema.partition(';')[0]}')"
+    run_script(path, f"{FORMAT_2_SCRIPT}; {record}")
+    error = str(expect_refusal(edited_schema, path, ValueError))
+    assert "table 'items'" in error and "edit of `schema`" in error and "let a message" in error

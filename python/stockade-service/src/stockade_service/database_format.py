@@ -116,7 +116,7 @@ def prepare_database(database: Connection, path: Path, service: Service, pragmas
                 required = convert_database(database, path, initial_database, format_version)
         if list(required.items()) != list(initial.items()):
             raise SchemaMismatchError(path, initial, required)
-        check_objects(database, path, initial)
+        check_objects(database, path, initial, format_version)
         if read_metadata(database, "sqlite_version") != sqlite3.sqlite_version:
             check_indexes(database, path)
     write_metadata(database, "initial_objects", json.dumps(list(initial.items())))
@@ -230,9 +230,15 @@ def can_create_index(database: Connection, key: Key, statement: str) -> bool:
         database.run_statement("ROLLBACK TO trial")
 
 
-def check_objects(database: Connection, path: Path, initial: Objects) -> None:
+def check_objects(database: Connection, path: Path, initial: Objects, format_version: int) -> None:
     if keys := list_differences(database, initial):
         names = ", ".join(f"{kind} {name!r}" for kind, name in keys)
+        if format_version < 3:
+            raise ValueError(
+                f"the snapshots of {path}, which is unchanged, have another definition of {names}, after an edit of "
+                "`schema` or a change by another program. Run it with the earlier stockade-service, and let a message "
+                "replace each of those objects by a copy"
+            )
         raise ValueError(
             f"another program has created, changed or dropped {names} in {path}; undo that, or {RESET_ADVICE}"
         )
