@@ -393,3 +393,22 @@ fn learner_waits_for_blocks_that_the_departing_member_claims_and_fails_to_read()
     fixture.holders[5] = disk;
     assert_promotion_follows_transfer(&mut fixture);
 }
+
+#[test]
+fn learner_fetches_more_ranges_than_an_inventory_can_state() {
+    let mut fixture = create_learner_above_gap();
+    fixture.holders[5] = MemoryDisk::new(&fixture.history, 1..=300);
+    let disk = &mut fixture.holders[5];
+    (3..=300).step_by(3).for_each(|height| disk.damage_record(height));
+    let mut held_ranges: HeightRanges = (1..=300).filter(|height| height % 3 != 0).collect();
+    held_ranges.merge_smallest_gaps(MAX_STATED_RANGES);
+    let (departing, inventory) =
+        (ReplicaId::from_index(6), Inventory { held_ranges, ..Inventory::default() });
+    fixture.catch_up.record_claim(departing, 300, 0);
+    fixture.catch_up.handle_frame(fixture.now, departing, SyncFrame::Inventory(inventory));
+    for step in 0..400 {
+        fixture.run_steps(1, |_, _, body| body);
+        assert!(fixture.disk.records.len() == 200 || !fixture.catch_up.has_retained_history(), "step={step}");
+    }
+    assert!(fixture.catch_up.has_retained_history(), "blocker={:?}", fixture.blocker);
+}
