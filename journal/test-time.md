@@ -64,7 +64,7 @@ No test is retried. The causes of the flaky tests in [test-build.md](test-build.
 | Test | Reproduction | Cause | Fix |
 |---|---|---|---|
 | `link_lasts_at_a_round_trip_above_the_idle_timeout` | 2 of about 250 pairs | [The product](bugs/handshake-expires-after-adoption.md) | The handshake's timeout |
-| The key-value tests that fill a small disk | With each sync delayed by 120 ms, one timed out while filling; with 250 ms, three. The original timeouts left no log, so this is the likely cause and not a proven one | They save 30 to 80 messages in sequence within 90 s, each with several consecutive syncs on a disk that other programs share | Their data is in `/dev/shm`, like that of the storage tests. Limits and workloads are unchanged |
+| The key-value tests that fill a small disk | With each sync delayed by 120 ms, one timed out while filling; with 250 ms, three. The original timeouts left no log, so this is the likely cause and not a proven one | They save 30 to 80 messages in sequence within 90 s, each with several consecutive syncs on a disk that other programs share | Their data is in `/dev/shm` if that has 4 GiB free. With a container's 64 MiB, which is below a replica's reserve, no message was saved. Limits and workloads are unchanged |
 | `replica_with_an_empty_disk_is_ready_only_with_the_retained_blocks` | Once, with syncs of 250 ms: `DirectoryNotEmpty` after the node had returned | The product: by the code, nothing joined the thread that writes snapshots | The node joins it |
 | `retry_gets_its_final_answer_while_the_service_is_down` | 4 of 400 runs | The test stopped the service and waited for the state `down`, which is also the state at a start. It could read that old status | It first waits for `current`. 0 of 800 runs failed |
 | `damaged_only_archive_is_removed_only_beside_a_learner_and_a_backup_keeps_its_blocks` | 1 of 14 runs | The damaged batch followed another of its lane in the same block, probably a barrier. A restore rightly refuses the earlier batch as unverified | The damaged message is in the bulk lane, which has no barriers. 0 of 40 runs failed |

@@ -10,11 +10,18 @@ use std::{
     process::Command,
 };
 
-use nix::{sys::signal::Signal, unistd::Pid};
+use nix::{
+    sys::{signal::Signal, statvfs::statvfs},
+    unistd::Pid,
+};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{ChildProcess, PortReservation, RESERVED_PORT_COUNT, TIMEOUT, send_request};
+
+const MEMORY_DIRECTORY: &str = "/dev/shm";
+/// A replica replies `busy` below 512 MiB of free space, and concurrent tests share the rest. Containers often have 64 MiB.
+const MIN_FREE_MEMORY_BYTES: u64 = 4 << 30;
 
 /// Runs replicas, and prints their logs if the test fails.
 pub struct Launcher {
@@ -30,6 +37,13 @@ impl Launcher {
         let (directory, ports) =
             (TempDir::new_in(parent_directory).unwrap(), PortReservation::reserve_ports());
         Self { base_port: ports.get_base_port(), replicas: BTreeMap::new(), directory, _ports: ports }
+    }
+
+    /// Like [`Self::new`], but uses `/dev/shm` instead of `fallback_directory` if it has 4 GiB of free space.
+    pub fn new_in_memory(fallback_directory: &str) -> Self {
+        let has_space = statvfs(MEMORY_DIRECTORY)
+            .is_ok_and(|status| status.blocks_available() * status.fragment_size() >= MIN_FREE_MEMORY_BYTES);
+        Self::new(if has_space { MEMORY_DIRECTORY } else { fallback_directory })
     }
 
     pub fn get_path(&self) -> &Path {

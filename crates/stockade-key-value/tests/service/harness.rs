@@ -63,7 +63,7 @@ impl Group {
             "replica_count {replica_count} exceeds the reserved ports"
         );
         // Filling a disk takes hundreds of consecutive syncs, which exceed the timeout if other programs slow the disk.
-        let launcher = Launcher::new("/dev/shm");
+        let launcher = Launcher::new_in_memory(env!("CARGO_TARGET_TMPDIR"));
         let replicas = (0..replica_count).map(|index| {
             let key = SecretKey::from_seed([index as u8; 32]);
             let address = SocketAddr::from(([127, 0, 0, 1], launcher.base_port + index as u16));
