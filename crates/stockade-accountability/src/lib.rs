@@ -45,6 +45,9 @@ mod schedule;
 pub use admission::RecordError;
 pub use changes::{ChangeError, apply_changes};
 pub use governance::Governance;
-pub use report::*;
+pub use report::{
+    AdoptedProposal, ComplaintReport, ComplaintTally, EvidenceReport, MemberState, MemberStatus,
+    PendingProposal, ProofReport, ProposalReport, SanctionReport, SanctionSummary,
+};
 pub use reporter::Reporter;
 pub use schedule::PROPOSAL_INTERVAL_MS;

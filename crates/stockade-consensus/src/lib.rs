@@ -49,16 +49,20 @@ mod view_change;
 mod voter;
 mod votes;
 
-pub use block_rules::*;
-pub use block_store::*;
+pub use block_rules::{
+    BlockError, ChainEnd, MAX_CLOCK_SKEW_MS, get_hard_backlog_limit, get_max_held_bytes,
+    get_max_payload_bytes, get_min_timestamp_step,
+};
+pub(crate) use block_rules::{get_pipeline_limit, get_voter_pipeline_limit};
+pub use block_store::{BlockId, BlockStore, MAX_STORED_BLOCKS, PathError, RETAINED_FINAL_BLOCKS};
 pub use body_store::BatchRange;
 pub use bulk_wait::BulkWait;
 pub use context::Context;
 pub use group_clock::GroupClock;
 pub use id_map::DEDUPLICATION_ENTRY_BYTES;
 pub use lane_limit::LIMITED_BYTES_PER_S;
-pub use lane_writer::*;
-pub use ledger::*;
+pub use lane_writer::{LaneWriter, MAX_PENDING_LARGE_BYTES, SealedMessage, is_large_message};
+pub use ledger::{Ledger, LedgerHead, LedgerState, PEAK_DEDUPLICATION_ENTRY_BYTES};
 pub use monitor::{Cause, LaneFacts, LeaderMonitor, Suspicion};
 pub use orderer::{
     BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE,
@@ -68,8 +72,8 @@ pub use peers::{Peer, Peers, Position, SuspicionKind};
 pub use timing::Timing;
 pub use tuning::HISTORY_LAG_ROUND_TRIPS;
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};
-pub use voter::*;
-pub use votes::*;
+pub use voter::Voter;
+pub use votes::{Phase, Vote, VoteTable};
 
 /// Returns the `rank`-th largest of `values`, counting from 1, or `None` if there are fewer values.
 pub fn select_largest<T: Ord + Copy>(values: impl IntoIterator<Item = T>, rank: usize) -> Option<T> {

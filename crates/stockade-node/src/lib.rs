@@ -86,7 +86,12 @@ pub use health::{Cause, Problem};
 pub use identity::{IdentityError, generate_seed, load_identity, read_key_file, read_stored_membership};
 pub use memory::MemoryBudget;
 pub use node::{ABANDONED_FILE, NodeError, run_node, run_service, run_wrapped_service};
-pub use service::*;
+pub use service::{
+    Application, ArtifactError, ArtifactEvent, ArtifactKind, ArtifactPriority, ArtifactSubscription,
+    ArtifactVerdict, BlockOutcome, Bytes, Digest, HeldResults, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES,
+    MAX_RESULT_BYTES, Message, QueryError, ReplicaId, ServiceBlock, ServiceConfig, ServiceError,
+    ServiceHandle, ServiceSetupError, ServiceState, ServiceStatus, SlotId, SnapshotConfig,
+};
 pub use setup::{
     GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, create_file, initialize_data_directory,
     initialize_replica, write_group_file, write_key_file,

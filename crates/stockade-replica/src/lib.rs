@@ -77,8 +77,15 @@ pub mod wire;
 
 pub use checkpoint::{StartError, write_replica_state};
 pub use memory::get_max_data_path_bytes;
-pub use protocol::*;
+pub use protocol::{Admission, DropCause, Input, Output, Protocol, RecordRejection, ReplicaConfig};
 pub use replica::Replica;
-pub use status::*;
-pub use stockade_sync::*;
+pub use status::{KeyState, PeerStatus, ReplicaStatus, Role, UnreadyCause};
+pub use stockade_sync::{
+    ArtifactContent, ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict,
+    BlockContent, BlockRequest, DiskQuery, HistoryPosition, HistorySync, Inventory, MAX_REPLICA_STATE_BYTES,
+    MAX_SNAPSHOT_BYTES, Purpose, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput,
+    SlotId, SnapshotId, SnapshotManifest, SnapshotOffer, SnapshotPolicy, SnapshotSettings, SnapshotSource,
+    SnapshotStanding, StateSample, StorageInput, StoredHistory, SyncBlocker, SyncFrame, SyncRequest,
+    SyncStatus, build_history_response, compute_chunk_digest, create_recovery_prompt,
+};
 pub use vote_graph::VoteGraph;

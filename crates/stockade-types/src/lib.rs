@@ -61,33 +61,59 @@ mod time;
 mod toml_file;
 mod varint;
 
-pub use address::*;
-pub use batch::*;
-pub use block::*;
+pub use address::is_advertisable;
+pub use batch::{
+    BATCH_CHARGE_BYTES, BATCH_PREFIX_BYTES, BULK_WINDOW_BYTES, Batch, BatchContent, BatchError, BatchHeader,
+    BatchKind, BatchStatement, MAX_BATCH_BODY_BYTES, MAX_INLINE_MESSAGE_BYTES, MIN_MESSAGE_CHARGE_BYTES,
+    MIN_RECORD_CHARGE_BYTES, TipSignature, assemble_message, get_message_charge,
+};
+pub use block::{BlockHeader, BlockRef, LaneTip, Proposal, RULES_VERSION};
 pub use bulk_hash::hash_inputs;
-pub use certificate::*;
-pub use complaint::*;
-pub use crypto::*;
-pub use epoch::*;
-pub use epoch_chain::*;
-pub use evidence::*;
-pub use group_file::*;
+pub use certificate::{
+    Certificate, CertificateError, CommitSignature, CommitStatement, PrepareCertificate, PrepareStatement,
+};
+pub use complaint::{Class, Complaint, ComplaintCertificate, ComplaintStatement, MAX_RECORD_SKEW_MS, Reason};
+pub use crypto::{Digest, PublicKey, SecretKey, Signature, Statement};
+pub use epoch::{
+    Epoch, EpochError, KeptBlock, MAX_KEPT_BLOCKS, MAX_NAME_BYTES, MIN_MEMBERS, Member, Parameters,
+    RECOVERED_EPOCH_VERSION,
+};
+pub use epoch_chain::{CheckpointHead, EpochChain, EpochChainError, EpochProof, RECOVERY_VIEW, RecoveryId};
+pub use evidence::{Evidence, EvidenceDocument, EvidenceError, Verdict};
+pub use group_file::{GroupFile, GroupFileError, MAX_GROUP_FILE_BYTES};
 pub use height_ranges::{HeightRanges, InvalidHeightRange};
-pub use ids::*;
-pub use log::*;
-pub use membership::*;
-pub use merkle::*;
-pub use message::*;
-pub use multiproof::*;
+pub use ids::{
+    Channel, LaneId, MAX_DATAGRAM_FRAME_BYTES, MAX_LANES, MAX_MEMBERS, MAX_PROTECTED_FRAME_BYTES,
+    MIN_LARGE_DATAGRAM_BYTES, MemberSet, ReplicaId, ReplicaIdError, Thresholds, WIRE_VERSION,
+};
+pub use log::{
+    Checkpoint, DeliveredBlock, DeliveredMessage, FinalBlock, HistoryItem, HistoryReader, HistoryRequest,
+    LogRecord, RecoveredState, SigningState,
+};
+pub use membership::{Membership, SignatureCheck};
+pub(crate) use merkle::hash_children;
+pub use merkle::{MerkleTree, compute_root_from_path};
+pub use message::{
+    MAX_MESSAGE_BYTES, MAX_NONCE_BYTES, MAX_PAYLOAD_BYTES, Message, MessageError, UnhashedMessage,
+    read_message_prefix,
+};
+pub use multiproof::PartialTree;
 pub use planted_bugs::is_bug_planted;
-pub use proof::*;
-pub use receipt::*;
-pub use record::*;
+pub use proof::Proof;
+pub use receipt::{BlockProof, DeliverySummary, Inclusion, Receipt, ReceiptError};
+pub use record::{
+    Approval, ApprovalStatement, CONFIRMATION_LIFETIME_MS, Change, ChangeProposal, Confirmation,
+    ConfirmationStatement, Join, JoinStatement, MAX_RECORD_BYTES, PROPOSAL_LIFETIME_MS, Record,
+    RecordDecodeError, Rejoin, RejoinStatement,
+};
 pub use result_chain::{
     RESULT_WINDOW_BLOCKS, ResultChain, ResultHeads, compute_result_leaf, get_window_start,
 };
-pub use time::*;
-pub use toml_file::*;
+pub use time::{Instant, Now, READ_LEASE_DURATION};
+pub use toml_file::{
+    MAX_TOML_FILE_BYTES, SECRET_KEY_PREFIX, TomlError, TomlFileError, parse_toml, read_text_file,
+    read_toml_file,
+};
 pub use varint::{read_varint, write_varint};
 
 /// Version of every hashed, signed and transmitted format.

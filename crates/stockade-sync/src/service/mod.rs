@@ -30,8 +30,15 @@ pub use self::{
     certifier::{MAX_HELD_SNAPSHOTS, SnapshotStanding},
     divergence::StateSample,
     group_space::{GroupSpace, SpaceReport},
-    kinds::*,
-    manifest::*,
+    kinds::{
+        ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict, MAX_ARTIFACT_BYTES,
+        MAX_ARTIFACT_BYTES_PER_MEMBER, MAX_ARTIFACT_BYTES_PER_S, MAX_ARTIFACT_KINDS, MAX_ARTIFACT_SLOTS,
+        MIN_ARTIFACT_CHARGE_BYTES, SlotId,
+    },
+    manifest::{
+        MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION,
+        SnapshotId, SnapshotManifest, compute_chunk_digest,
+    },
 };
 pub(crate) use self::{
     artifacts::ArtifactPool,
