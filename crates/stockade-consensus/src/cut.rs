@@ -113,13 +113,7 @@ impl CutScheduler {
         membership: &Membership,
     ) -> Vec<LaneChoice> {
         let parameters = &membership.epoch.parameters;
-        let get_carried_count = |queue: &LaneQueue| {
-            let tip = self.carried_tips[queue.previous.lane.to_index()];
-            queue.batches.iter().position(|batch| Some(batch.to_tip()) == tip).map_or(0, |index| index + 1)
-        };
-        let mut choices: Vec<_> = (queues.iter().map(get_carried_count))
-            .map(|count| LaneChoice { carried: count..count, ordered_count: 0 })
-            .collect();
+        let mut choices: Vec<_> = queues.iter().map(|queue| self.create_empty_choice(queue)).collect();
         let get_demand = |(queue, choice): (&LaneQueue, &LaneChoice)| {
             (queue.previous.lane, queue.get_bytes(queue.batches.len()) - queue.get_bytes(choice.carried.end))
         };
@@ -199,14 +193,33 @@ impl CutScheduler {
             turns.push(create_turn(index, choice, start_time + if is_heavy { added_bytes } else { 0 }));
         }
         self.excess_bytes = used_bytes.saturating_sub(budget_bytes);
-        for (queue, choice) in queues.iter().zip(&choices) {
+        self.record_choices(queues, &choices, budget, timing);
+        choices
+    }
+
+    /// Returns a choice that carries nothing, and starts after the batches of `queue` that have travelled.
+    fn create_empty_choice(&self, queue: &LaneQueue) -> LaneChoice {
+        let tip = self.carried_tips[queue.previous.lane.to_index()];
+        let count =
+            queue.batches.iter().position(|batch| Some(batch.to_tip()) == tip).map_or(0, |index| index + 1);
+        LaneChoice { carried: count..count, ordered_count: 0 }
+    }
+
+    /// Records which batches travel, and which lanes are left waiting.
+    fn record_choices(
+        &mut self,
+        queues: &[LaneQueue],
+        choices: &[LaneChoice],
+        budget: &mut Budget,
+        timing: BlockTiming,
+    ) {
+        for (queue, choice) in queues.iter().zip(choices) {
             if choice.ordered_count < queue.batches.len() {
                 budget.record_waiting(timing.now, Some(queue.previous.lane));
             }
             self.carried_tips[queue.previous.lane.to_index()] =
                 choice.carried.end.checked_sub(1).map(|index| queue.batches[index].to_tip());
         }
-        choices
     }
 }
 

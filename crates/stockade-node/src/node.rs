@@ -12,8 +12,8 @@ use std::{
 
 use stockade_replica::{Protocol, Replica, ReplicaConfig, StartError};
 use stockade_storage::{Storage, StorageError};
-use stockade_transport::{Transport, TransportConfig, TransportError};
-use stockade_types::{EpochChainError, WIRE_VERSION};
+use stockade_transport::{Limits, Transport, TransportConfig, TransportError};
+use stockade_types::{Epoch, EpochChain, EpochChainError, SecretKey, WIRE_VERSION};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -134,50 +134,15 @@ fn run_replica<P: Protocol>(
     wrap_replica: impl FnOnce(Replica, &ReplicaConfig) -> P,
 ) -> Result<LoopEnd, NodeError> {
     config.validate()?;
-    let (key, mut epochs) = read_key_and_group(config)?;
-    // Opening creates a missing directory and binds it to the key, so a wrong key must be refused first.
-    let key_check = check_member_key(config, &key, &epochs);
-    if !is_bound_to_key(&config.data_directory) {
-        key_check?;
-    }
-
-    let abandoned_path = config.data_directory.join(ABANDONED_FILE);
-    if abandoned_path.exists() {
-        return Err(NodeError::HistoryAbandoned);
-    }
-
+    let (key, mut epochs) = read_checked_identity(config)?;
     let (sender, notifications) = mpsc::channel();
     let notifier = Notifier { sender, waker: Arc::default(), latencies: StageLatencies::default() };
     let started_node = Arc::new(OnceLock::new());
     let runtime = start_runtime(config, notifier.clone(), started_node.clone())?;
     let tls = start_tls_reloader(&runtime, config.api.tls.clone())?;
-    let public_key = key.get_public_key();
-    let storage_config = config.to_storage_config(public_key);
     let has_service = service.is_some() || config.service.socket_path.is_some();
-    // An earlier release refuses a converted directory, so a start that is known to fail must not convert it.
-    if stockade_storage::needs_conversion(&storage_config) {
-        MemoryBudget::from_parts(config, &read_stored_membership(config, epochs.get_newest()), has_service)
-            .check_limit(config.max_memory_bytes)?;
-    }
-    let read_snapshot = |heights| {
-        SnapshotStore::open(config.data_directory.join(SNAPSHOT_DIRECTORY))?.read_checkpoint(heights)
-    };
-    let Storage { mut recovered, mut replay, writer, reader } =
-        stockade_storage::open_with_snapshots(&storage_config, read_snapshot, {
-            let notifier = notifier.clone();
-            move |event| notifier.send_notification(Notification::Storage(event))
-        })?;
-    match read_snapshot(reader.get_final_height() + 1..=u64::MAX) {
-        Ok(checkpoint) => recovered.unreplayed_checkpoints.extend(checkpoint),
-        Err(error) => tracing::warn!(%error, "cannot read a snapshot above the final height"),
-    }
-    for proof in &recovered.epoch_proofs {
-        epochs.append_proof(proof.clone()).map_err(|cause| NodeError::EpochConflict {
-            data_directory: config.data_directory.clone(),
-            group_file: config.group_file.clone(),
-            cause,
-        })?;
-    }
+    let Storage { recovered, mut replay, writer, reader } =
+        open_storage(config, &key, &mut epochs, has_service, &notifier)?;
     check_member_key(config, &key, &epochs)?;
     let memory = MemoryBudget::from_parts(config, epochs.get_newest(), has_service);
     memory.check_limit(config.max_memory_bytes)?;
@@ -188,12 +153,7 @@ fn run_replica<P: Protocol>(
         limit_connections(config.api.max_connections, epochs.get_newest().members.len())?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
-    let newest_epoch = &epochs.get_newest().epoch;
-    if let Some(warning) = config.describe_bandwidth_shortfall(newest_epoch) {
-        tracing::warn!("{warning}");
-    }
-    let mut limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
-    limits.total_queue_bytes = memory.total_queue_bytes;
+    let limits = get_transport_limits(config, &epochs.get_newest().epoch, &memory);
     let service = ServiceHost::start(config, &epochs, service, reader.clone(), &notifier)?;
     crate::setup::record_embedded_service(
         &config.data_directory,
@@ -202,14 +162,7 @@ fn run_replica<P: Protocol>(
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
     let inspector = crate::disk_inspector::DiskInspector::start(reader.clone(), notifier.clone())?;
     let _group_file_monitor = start_group_file_monitor(config.group_file.clone(), notifier.clone())?;
-    let transport = Transport::bind(TransportConfig {
-        local_id: config.replica,
-        secret_key: key.to_seed(),
-        group_id: config.group_id.0,
-        wire_version: WIRE_VERSION,
-        listen_address: config.peer_listen_address,
-        limits,
-    })?;
+    let transport = bind_transport(config, &key, limits)?;
     let admin_socket = AdminSocket::bind(&config.admin_socket)
         .map_err(|cause| NodeError::AdminListen { path: config.admin_socket.clone(), cause })?;
     let waker = notifier.waker.get_or_init(|| transport.create_waker()).clone();
@@ -241,25 +194,9 @@ fn run_replica<P: Protocol>(
             retention_s: config.snapshots.retention_s,
         },
     )?;
-    let server = runtime.spawn(serve_api(
-        api_config,
-        ApiResources { listener, tls, node, events, reader, latencies: latencies.clone() },
-    ));
-    runtime.spawn(async move {
-        let result = match server.await {
-            Ok(result) => result.map_err(NodeError::Api),
-            Err(panic) => Err(NodeError::ApiPanic(panic)),
-        };
-        notifier.send_notification(Notification::Stop(result));
-    });
-    tracing::info!(
-        replica = %config.replica,
-        group_id = %config.group_id,
-        peer_listen_address = %config.peer_listen_address,
-        api_listen_address = %config.api_listen_address,
-        height,
-        "started"
-    );
+    let resources = ApiResources { listener, tls, node, events, reader, latencies: latencies.clone() };
+    spawn_api_server(&runtime, api_config, resources, notifier);
+    log_start(config, height);
     let state = DriverState::default();
     let result = Driver {
         protocol,
@@ -278,12 +215,116 @@ fn run_replica<P: Protocol>(
     .run_event_loop();
     // The API's listener closes with its task, and the caller may bind its address again at once.
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
-    if matches!(result, Err(NodeError::HistoryAbandoned))
-        && let Err(error) = std::fs::File::create(&abandoned_path)
-    {
-        tracing::warn!(%error, path = %abandoned_path.display(), "cannot mark the data directory as abandoned");
+    if matches!(result, Err(NodeError::HistoryAbandoned)) {
+        mark_abandoned(&config.data_directory);
     }
     result
+}
+
+/// Reads the key and the group file, and refuses a foreign key for a new directory, or an abandoned log.
+fn read_checked_identity(config: &NodeConfig) -> Result<(SecretKey, EpochChain), NodeError> {
+    let (key, epochs) = read_key_and_group(config)?;
+    // Opening creates a missing directory and binds it to the key, so a wrong key must be refused first.
+    let key_check = check_member_key(config, &key, &epochs);
+    if !is_bound_to_key(&config.data_directory) {
+        key_check?;
+    }
+
+    if config.data_directory.join(ABANDONED_FILE).exists() {
+        return Err(NodeError::HistoryAbandoned);
+    }
+    Ok((key, epochs))
+}
+
+/// Opens the data directory, and extends `epochs` by the stored epoch proofs.
+fn open_storage(
+    config: &NodeConfig,
+    key: &SecretKey,
+    epochs: &mut EpochChain,
+    has_service: bool,
+    notifier: &Notifier,
+) -> Result<Storage, NodeError> {
+    let storage_config = config.to_storage_config(key.get_public_key());
+    // An earlier release refuses a converted directory, so a start that is known to fail must not convert it.
+    if stockade_storage::needs_conversion(&storage_config) {
+        MemoryBudget::from_parts(config, &read_stored_membership(config, epochs.get_newest()), has_service)
+            .check_limit(config.max_memory_bytes)?;
+    }
+    let read_snapshot = |heights| {
+        SnapshotStore::open(config.data_directory.join(SNAPSHOT_DIRECTORY))?.read_checkpoint(heights)
+    };
+    let mut storage = stockade_storage::open_with_snapshots(&storage_config, read_snapshot, {
+        let notifier = notifier.clone();
+        move |event| notifier.send_notification(Notification::Storage(event))
+    })?;
+    match read_snapshot(storage.reader.get_final_height() + 1..=u64::MAX) {
+        Ok(checkpoint) => storage.recovered.unreplayed_checkpoints.extend(checkpoint),
+        Err(error) => tracing::warn!(%error, "cannot read a snapshot above the final height"),
+    }
+    for proof in &storage.recovered.epoch_proofs {
+        epochs.append_proof(proof.clone()).map_err(|cause| NodeError::EpochConflict {
+            data_directory: config.data_directory.clone(),
+            group_file: config.group_file.clone(),
+            cause,
+        })?;
+    }
+    Ok(storage)
+}
+
+/// Also warns if the uplink is too slow for the epoch's capacity.
+fn get_transport_limits(config: &NodeConfig, epoch: &Epoch, memory: &MemoryBudget) -> Limits {
+    if let Some(warning) = config.describe_bandwidth_shortfall(epoch) {
+        tracing::warn!("{warning}");
+    }
+    let mut limits = config.to_transport_limits(&epoch.parameters, epoch.members.len());
+    limits.total_queue_bytes = memory.total_queue_bytes;
+    limits
+}
+
+fn bind_transport(config: &NodeConfig, key: &SecretKey, limits: Limits) -> Result<Transport, TransportError> {
+    Transport::bind(TransportConfig {
+        local_id: config.replica,
+        secret_key: key.to_seed(),
+        group_id: config.group_id.0,
+        wire_version: WIRE_VERSION,
+        listen_address: config.peer_listen_address,
+        limits,
+    })
+}
+
+/// The event loop stops when the server ends.
+fn spawn_api_server(
+    runtime: &tokio::runtime::Runtime,
+    config: NodeConfig,
+    resources: ApiResources,
+    notifier: Notifier,
+) {
+    let server = runtime.spawn(serve_api(config, resources));
+    runtime.spawn(async move {
+        let result = match server.await {
+            Ok(result) => result.map_err(NodeError::Api),
+            Err(panic) => Err(NodeError::ApiPanic(panic)),
+        };
+        notifier.send_notification(Notification::Stop(result));
+    });
+}
+
+fn log_start(config: &NodeConfig, height: u64) {
+    tracing::info!(
+        replica = %config.replica,
+        group_id = %config.group_id,
+        peer_listen_address = %config.peer_listen_address,
+        api_listen_address = %config.api_listen_address,
+        height,
+        "started"
+    );
+}
+
+fn mark_abandoned(data_directory: &Path) {
+    let path = data_directory.join(ABANDONED_FILE);
+    if let Err(error) = std::fs::File::create(&path) {
+        tracing::warn!(%error, path = %path.display(), "cannot mark the data directory as abandoned");
+    }
 }
 
 /// Starts the API's threads and the signal handlers. A signal during start-up takes effect when that has finished.

@@ -45,6 +45,40 @@ pub(crate) struct Group {
 }
 
 impl Group {
+    /// Returns the state at a start: not voting, and without links.
+    pub fn new(
+        id: ReplicaId,
+        key: SecretKey,
+        now: Now,
+        known_epochs: EpochChain,
+        delivered_epochs: EpochChain,
+        governance: Arc<Governance>,
+        clock: GroupClock,
+    ) -> Self {
+        Self {
+            id,
+            key,
+            role: Role::Recovering,
+            is_draining: false,
+            now,
+            deadline: Cell::new(now.instant),
+            known_epochs,
+            membership: delivered_epochs.get_newest().clone(),
+            delivered_epochs,
+            governance,
+            linked_members: MemberSet::EMPTY,
+            learners: Vec::new(),
+            former_members: MemberSet::EMPTY,
+            linked_keys: Vec::new(),
+            violators: MemberSet::EMPTY,
+            convicted: MemberSet::EMPTY,
+            space_limit: Default::default(),
+            peers: Default::default(),
+            timing: Default::default(),
+            clock,
+        }
+    }
+
     pub fn to_context(&self) -> Context<'_> {
         let faulty_members = self.governance.get_disconnected()
             | self.violators

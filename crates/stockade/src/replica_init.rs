@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 use stockade_node::{NodeConfig, initialize_replica, read_key_file};
-use stockade_types::read_toml_file;
+use stockade_types::{Epoch, Member, PublicKey, read_toml_file};
 
 use crate::{
     client::ClientOptions,
@@ -139,6 +139,33 @@ async fn compare_with_members(config: &NodeConfig, options: &ClientOptions) -> a
     Ok(())
 }
 
+/// Returns the learner with `public_key` that an open proposal names. `epoch` is the newest of the group file.
+async fn fetch_learner(
+    arguments: &ReplicaInitArguments,
+    public_key: PublicKey,
+    epoch: &Epoch,
+) -> anyhow::Result<Member> {
+    let (group_file, key_file) = (&arguments.client.group.group, arguments.key_file.display());
+    let client = arguments.client.create_client(|_| {})?;
+    let learner = find_learner(&client, public_key).await?.with_context(|| {
+        format!(
+            "--key-file {key_file} has public key {public_key}, which no open proposal names as a learner; \
+             run `stockade member propose --add-learner` on a member's host"
+        )
+    })?;
+    // A learner does not start while the newest epoch of its group file gives its id to another key.
+    if epoch.get_member(learner.replica).is_some() {
+        store_newer_epochs(group_file, client.get_epochs()).with_context(|| {
+            format!(
+                "cannot update --group {}, which lists a removed replica {}",
+                group_file.display(),
+                learner.replica
+            )
+        })?;
+    }
+    Ok(learner)
+}
+
 pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result<()> {
     let (group_file, directory) = (&arguments.client.group.group, &arguments.output_directory);
     let epochs = arguments.client.group.read_epochs()?;
@@ -148,26 +175,7 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
     let listed = epoch.members.iter().find(|member| member.public_key == public_key);
     let member = match listed {
         Some(member) => member.clone(),
-        None if arguments.learner => {
-            let client = arguments.client.create_client(|_| {})?;
-            let learner = find_learner(&client, public_key).await?.with_context(|| {
-                format!(
-                    "--key-file {key_file} has public key {public_key}, which no open proposal names as a learner; \
-                     run `stockade member propose --add-learner` on a member's host"
-                )
-            })?;
-            // A learner does not start while the newest epoch of its group file gives its id to another key.
-            if epoch.get_member(learner.replica).is_some() {
-                store_newer_epochs(group_file, client.get_epochs()).with_context(|| {
-                    format!(
-                        "cannot update --group {}, which lists a removed replica {}",
-                        group_file.display(),
-                        learner.replica
-                    )
-                })?;
-            }
-            learner
-        }
+        None if arguments.learner => fetch_learner(&arguments, public_key, epoch).await?,
         None => bail!(
             "--key-file {key_file} has public key {public_key}, which is no member's key in epoch {} of --group {}; \
              if the group has since added it, run `stockade group update`, and for a learner pass --learner. \

@@ -1,6 +1,6 @@
 //! Follows the log: starts from its stored state, delivers final blocks, restores snapshots and changes epochs.
 
-use std::{cell::Cell, sync::Arc};
+use std::sync::Arc;
 
 use stockade_accountability::Governance;
 use stockade_consensus::{GroupClock, LeaderMonitor, Orderer, Peer};
@@ -12,7 +12,7 @@ use stockade_types::{
 
 use super::Replica;
 use crate::{
-    Output, ReplicaConfig, Role, StartError,
+    Output, ReplicaConfig, StartError,
     checkpoint::{ReplayedLog, create_checkpoint, create_snapshot_source, decode_checkpoint, replay_log},
     conduct::Conduct,
     group::Group,
@@ -91,28 +91,7 @@ impl Replica {
             statements: StatementTable::new(),
             conduct: Conduct::new(),
             reporter: Default::default(),
-            group: Group {
-                id,
-                key,
-                role: Role::Recovering,
-                is_draining: false,
-                now,
-                deadline: Cell::new(now.instant),
-                known_epochs,
-                delivered_epochs: epochs,
-                membership,
-                governance,
-                linked_members: MemberSet::EMPTY,
-                learners: Vec::new(),
-                former_members: MemberSet::EMPTY,
-                linked_keys: Vec::new(),
-                violators: MemberSet::EMPTY,
-                convicted: MemberSet::EMPTY,
-                space_limit: Default::default(),
-                peers: Default::default(),
-                timing: Default::default(),
-                clock,
-            },
+            group: Group::new(id, key, now, known_epochs, epochs, governance, clock),
         };
         if signing_state.is_none() {
             replica.discard_signing_state();
