@@ -13,4 +13,5 @@ mod wrapper;
 
 pub use process::{AdversaryArguments, run_adversary};
 pub use schedule::validate_strategy;
+pub use strategies::{AddedDistance, list_false_distances};
 pub use wrapper::{Adversary, SharedResult};

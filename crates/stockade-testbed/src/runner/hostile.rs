@@ -4,10 +4,15 @@ use std::{ffi::OsString, fs};
 
 use anyhow::Context;
 use nix::sys::signal::Signal;
+use stockade_types::MemberSet;
 
 use super::{Run, Timeline, group::Group, lock, process::ReplicaProcess};
 use crate::{
-    adversary::plan::{AdversaryPlan, PlannedStrategy},
+    adversary::{
+        list_false_distances,
+        plan::{AdversaryPlan, PlannedStrategy},
+    },
+    emulator::LinkRule,
     measurements::RunKind,
     scenario::{GroupLayout, Scenario, Strategy},
 };
@@ -56,8 +61,31 @@ pub(crate) fn create_plan(
     Ok(AdversaryPlan { seed: scenario.seed, start_unix_ms, colluders, strategies })
 }
 
+/// Has the emulator delay the packets of the members that fake their distance.
+fn apply_false_distances(group: &Group) -> anyhow::Result<()> {
+    let (scenario, placement) = (&group.run.scenario, &group.placement);
+    let to_endpoints =
+        |members: MemberSet| members.iter().map(|id| placement.first_endpoint + id.to_index()).collect();
+    for (index, distance) in list_false_distances(scenario, &placement.layout)?.into_iter().enumerate() {
+        let rules = [(distance.members, distance.targets), (distance.targets, distance.members)].map(
+            |(sources, destinations)| LinkRule {
+                sources: to_endpoints(sources),
+                destinations: to_endpoints(destinations),
+                is_blocked: false,
+                added_delay_ms: distance.round_trip.as_secs_f64() * 500.0,
+            },
+        );
+        let network = group.run.network.as_ref().context("strategy false_distance needs the emulator")?;
+        network.set_fault_rules(placement.index, scenario.faults.len() + index, rules.into())?;
+    }
+    Ok(())
+}
+
 /// A member that is always silent is not started, and one that is only silent at times is an ordinary replica.
 pub(super) fn start_hostile_members(group: &Group, start_unix_ms: Option<u64>) -> anyhow::Result<()> {
+    if needs_adversary(&group.run) {
+        apply_false_distances(group)?;
+    }
     for replica in iter_hostile_replicas(group).filter(|replica| may_run(group, replica)) {
         if let Some(start_unix_ms) = start_unix_ms.filter(|_| needs_adversary(&group.run)) {
             let (plan_path, result_path) =

@@ -11,7 +11,7 @@ use stockade_simulator::{Config, Fault, HostId, NetworkConfig, Simulation, Viola
 use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MemberSet, ReplicaId};
 
 use crate::{
-    adversary::{Adversary, SharedResult, plan::find_missing_strategies},
+    adversary::{Adversary, SharedResult, list_false_distances, plan::find_missing_strategies},
     measurements::{ExecutedFault, GroupMeasurements, MemberState, RunKind},
     report::{ComparedWindow, MIN_ENTRY_MESSAGES, compute_p99_ratio, list_compared_windows},
     runner::{compute_zipf_shares, create_plan, create_schedule},
@@ -217,11 +217,21 @@ impl Group<'_> {
         let mut simulation = Simulation::start(config).map_err(to_error)?;
         let (network, order) = (&self.scenario.network, &self.layout.leader_order);
         let get_region = |host: HostId| order[host].to_index() % network.regions.len();
+        let distances = match kind {
+            RunKind::Attack => list_false_distances(self.scenario, &self.layout)?,
+            RunKind::Baseline | RunKind::Control => Vec::new(),
+        };
         for (first, second) in
             (0..order.len()).flat_map(|first| (0..first).map(move |second| (first, second)))
         {
             let delay_ms = network.get_delay_ms(get_region(first), get_region(second));
-            simulation.set_round_trip(first, second, Duration::from_secs_f64(delay_ms / 500.0));
+            let added = distances.iter().filter(|distance| distance.covers_link(order[first], order[second]));
+            let added_round_trip: Duration = added.map(|distance| distance.round_trip).sum();
+            simulation.set_round_trip(
+                first,
+                second,
+                Duration::from_secs_f64(delay_ms / 500.0) + added_round_trip,
+            );
         }
         for (time_s, fault) in self.list_faults(kind)? {
             simulation.schedule_fault(Duration::from_secs_f64(STARTUP.as_secs_f64() + time_s), fault);

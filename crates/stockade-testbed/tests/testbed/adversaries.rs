@@ -1,6 +1,8 @@
 //! Attacks in the simulator, whose checkers also assert that no honest member is blamed. Latencies are simulated
 //! time, so they do not depend on the machine.
 
+use std::collections::BTreeMap;
+
 use stockade_testbed::{
     measurements::{MemberState, RunKind},
     scenario::Scenario,
@@ -330,4 +332,94 @@ fn flooders_on_uneven_geography_stay_within_the_bound_of_silent_members() {
         ratios.0.max(ratios.1) <= scenario.expect.max_p99_ratio,
         "the attack costs more than silence: {ratios:?}"
     );
+}
+
+/// Returns the counters of an attack whose strategies were all carried out, whatever it cost the honest members.
+fn count_attack(settings: &str, strategies: &str) -> BTreeMap<String, f64> {
+    let outcome = simulate_run(&create_scenario(settings, strategies).unwrap(), RunKind::Attack).unwrap();
+    assert!(outcome.missing_strategies.is_empty(), "{strategies}: {outcome:?}");
+    outcome.counters
+}
+
+fn assert_invalid(settings: &str, strategy: &str) {
+    let outcome = simulate_run(&create_scenario(settings, strategy).unwrap(), RunKind::Attack).unwrap();
+    assert_eq!(outcome.missing_strategies, [0], "{strategy}: {outcome:?}");
+}
+
+const HOSTILE_LEADER: &str = "duration_s = 2\nhostile.leads = true";
+
+/// The load is about 200,000 bytes per second.
+#[test]
+fn throttling_leader_is_invalid_unless_it_leads_and_makes_batches_wait() {
+    let create_strategy =
+        |parameters| format!("{{ name = 'throttling_leader', parameters = {{ {parameters} }} }}");
+    count_attack(HOSTILE_LEADER, &create_strategy("bytes_per_s = 50000, onset_s = 1"));
+    assert_invalid(HOSTILE_LEADER, &create_strategy("bytes_per_s = 50000, onset_s = 60"));
+    assert_invalid(HOSTILE_LEADER, &create_strategy("bytes_per_s = 50000000"));
+    assert_invalid("duration_s = 2", &create_strategy("bytes_per_s = 50000"));
+}
+
+#[test]
+fn false_distance_delays_only_the_attack_run() {
+    let strategy = "{ name = 'false_distance', parameters = { added_rtt_ms = 100 } }";
+    let scenario = create_scenario(NEEDS_HOSTILE_VOTES, strategy).unwrap();
+    let [baseline, attack] =
+        [simulate_run(&scenario, RunKind::Baseline).unwrap(), simulate_scenario(&scenario, strategy)];
+    assert!(baseline.p50_ms < MAX_P99_MS && attack.p50_ms > MAX_P99_MS, "{attack:?}, baseline {baseline:?}");
+}
+
+#[test]
+fn false_distance_that_delays_no_member_is_invalid() {
+    assert_invalid("duration_s = 1\nhostile.members = 0", "{ name = 'false_distance' }");
+}
+
+#[test]
+fn starving_leader_withholds_commit_votes_only_if_configured() {
+    for withholds_commit_votes in [false, true] {
+        let strategy = format!(
+            "{{ name = 'slow_leader', targets = 'busiest:f', \
+                parameters = {{ mode = 'starve', withholds_commit_votes = {withholds_commit_votes} }} }}"
+        );
+        let vote_count = count_attack(HOSTILE_LEADER, &strategy)["0.slow_leader.withheld_commit_vote_count"];
+        assert_eq!(vote_count > 0.0, withholds_commit_votes, "vote_count={vote_count}");
+    }
+}
+
+#[test]
+fn each_colluder_that_leads_attacks_after_its_own_onset() {
+    let strategy = "{ name = 'slow_leader', parameters = { mode = 'silent', onset_s = 2 } }";
+    let outcome = simulate_attack("duration_s = 7\nhostile.members = [0, 2]", strategy);
+    assert_eq!(outcome.counters["0.slow_leader.attacked_view_count"], 2.0, "{outcome:?}");
+    assert!([0, 3].iter().all(|&second| outcome.seconds[second].p50_ms < MAX_P99_MS), "{outcome:?}");
+    assert_invalid(HOSTILE_LEADER, "{ name = 'slow_leader', parameters = { onset_s = 60 } }");
+}
+
+/// In 3 s, each of two colluders offers 300 messages at the constant rate, and 700 / ln 2 at the growing one.
+#[test]
+fn filler_follows_its_rate_and_is_invalid_until_a_growing_rate_has_doubled() {
+    let create_strategy = |growth| {
+        format!("{{ name = 'filler', end_s = 3, parameters = {{ messages_per_s = 100, {growth} }} }}")
+    };
+    for (growth, expected_count) in [("payload_bytes = 0", 600.0), ("doubling_s = 1", 2_020.0)] {
+        let message_count =
+            count_attack("duration_s = 3", &create_strategy(growth))["0.filler.message_count"];
+        assert!(
+            (message_count / expected_count - 1.0).abs() < 0.03,
+            "{growth}: message_count={message_count}"
+        );
+    }
+    assert_invalid("duration_s = 3", &create_strategy("doubling_s = 10"));
+}
+
+/// The honest load is about 400,000 bytes in all.
+#[test]
+fn throttling_leader_passes_the_filler_of_its_colluders() {
+    let counters = count_attack(
+        HOSTILE_LEADER,
+        "{ name = 'throttling_leader', end_s = 2, parameters = { bytes_per_s = 100000 } }, \
+         { name = 'filler', end_s = 2, parameters = { payload_bytes = 30000, messages_per_s = 20 } }",
+    );
+    let [released_bytes, filler_bytes] =
+        ["0.throttling_leader.released_bytes", "1.filler.payload_bytes"].map(|name| counters[name]);
+    assert!(released_bytes < 500_000.0 && filler_bytes > 2_000_000.0, "{counters:?}");
 }

@@ -4,6 +4,7 @@ mod advert_flood;
 mod complaint_abuse;
 mod delivery_flood;
 mod equivocation;
+mod false_distance;
 mod false_reports;
 mod filler;
 mod handshake_flood;
@@ -17,6 +18,7 @@ mod partial_adverts;
 mod request_flood;
 mod slow_leader;
 mod slow_reader;
+mod throttling_leader;
 mod withholding;
 
 use serde::de::DeserializeOwned;
@@ -27,6 +29,7 @@ use stockade_replica::{
 };
 use stockade_types::{BATCH_PREFIX_BYTES, Batch, ReplicaId};
 
+pub use self::false_distance::{AddedDistance, list_false_distances};
 use super::context::{Context, Outgoing};
 
 /// What one member achieved with one strategy.
@@ -85,6 +88,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("complaint_abuse", parse_parameters::<complaint_abuse::ComplaintAbuse>),
     ("delivery_flood", parse_parameters::<delivery_flood::DeliveryFlood>),
     ("equivocation", parse_parameters::<equivocation::Equivocation>),
+    (false_distance::NAME, parse_parameters::<false_distance::FalseDistance>),
     ("false_reports", parse_parameters::<false_reports::FalseReports>),
     ("filler", parse_parameters::<filler::Filler>),
     ("handshake_flood", parse_parameters::<handshake_flood::HandshakeFlood>),
@@ -98,6 +102,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("request_flood", parse_parameters::<request_flood::RequestFlood>),
     ("slow_leader", parse_parameters::<slow_leader::SlowLeader>),
     ("slow_reader", parse_parameters::<slow_reader::SlowReader>),
+    ("throttling_leader", parse_parameters::<throttling_leader::ThrottlingLeader>),
     ("withholding", parse_parameters::<withholding::Withholding>),
 ];
 
