@@ -1,6 +1,6 @@
 # Catch-up as a state machine
 
-This replaces the choice between replay and snapshot in `state-sync.md`.
+This replaces the choice between replay and snapshot in `state-sync.md`. `slow-replay.md` adds a second cause of a download.
 
 ## Problem
 

@@ -45,7 +45,7 @@ It was written with the reconciler, and cannot run against the old fetchers. Fou
 and a replay stores no proof. They missed an unverified record until the oracle also compared expiries.
 
 Of 200 further seeds, one failed, 157. The only correct holder's uplink of 30 kB/s was below the rate of the log, and a hostile member claimed every block, so fewer than `f + 1` peers stated a gap and no snapshot was downloaded.
-The model had not ended that fault with the others, and now does. A member that replays from such a holder still never catches up.
+`slow-replay.md` has the fix.
 
 The simulator's seed 1000001136 found that a silent member's timeout doubled even in passes that obtained items from others, which delayed a promotion by 5, 10 and 20 s. Such a pass now resets the timeouts.
 A new claim does not, since a hostile member could then deny a slow holder its time.

@@ -77,6 +77,8 @@ pub struct Inventory {
     pub damaged_ranges: HeightRanges,
     /// Includes every height whose record is unconfirmed at the sender.
     pub unconfirmed_ranges: HeightRanges,
+    /// `false` at an archive.
+    pub has_retention: bool,
     pub snapshot_use: Option<SnapshotUse>,
     pub snapshot_policy: SnapshotPolicy,
     /// Whether the sender has only its reserve of disk space left.
@@ -91,6 +93,7 @@ impl Default for Inventory {
             held_ranges: (1..=u64::MAX).into(),
             damaged_ranges: HeightRanges::default(),
             unconfirmed_ranges: HeightRanges::default(),
+            has_retention: false,
             snapshot_use: None,
             snapshot_policy: SnapshotPolicy::None,
             is_space_low: false,
@@ -220,6 +223,11 @@ impl PeerInventory {
     /// Returns the peers that claim the whole block at `height`.
     pub fn get_block_holders(&self, height: u64) -> MemberSet {
         self.select_peers(|inventory| inventory.held_ranges.contains_height(height))
+    }
+
+    /// Returns the peers that claim the whole block at `height`, and will prune it.
+    pub fn get_pruning_holders(&self, height: u64) -> MemberSet {
+        self.get_block_holders(height) & self.select_peers(|inventory| inventory.has_retention)
     }
 
     /// Returns the peers that state that they lack the block at `height`, or a part of it.

@@ -16,6 +16,7 @@ mod recovery_claims;
 mod recovery_notices;
 mod removal;
 mod replay;
+mod replay_rate;
 mod service;
 mod status;
 mod storage_input;

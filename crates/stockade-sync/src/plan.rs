@@ -1,15 +1,19 @@
 //! Chooses how a replica reaches the group's height: by the live data path, by a replay, or by a snapshot.
 //!
-//! Invariant: [`choose_plan`] is a pure function of the previous mode, the local log and the peers' statements. It
-//! selects a download only if a correct peer lacks a block that the replay needs, or if the disk cannot hold the replay.
-//! Rationale: the remaining holders of such a block may all be hostile, so no measured rate makes the replay reliable.
+//! Invariants:
+//! - [`choose_plan`] is a pure function of the previous mode, the local log and the peers' statements.
+//! - It selects a download only if a correct peer lacks a block that the replay needs, if the replay is slow, or if the disk
+//!   cannot hold the replay. With links to all correct peers, a claim delays it only while its blocks arrive.
+//! - An archive may be the only one. While a peer that prunes claims the block in question, it downloads only if the replay
+//!   is slow, and a correct peer lacks a needed block or is an archive.
+//!
 //! A restore deletes no block, so the replay and the download can both run, and the first to finish is used.
 //! Memory: none.
 
 use stockade_types::{Instant, MemberSet};
 
 use crate::tuning::plan::{DOWNLOAD_RETRY_DELAY, MAX_CAUGHT_UP_LAG_BLOCKS, STALL_TIMEOUT};
-use crate::{PeerInventory, SnapshotId, SyncBlocker};
+use crate::{PeerInventory, SnapshotId, SyncBlocker, replay_rate::ReplayRate};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -28,6 +32,8 @@ pub(crate) enum Mode {
 pub(crate) enum DownloadCause {
     /// `f + 1` peers lack a block between the head and the snapshot.
     UnavailableBlock,
+    /// The replay was slow in one window. The download outlasts that, or a hostile holder could cancel it periodically.
+    SlowReplay,
     /// Only a restore allows pruning. No block is replayed meanwhile.
     LowSpace,
 }
@@ -76,7 +82,9 @@ impl Mode {
     pub fn select_excluded_peers(self, height: u64, offers: &Offers, linked: MemberSet) -> MemberSet {
         match self {
             Self::Download { id, cause } if offers.progressing_download == Some(id) => match cause {
-                DownloadCause::UnavailableBlock => offers.peers.get_block_non_holders(height + 1),
+                DownloadCause::UnavailableBlock | DownloadCause::SlowReplay => {
+                    offers.peers.get_block_non_holders(height + 1)
+                }
                 DownloadCause::LowSpace => linked,
             },
             _ => MemberSet::EMPTY,
@@ -90,6 +98,9 @@ pub(crate) struct LocalLog {
     pub height: u64,
     /// A height that a correct member has reached.
     pub group_height: u64,
+    pub replay_rate: ReplayRate,
+    /// `false` at an archive.
+    pub has_retention: bool,
     /// See [`crate::CatchUp::is_lagging`].
     pub is_lagging: bool,
     /// Whether space is low, and the held snapshots do not allow pruning all expired blocks.
@@ -123,16 +134,41 @@ impl Offers<'_> {
     }
 }
 
+/// Returns the lowest needed height at which `f + 1` peers lack the block. Some of them may lie, so an archive ignores them
+/// while it replays at a sufficient rate and a peer that will prune the block claims it.
+fn find_unavailable_height(log: LocalLog, offers: &Offers) -> Option<u64> {
+    let prefers_replay = !log.has_retention && matches!(log.replay_rate, ReplayRate::Sufficient(_));
+    let height = offers.peers.find_unavailable_heights(log.height + 1, offers.one_honest).get_first_height();
+    height.filter(|&height| !prefers_replay || offers.peers.get_pruning_holders(height).is_empty())
+}
+
+/// Returns the peers that lack the block after `height`, and the archives that have reached the newest snapshot.
+/// Every correct peer at the group's height is eventually one of them.
+fn select_archives_and_non_holders(height: u64, offers: &Offers) -> MemberSet {
+    let (peers, snapshot_height) = (offers.peers, offers.snapshots.first().map_or(0, |id| id.height));
+    let archives = peers.list_heights(peers.select_peers(|inventory| !inventory.has_retention));
+    let archives = archives.filter(|&(_, height)| height >= snapshot_height).map(|(peer, _)| peer);
+    peers.get_block_non_holders(height + 1) | archives.collect::<MemberSet>()
+}
+
+/// Returns whether the rate of the replay starts or continues a download.
+fn is_replay_too_slow(previous: Mode, log: LocalLog, offers: &Offers) -> bool {
+    matches!(previous, Mode::Download { id, cause: DownloadCause::SlowReplay } if id.height > log.height)
+        || (matches!(log.replay_rate, ReplayRate::Slow(_))
+            && (log.has_retention
+                || select_archives_and_non_holders(log.height, offers).len() >= offers.one_honest))
+}
+
 /// Returns the mode that follows `previous`.
 pub(crate) fn choose_plan(now: Instant, previous: Mode, log: LocalLog, offers: &Offers) -> Mode {
     let height = log.height;
-    let unavailable_height =
-        offers.peers.find_unavailable_heights(height + 1, offers.one_honest).get_first_height();
+    let unavailable_height = find_unavailable_height(log, offers);
     // Peers keep two snapshots, so once both are above `height`, they confirm none that the replica could take.
     let lacks_space =
         log.needs_snapshot_to_prune && offers.snapshots.get(1).is_some_and(|id| id.height > height);
     let download = match lacks_space {
         true => Some((height + 1, DownloadCause::LowSpace)),
+        false if is_replay_too_slow(previous, log, offers) => Some((height + 1, DownloadCause::SlowReplay)),
         false => unavailable_height.map(|min_height| (min_height, DownloadCause::UnavailableBlock)),
     };
     let download = download.and_then(|(min_height, cause)| {

@@ -25,6 +25,17 @@ pub mod replay {
     pub const BEHIND_MARGIN: Duration = Duration::from_millis(100);
 }
 
+pub mod replay_rate {
+    use std::time::Duration;
+
+    /// It exceeds the time that the fetcher needs to avoid a withholding peer.
+    pub const RATE_WINDOW: Duration = Duration::from_secs(10);
+    /// Bounds the time of a replay while the group is halted.
+    pub const MIN_GAIN_BLOCKS: u64 = 16;
+    /// A replay takes at most this many times as long as the group, at its current rate, takes for the initial lag.
+    pub const GAIN_DIVISOR: u64 = 8;
+}
+
 pub mod epochs {
     use std::time::Duration;
 

@@ -120,3 +120,33 @@ fn new_member_restores_the_first_snapshot_although_its_download_exceeds_the_inte
     assert!(group_height > heights[0] + 3 * INTERVAL_BLOCKS, "the download outlasted no snapshot");
     wait_until("the new member is ready", || group.get(3, "/readyz").0 == 200);
 }
+
+/// Every holder has the whole log, whose replay would take over a minute.
+#[test]
+fn member_restores_a_snapshot_if_its_replay_does_not_gain_on_the_group() {
+    let group = Group::create(4, |config| {
+        config.snapshots.retention_s = Some(3600);
+        config.snapshots.interval_blocks = Some(INTERVAL_BLOCKS);
+        config.transport.sync_bytes_per_s = Some(100_000);
+    });
+    let _holders: Vec<_> =
+        (0..3).map(|replica| group.start_node(replica, Arc::new(KeyValueStore::default()))).collect();
+    for index in 0..24 {
+        group.save_message(0, &format!("set large {index}{}", "x".repeat(1_000_000)));
+    }
+    group.save_message(0, "delete large");
+    group.save_message(0, "set last 1");
+
+    let (store, (sender, heights)) = (Arc::new(KeyValueStore::default()), std::sync::mpsc::channel());
+    let _late = group.start_filtered_node(3, store.clone(), move |output| {
+        if let Output::Service(ServiceOutput::OpenDownload(manifest)) = &output {
+            sender.send(manifest.height).ok();
+        }
+        Some(output)
+    });
+    wait_until("the late member has the last value", || {
+        group.save_message(0, "delete filler");
+        store.get_value("last").is_some()
+    });
+    assert!(heights.try_recv().is_ok(), "the late member downloaded no snapshot");
+}

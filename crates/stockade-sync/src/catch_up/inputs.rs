@@ -10,6 +10,7 @@ use crate::{
     inventory::PeerHead,
     plan::{BlockedReason, Mode},
     recovery_notices::RecoveryNotices,
+    replay_rate::ReplayRate,
 };
 
 impl CatchUp {
@@ -128,6 +129,7 @@ impl CatchUp {
         self.mode.enter_mode(Mode::Replay { height, since: now });
         self.restored_height = Some(height);
         self.replay.history = None;
+        self.replay_rate = ReplayRate::Unmeasured;
         self.reconciler.record_restore(height);
         self.gap_wait = GapWait::NoGap;
         let checkpoint = Checkpoint { height, replay_from_height: height + 1, state };

@@ -26,6 +26,7 @@ use crate::{
     plan::{LocalLog, Mode, Offers, choose_plan},
     promotion::Promotion,
     replay::Replay,
+    replay_rate::{HeightSample, ReplayRate},
     service::{ArtifactPool, Certifier, DivergenceMonitor, Downloader, SnapshotSchedule},
 };
 
@@ -56,6 +57,7 @@ pub struct CatchUp {
     /// The height of the restored snapshot, until the replica is live.
     restored_height: Option<u64>,
     replay: Replay,
+    replay_rate: ReplayRate,
     downloader: Downloader,
     reconciler: Reconciler,
     gap_wait: GapWait,
@@ -87,6 +89,7 @@ impl CatchUp {
             mode: Mode::Live,
             restored_height: None,
             replay: Replay::default(),
+            replay_rate: ReplayRate::Unmeasured,
             downloader: Downloader::default(),
             reconciler: Reconciler::default(),
             gap_wait: GapWait::NoGap,
@@ -258,9 +261,15 @@ impl CatchUp {
 
     /// Enters the next mode, and downloads its snapshot, or else one that the service or a backup needs.
     fn update_plan(&mut self, context: &SyncContext) {
+        let (height, group_height) = (context.position.height, self.get_group_height());
+        let snapshot_height = self.certifier.get_certified_offers().first().map_or(0, |id| id.height);
+        let sample = HeightSample { taken_at: context.now, height, group_height };
+        self.replay_rate = self.replay_rate.choose_next_state(sample, snapshot_height);
         let log = LocalLog {
-            height: context.position.height,
-            group_height: self.get_group_height(),
+            height,
+            group_height,
+            replay_rate: self.replay_rate,
+            has_retention: self.driver.has_retention,
             is_lagging: self.is_lagging(context),
             needs_snapshot_to_prune: self.reconciler.get_stored_history().is_some_and(|stored| {
                 stored.is_space_low

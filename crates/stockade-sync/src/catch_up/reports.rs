@@ -56,6 +56,7 @@ impl CatchUp {
             held_ranges: limit_ranges(self.reconciler.get_readable_ranges()),
             damaged_ranges: limit_ranges(self.reconciler.get_damaged_ranges()),
             unconfirmed_ranges: limit_ranges(self.reconciler.get_unconfirmed_ranges()),
+            has_retention: self.driver.has_retention,
             snapshot_use,
             snapshot_policy: self.schedule.policy,
             is_space_low,

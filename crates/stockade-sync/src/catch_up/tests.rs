@@ -1,6 +1,6 @@
 //! The modes of replica 0 of four, whose peers state ranges and offer snapshots of one chunk.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use stockade_types::{Digest, HistoryRequest, encode, testing::TestGroup};
 
@@ -65,13 +65,22 @@ struct Fixture {
     height: u64,
     /// The peers that the last step asked for the next block.
     replay_peers: MemberSet,
+    /// The peers whose next inventories state a retention.
+    pruning_peers: MemberSet,
 }
 
 impl Fixture {
     /// Peer `k + 1` claims the heights from `first_heights[k]`, and each peer offers `snapshot_heights`.
     fn new(height: u64, first_heights: &[u64], snapshot_heights: &[u64]) -> Self {
         let (group, catch_up) = (TestGroup::new(4), CatchUp::new(to_id(0)));
-        let mut fixture = Self { group, catch_up, now: Instant(0), height, replay_peers: MemberSet::EMPTY };
+        let mut fixture = Self {
+            group,
+            catch_up,
+            now: Instant(0),
+            height,
+            replay_peers: MemberSet::EMPTY,
+            pruning_peers: MemberSet::EMPTY,
+        };
         fixture.send_input(create_history(height, 0, false));
         for (index, &first_height) in (1..).zip(first_heights) {
             fixture.catch_up.reset_link(fixture.now, to_id(index), true);
@@ -92,7 +101,8 @@ impl Fixture {
             SnapshotOffer { id, signatures: vec![(to_id(index), signature)] }
         };
         let offers = snapshot_heights.iter().map(create_offer).collect();
-        let inventory = Inventory { held_ranges, offers, ..Inventory::default() };
+        let has_retention = self.pruning_peers.contains(to_id(index));
+        let inventory = Inventory { held_ranges, has_retention, offers, ..Inventory::default() };
         self.catch_up.handle_frame(self.now, to_id(index), SyncFrame::Inventory(inventory));
     }
 
@@ -124,6 +134,34 @@ impl Fixture {
         let is_restored = events.any(|event| matches!(event, SyncEvent::Restored { .. }));
         self.height = if is_restored { height } else { self.height };
         is_restored
+    }
+
+    /// As [`Self::new`] at height 5, below a snapshot at height 5,000. Only `archive_indexes` have no retention.
+    fn with_archives(archive_indexes: &[usize], first_heights: &[u64]) -> Self {
+        let mut fixture = Self::new(5, first_heights, &[]);
+        let has_retention = !archive_indexes.contains(&0);
+        fixture.send_input(StorageInput::Settings(SnapshotSettings { has_retention, ..Default::default() }));
+        fixture.pruning_peers = (1..4).filter(|index| !archive_indexes.contains(index)).map(to_id).collect();
+        for (index, &first_height) in (1..).zip(first_heights) {
+            fixture.send_inventory(index, create_ranges(first_height, &[]), &[5_000]);
+        }
+        fixture
+    }
+
+    /// Delivers and finalizes the given block counts per second. Returns the first second that ends with a download.
+    fn find_download_second(
+        &mut self,
+        seconds: Range<u64>,
+        replay_rate: u64,
+        group_rate: u64,
+    ) -> Option<u64> {
+        seconds.into_iter().find(|second| {
+            self.height += replay_rate;
+            for peer in self.catch_up.peers.get_linked_peers().iter() {
+                self.catch_up.record_claim(peer, 5_000 + second * group_rate, 0);
+            }
+            self.run_steps(10) == Some(SyncBlocker::Download(5_000))
+        })
     }
 
     fn get_snapshot_use(&self) -> Option<SnapshotUse> {
@@ -201,6 +239,84 @@ fn repeats_a_failed_download_if_the_only_holder_serves_just_above_the_block_rate
     assert_eq!(fixture.run_steps(600), Some(SyncBlocker::Download(400)), "a timeout ends the download");
     assert_eq!(fixture.replay_peers.len(), 3, "a stalled download restricts the replay");
     assert!(fixture.finish_download(400));
+}
+
+/// With two first heights, the replica has links to a quorum only.
+#[test]
+fn slow_replay_starts_a_download_whatever_the_peers_claim() {
+    for first_heights in [&[1, 1, 1][..], &[1, 1, 4_000], &[1, 4_000]] {
+        for case @ (replay_rate, group_rate, expected) in [
+            (0, 0, Some(10)),
+            (1, 0, Some(10)),
+            (2, 0, None),
+            (20, 40, Some(10)),
+            (46, 40, Some(10)),
+            (47, 40, None),
+        ] {
+            let second = Fixture::with_archives(&[], first_heights).find_download_second(
+                0..60,
+                replay_rate,
+                group_rate,
+            );
+            assert_eq!(second, expected, "first_heights={first_heights:?}, case={case:?}");
+        }
+    }
+}
+
+#[test]
+fn download_of_a_slow_replay_ends_only_at_the_height_of_its_snapshot() {
+    let mut fixture = Fixture::with_archives(&[], &[1, 1, 4_000]);
+    assert_eq!(fixture.find_download_second(0..60, 0, 40), Some(10));
+    for second in 11..60 {
+        assert_eq!(fixture.find_download_second(second..second + 1, 100, 40), Some(second));
+    }
+    assert_eq!(fixture.find_download_second(60..61, 100, 40), None);
+}
+
+/// Peer 3 is hostile, and peer 1 has the blocks.
+#[test]
+fn false_statement_makes_an_only_archive_skip_no_block_that_its_replay_obtains() {
+    for case @ (archive_indexes, first_heights, replay_rate, expected) in [
+        (&[0][..], [1, 1, 4_000], 0, None),
+        (&[0, 3], [1, 1, 1], 0, None),
+        (&[0], [1, 4_000, 4_000], 47, None),
+        (&[0, 3], [1, 4_000, 1], 47, None),
+        // A correct peer has pruned the next block, and the replay is slower than the log.
+        (&[0], [1, 4_000, 4_000], 20, Some(10)),
+    ] {
+        let mut fixture = Fixture::with_archives(archive_indexes, &first_heights);
+        assert_eq!(fixture.find_download_second(0..60, replay_rate, 40), expected, "case={case:?}");
+    }
+}
+
+/// Peer 1 has the blocks and prunes, and peer 3 falsely states that it is an archive.
+#[test]
+fn archive_does_not_rely_on_an_archive_that_is_below_the_snapshot() {
+    let mut fixture = Fixture::with_archives(&[0, 2, 3], &[1, 1, 1]);
+    assert_eq!(fixture.run_steps(200), None);
+    (2..4).for_each(|index| fixture.catch_up.record_claim(to_id(index), 4_997 + index as u64, 0));
+    assert_eq!(fixture.run_steps(1), None);
+    fixture.catch_up.record_claim(to_id(2), 5_000, 0);
+    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(5_000)));
+}
+
+/// Peer 3 is hostile, and claims the blocks.
+#[test]
+fn false_claim_delays_the_download_of_an_archive_by_one_window() {
+    for case @ (archive_indexes, first_heights) in
+        [(&[0][..], [4_000, 4_000, 1]), (&[0, 1], [1, 4_000, 1]), (&[0, 1, 2], [1, 1, 1])]
+    {
+        let mut fixture = Fixture::with_archives(archive_indexes, &first_heights);
+        assert_eq!(fixture.find_download_second(0..60, 20, 40), Some(10), "case={case:?}");
+    }
+}
+
+/// Peer 1 is hostile, peer 2 has pruned the blocks, and peer 3 has no link. The archive sees the same if peer 2 lies.
+#[test]
+#[should_panic(expected = "the archive downloads no snapshot")]
+fn archive_with_links_to_only_a_quorum_restores_despite_a_false_claim() {
+    let second = Fixture::with_archives(&[0], &[1, 4_000]).find_download_second(0..60, 0, 40);
+    assert!(second.is_some(), "the archive downloads no snapshot");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A correct archive loses no item except by an injected fault, stores no false one, and can prove each stored block.
 //! - No correct member is blamed, and no promotion removes the last copy of an item.
-//! - Once the faults end, the head advances, every member reaches it and is ready, and each correct member has every item
+//! - Once the faults other than slow uplinks end, the head advances, every member reaches it and is ready, and each correct member has every item
 //!   that it requires and that another correct member can read. With snapshot faults, every pruning member also prunes again.
 
 mod checks;
@@ -64,7 +64,6 @@ impl Model {
     fn new(seed: u64) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
         let member_count = [4, 4, 5, 7][random.usize(..4)];
-        let history = History::new(member_count);
         let first_hostile_index = member_count - random.usize(..=(member_count - 1) / 3);
         let create_member = |index| {
             let is_archive = index == 0 || index == member_count || random.usize(..3) == 0;
@@ -73,6 +72,12 @@ impl Model {
             Member::new(ReplicaId::from_index(index), (!is_archive).then_some(60), strategy)
         };
         let members = (0..=member_count).map(create_member).collect();
+        Self::with_members(seed, random, members)
+    }
+
+    fn with_members(seed: u64, random: fastrand::Rng, members: Vec<Member>) -> Self {
+        let member_count = members.len() - 1;
+        let history = History::new(member_count);
         let (now, network, departing_index, damaged_height, coverage) = Default::default();
         let mut model =
             Self { seed, random, now, history, members, network, departing_index, damaged_height, coverage };
@@ -237,9 +242,11 @@ impl Model {
             self.run_for(duration);
             self.inject_fault();
         }
+        self.run_to_convergence();
+    }
+
+    fn run_to_convergence(&mut self) {
         (0..self.get_learner_index()).for_each(|index| self.start_member(index));
-        // The slowest uplink is below the rate of the log.
-        self.network.reset_uplinks();
         let (deadline, last_height) = (self.now + SETTLING_TIMEOUT, self.history.get_height());
         while let Err(difference) = self.check_convergence(last_height) {
             assert!(self.now < deadline, "{difference}, seed={}\n{}", self.seed, self.describe_members());
@@ -280,6 +287,29 @@ fn group_converges_on_third_quarter_of_seeds() {
 #[test]
 fn group_converges_on_fourth_quarter_of_seeds() {
     run_seeds(3);
+}
+
+/// Member 0 is an archive whose uplink is below the rate of the log, member 1 has pruned the blocks, and member 3 claims them.
+#[test]
+fn member_reaches_the_head_if_the_only_correct_holder_is_slow_and_a_hostile_member_claims_its_blocks() {
+    for retained_block_count in [Some(60), None] {
+        let roles = [
+            (None, None),
+            (Some(60), None),
+            (retained_block_count, None),
+            (Some(60), Some(Strategy::Withholding)),
+            (None, None),
+        ];
+        let members = roles.into_iter().enumerate().map(|(index, (retained_block_count, strategy))| {
+            Member::new(ReplicaId::from_index(index), retained_block_count, strategy)
+        });
+        let mut model = Model::with_members(0, fastrand::Rng::with_seed(0), members.collect());
+        model.run_for(Duration::from_secs(2));
+        model.stop_member(2);
+        model.run_for(Duration::from_secs(20));
+        model.network.set_uplink(ReplicaId::from_index(0), 15_000);
+        model.run_to_convergence();
+    }
 }
 
 #[test]

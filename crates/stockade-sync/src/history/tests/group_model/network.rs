@@ -37,10 +37,6 @@ impl Network {
         self.bytes_per_s.insert(sender, bytes_per_s);
     }
 
-    pub fn reset_uplinks(&mut self) {
-        self.bytes_per_s.clear();
-    }
-
     pub fn send_packet(&mut self, now: Instant, sender: ReplicaId, recipient: ReplicaId, payload: Payload) {
         let mut sent_at = now;
         if let Payload::Response(_, Some(body)) = &payload {
