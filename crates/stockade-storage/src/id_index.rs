@@ -4,7 +4,7 @@
 //! deleted, and any uncovered range is indexed again from the log.
 //! Invariant: a lookup answers [`IdLookup::Absent`] only if intact runs and the table cover every held height
 //! that can deliver the message, and [`IdLookup::Found`] only after comparing the whole id with the block's.
-//! Memory: two tables of [`TABLE_ENTRIES`] entries plus one block, and O(log messages) open runs.
+//! Memory: two tables of [`TABLE_ENTRIES`] entries plus one block, and O(log messages) runs per intact range.
 
 use std::{
     ops::Range,
@@ -20,7 +20,7 @@ use crate::{
     ReadError, StorageError,
     block_store::BlockStore,
     disk,
-    id_run::{IdEntry, Run, RunBuilder, RunCursor, RunShape},
+    id_run::{IdEntry, Run, RunBuilder, RunCursor, RunError, RunFiles, RunShape},
 };
 
 /// A table becomes a run at this many entries or at [`TABLE_BLOCKS`] blocks, which bounds the work after a start.
@@ -72,6 +72,7 @@ impl Table {
 pub struct IdIndex {
     blocks: Arc<BlockStore>,
     directory: PathBuf,
+    files: Arc<RunFiles>,
     /// Covers the heights after the last run. Locked before `runs`.
     table: Mutex<Table>,
     /// Disjoint, in ascending order of height.
@@ -81,9 +82,9 @@ pub struct IdIndex {
 impl IdIndex {
     pub fn open(blocks: Arc<BlockStore>) -> Result<Self, StorageError> {
         let directory = blocks.disk.directory.join("ids");
-        let mut stored_runs = Vec::new();
+        let (mut stored_runs, files) = (Vec::new(), Arc::default());
         for name in disk::list_files(&directory)? {
-            stored_runs.extend(Run::open(&blocks.disk, &directory, &name)?);
+            stored_runs.extend(Run::open(&blocks.disk, &files, &directory, &name)?);
         }
         // A crash during a merge leaves the inputs beside the output.
         stored_runs.sort_by_key(|run| (run.shape.heights.start, u64::MAX - run.shape.heights.end));
@@ -96,7 +97,13 @@ impl IdIndex {
                 runs.push(Arc::new(run));
             }
         }
-        Ok(Self { blocks, directory, table: Mutex::new(Table::new(end_height)), runs: Mutex::new(runs) })
+        Ok(Self {
+            blocks,
+            directory,
+            files,
+            table: Mutex::new(Table::new(end_height)),
+            runs: Mutex::new(runs),
+        })
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -138,7 +145,7 @@ impl IdIndex {
             bucket.into_iter().try_for_each(|entry| builder.add_entry(entry))?;
         }
         builder.write_last_pages()?;
-        self.replace_runs(&[], Some(builder.into_run()?));
+        self.replace_runs(&[], Some(builder.into_run(&self.files)?));
         Ok(())
     }
 
@@ -152,7 +159,14 @@ impl IdIndex {
         removed_runs.iter().for_each(|run| run.delete_file());
     }
 
-    fn discard_damaged_run(&self, run: &Arc<Run>) {
+    fn is_listed(&self, run: &Arc<Run>) -> bool {
+        self.runs.lock().iter().any(|listed| Arc::ptr_eq(listed, run))
+    }
+
+    fn discard_damaged_run(&self, run: &Arc<Run>, error: &RunError) {
+        if matches!(error, RunError::Unavailable) {
+            return;
+        }
         tracing::warn!(heights = ?run.shape.heights, "run of the message id index is damaged and is rebuilt");
         self.replace_runs(std::slice::from_ref(run), None);
     }
@@ -202,9 +216,16 @@ impl IdIndex {
                 }
             }
             let Some(run) = unread_runs.next() else { break };
-            if run.find_key(key, &mut indexes).is_err() {
-                self.discard_damaged_run(run);
-                is_complete = false;
+            match run.find_key(key, &mut indexes) {
+                Ok(()) => {}
+                // A merge or pruning has replaced the run during the search.
+                Err(RunError::Deleted) if !self.is_listed(run) => {
+                    return self.find_message(message_id, is_later, is_expired);
+                }
+                Err(error) => {
+                    self.discard_damaged_run(run, &error);
+                    is_complete = false;
+                }
             }
         }
         // Blocks that were pruned or stored during the search were not searched.
@@ -263,6 +284,10 @@ impl IdIndex {
             let runs = self.runs.lock().clone();
             let Some(inputs) = runs.windows(MERGE_WIDTH).find(|window| is_mergeable(window)) else { break };
             self.merge_runs(inputs, should_stop)?;
+            // An input that cannot be opened now waits for the next call.
+            if inputs.iter().all(|input| self.is_listed(input)) {
+                break;
+            }
         }
         Ok(())
     }
@@ -277,7 +302,8 @@ impl IdIndex {
         let mut heads = [u128::MAX; MERGE_WIDTH];
         let mut read_head = |input_index: usize| {
             let entry = cursors[input_index].read_entry();
-            let entry = entry.inspect_err(|_| self.discard_damaged_run(&inputs[input_index])).ok()?;
+            let entry =
+                entry.inspect_err(|error| self.discard_damaged_run(&inputs[input_index], error)).ok()?;
             Some(entry.map_or(u128::MAX, |(key, index)| u128::from(key) << 64 | u128::from(index)))
         };
         for (input_index, head) in heads.iter_mut().enumerate() {
@@ -299,7 +325,7 @@ impl IdIndex {
         }
         builder.write_last_pages()?;
         builder.sync_content()?;
-        self.replace_runs(inputs, Some(builder.into_run()?));
+        self.replace_runs(inputs, Some(builder.into_run(&self.files)?));
         Ok(())
     }
 }

@@ -4,16 +4,18 @@
 //! page is full, in a following one. Keys are uniform, so a lookup reads one page and needs no table in memory.
 //! A full page always has a successor, so a truncated file is detected like any other damage.
 //! Every page's checksum covers the three numbers in the file's name.
+//! Descriptors: [`MAX_OPEN_RUNS`] and one more. Runs beside a gap or damage are never merged, so there can be many more runs.
 
 use std::{
     fs::{self, File},
-    io::{BufWriter, Write},
+    io::{self, BufWriter, Write},
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -28,12 +30,27 @@ const PAGE_CAPACITY: usize = PAGE_BYTES / 16 - 1;
 const MEAN_PAGE_ENTRIES: u64 = 224;
 const IO_BUFFER_PAGES: usize = 32;
 const EXTENSION: &str = ".run";
+/// The number of runs that keep their file open. Any other opens it for each read.
+pub const MAX_OPEN_RUNS: usize = 47;
 
 /// The salted hash of a message id, and the message's index.
 pub type IdEntry = (u64, u64);
 
 #[derive(Debug)]
-pub struct DamagedRun;
+pub enum RunError {
+    Damaged,
+    /// The file was deleted after a merge or by pruning, or is lost.
+    Deleted,
+    /// The file cannot be opened now, for example because the process has no free descriptor.
+    Unavailable,
+}
+
+/// The descriptors of the runs of one index.
+#[derive(Default)]
+pub struct RunFiles {
+    /// Each run with an open file has a clone. The lock is held while any other run reads.
+    token: Mutex<Arc<()>>,
+}
 
 #[derive(Clone)]
 pub struct RunShape {
@@ -59,29 +76,60 @@ impl RunShape {
 pub struct Run {
     disk: Arc<Disk>,
     path: PathBuf,
-    file: File,
+    files: Arc<RunFiles>,
+    /// Set by the first read at which fewer than [`MAX_OPEN_RUNS`] others are open.
+    open_file: OnceLock<(File, Arc<()>)>,
     pub shape: RunShape,
     pub file_bytes: u64,
 }
 
 impl Run {
     /// Returns `None` if `name` is not the name of a run.
-    pub fn open(disk: &Arc<Disk>, directory: &Path, name: &str) -> Result<Option<Self>, StorageError> {
+    pub fn open(
+        disk: &Arc<Disk>,
+        files: &Arc<RunFiles>,
+        directory: &Path,
+        name: &str,
+    ) -> Result<Option<Self>, StorageError> {
         let Some([first_height, end_height, entry_count]) = disk::parse_file_name(name, EXTENSION) else {
             return Ok(None);
         };
         Self::open_path(
             disk,
+            files,
             directory.join(name),
             RunShape { heights: first_height..end_height, entry_count },
         )
         .map(Some)
     }
 
-    fn open_path(disk: &Arc<Disk>, path: PathBuf, shape: RunShape) -> Result<Self, StorageError> {
+    fn open_path(
+        disk: &Arc<Disk>,
+        files: &Arc<RunFiles>,
+        path: PathBuf,
+        shape: RunShape,
+    ) -> Result<Self, StorageError> {
         let file = File::open(&path).add_context("open", &path)?;
         let file_bytes = file.metadata().add_context("inspect", &path)?.len();
-        Ok(Self { disk: disk.clone(), path, file, shape, file_bytes })
+        let open_file = OnceLock::new();
+        Ok(Self { disk: disk.clone(), path, files: files.clone(), open_file, shape, file_bytes })
+    }
+
+    fn read_pages(&self, pages: &mut [u8], offset: u64) -> Result<(), RunError> {
+        let mut read_file = |file: &File| file.read_exact_at(pages, offset).map_err(|_| RunError::Damaged);
+        if let Some((file, _)) = self.open_file.get() {
+            return read_file(file);
+        }
+        let token = self.files.token.lock();
+        let file = File::open(&self.path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => RunError::Deleted,
+            _ => RunError::Unavailable,
+        })?;
+        read_file(&file)?;
+        if Arc::strong_count(&token) <= MAX_OPEN_RUNS {
+            _ = self.open_file.set((file, token.clone()));
+        }
+        Ok(())
     }
 
     pub fn delete_file(&self) {
@@ -95,24 +143,24 @@ impl Run {
         &self,
         page_index: u64,
         page: &'a [u8],
-    ) -> Result<impl ExactSizeIterator<Item = IdEntry> + use<'a>, DamagedRun> {
+    ) -> Result<impl ExactSizeIterator<Item = IdEntry> + use<'a>, RunError> {
         let content =
-            self.disk.verify_unit(self.shape.get_page_address(page_index), page).ok_or(DamagedRun)?;
-        let (entry_count, words) = content.as_chunks::<8>().0.split_first().ok_or(DamagedRun)?;
+            self.disk.verify_unit(self.shape.get_page_address(page_index), page).ok_or(RunError::Damaged)?;
+        let (entry_count, words) = content.as_chunks::<8>().0.split_first().ok_or(RunError::Damaged)?;
         let entries = words.chunks_exact(2).take(u64::from_le_bytes(*entry_count) as usize);
         Ok(entries.map(|entry| (u64::from_le_bytes(entry[0]), u64::from_le_bytes(entry[1]))))
     }
 
-    /// Returns whether the first page was written for the shape in the file's name.
+    /// Returns `false` if the first page was not written for the shape in the file's name.
     pub fn is_shape_intact(&self) -> bool {
-        self.find_key(0, &mut Vec::new()).is_ok()
+        matches!(self.find_key(0, &mut Vec::new()), Ok(()) | Err(RunError::Unavailable))
     }
 
     /// Appends the message index of each entry with `key` to `indexes`.
-    pub fn find_key(&self, key: u64, indexes: &mut Vec<u64>) -> Result<(), DamagedRun> {
+    pub fn find_key(&self, key: u64, indexes: &mut Vec<u64>) -> Result<(), RunError> {
         let mut page = [0; PAGE_BYTES];
         for page_index in self.shape.get_home_page(key).. {
-            self.file.read_exact_at(&mut page, page_index * PAGE_BYTES as u64).map_err(|_| DamagedRun)?;
+            self.read_pages(&mut page, page_index * PAGE_BYTES as u64)?;
             let mut passed_count = 0;
             for entry in self.decode_page(page_index, &page)?.take_while(|entry| entry.0 <= key) {
                 indexes.extend((entry.0 == key).then_some(entry.1));
@@ -140,12 +188,12 @@ impl<'a> RunCursor<'a> {
         Self { run, next_page_index: 0, unread_count: run.shape.entry_count, entries: Vec::new() }
     }
 
-    pub fn read_entry(&mut self) -> Result<Option<IdEntry>, DamagedRun> {
+    pub fn read_entry(&mut self) -> Result<Option<IdEntry>, RunError> {
         while self.entries.is_empty() && self.unread_count > 0 {
             let offset = self.next_page_index * PAGE_BYTES as u64;
             let remaining_bytes = self.run.file_bytes.saturating_sub(offset) as usize;
             let mut pages = vec![0; remaining_bytes.clamp(PAGE_BYTES, IO_BUFFER_PAGES * PAGE_BYTES)];
-            self.run.file.read_exact_at(&mut pages, offset).map_err(|_| DamagedRun)?;
+            self.run.read_pages(&mut pages, offset)?;
             for page in pages.chunks(PAGE_BYTES) {
                 self.entries.extend(self.run.decode_page(self.next_page_index, page)?);
                 self.next_page_index += 1;
@@ -212,10 +260,10 @@ impl RunBuilder {
             .try_for_each(|_| self.write_page())
     }
 
-    pub fn into_run(mut self) -> Result<Run, StorageError> {
+    pub fn into_run(mut self, files: &Arc<RunFiles>) -> Result<Run, StorageError> {
         self.output.flush().add_context("write", &self.temporary_path)?;
         fs::rename(&self.temporary_path, &self.path).add_context("create", &self.path)?;
-        Run::open_path(&self.disk, self.path.clone(), self.shape.clone())
+        Run::open_path(&self.disk, files, self.path.clone(), self.shape.clone())
     }
 }
 

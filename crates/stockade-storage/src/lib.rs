@@ -96,7 +96,7 @@ pub const EMBEDDED_SERVICE_FILE: &str = "embedded-service";
 pub const STORAGE_FORMAT_VERSION: u16 = 3;
 /// File descriptors to reserve for an open directory: the segments of two logs, 48 runs of the id index, and 16 other
 /// files. An operation that gets no descriptor waits for one.
-pub const MAX_OPEN_FILES: usize = 2 * segments::MAX_OPEN_SEGMENTS + 48 + 16;
+pub const MAX_OPEN_FILES: usize = 2 * segments::MAX_OPEN_SEGMENTS + id_run::MAX_OPEN_RUNS + 1 + 16;
 
 /// Passed to the callback of [`open`], on any thread. The callback must not block.
 #[derive(Debug)]

@@ -8,7 +8,10 @@ use stockade_types::{
 };
 
 use super::{earlier_log::restore_snapshot, fixture::*, history::History};
-use crate::{LogImport, ReadError, StorageConfig, StorageError, StorageEvent, gaps::MAX_GAPS};
+use crate::{
+    IdLookup, LogImport, ReadError, StorageConfig, StorageError, StorageEvent, gaps::MAX_GAPS,
+    id_run::MAX_OPEN_RUNS,
+};
 
 fn store_blocks(fixture: &Fixture, history: &History, heights: impl IntoIterator<Item = u64>) {
     for model in heights.into_iter().map(|height| history.get_block(height)) {
@@ -274,4 +277,35 @@ fn counts_the_messages_below_a_final_block_whose_record_and_index_entry_are_lost
     store_blocks(&fixture, &history, [height]);
     assert_eq!(fixture.reader.get_message_count(), summary.get_end_index());
     fixture.check_all_reads(&history);
+}
+
+#[test]
+fn finds_the_messages_of_many_ranges_with_a_bounded_number_of_descriptors() {
+    let (history, directory) = (History::generate(2, 300), create_directory());
+    let config = create_config(directory.path(), &history);
+    let mut fixture = restore_snapshot(&config, &history, 300);
+    store_blocks(&fixture, &history, (1..=300).rev().step_by(2));
+    let id_directory = directory.path().join("ids");
+    for _ in 0..2 {
+        for model in history.blocks.iter().skip(1).step_by(2) {
+            let Some(message) = model.messages.first() else { continue };
+            let expected =
+                IdLookup::Found { height: model.block.header.height, index: model.block.summary.first_index };
+            wait_until("the message is indexed", || {
+                fixture.reader.find_message(message.get_id()) == expected
+            });
+        }
+        wait_until("the index is complete", || {
+            matches!(fixture.reader.find_message(stockade_types::Digest::ZERO), IdLookup::Absent { .. })
+        });
+        let targets =
+            fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+        let open_count = targets.filter(|target| target.starts_with(&id_directory)).count();
+        assert!(
+            list_paths(&id_directory).len() >= 149 && open_count <= MAX_OPEN_RUNS + 2,
+            "open_count={open_count}"
+        );
+        drop(fixture);
+        fixture = Fixture::open(&config).unwrap();
+    }
 }
