@@ -40,6 +40,18 @@ fn report_broken_chain(replica: ReplicaId, height: u64) -> ReplicaFailure {
     )
 }
 
+/// Returns `None` unless each summary has the digest that the next one, or the certificate, states.
+fn decode_summaries(response: &proto::BlockResponse) -> Option<(Vec<DeliverySummary>, Option<Certificate>)> {
+    if response.block_proof.is_empty() {
+        let summaries: Vec<DeliverySummary> = borsh::from_slice(&response.summaries).ok()?;
+        let is_linked = summaries.windows(2).all(|pair| pair[0].compute_digest() == pair[1].previous);
+        return is_linked.then_some((summaries, None));
+    }
+    let proof = borsh::from_slice::<BlockProof>(&response.block_proof).ok()?;
+    proof.verify_summary_chain().ok()?;
+    Some((proof.summaries, Some(proof.certificate)))
+}
+
 impl Group {
     /// Succeeds unless `proof`, which `replica` sent, rests on retired keys and too few members have its last summary.
     pub async fn check_retired_keys(
@@ -70,7 +82,9 @@ impl Group {
             return Ok(());
         }
         let detail = format!(
-            "the certificate of height {} rests on retired keys of epoch {}, and fewer than {} current members confirm its block",
+            "the certificate of height {} rests on retired keys of epoch {}, and fewer than {} current members confirm its block. \
+             Unless its descendants link it to the end of that epoch, only this replica's GET /v1/messages returns its \
+             messages, unverified",
             summary.height,
             proof.certificate.block.epoch,
             epochs.get_newest().thresholds.one_honest
@@ -78,23 +92,22 @@ impl Group {
         Err(ReplicaFailure::new(replica, FailureKind::Unproven, detail))
     }
 
-    /// Returns a linked chain of summaries. Its certificate is not verified.
+    /// Returns a linked chain of summaries from `height` on. Its certificate is not verified, and is `None` in a gap.
     async fn fetch_summaries(
         &self,
         replica: ReplicaId,
         height: u64,
         last_height: u64,
-    ) -> Result<BlockProof, ReplicaFailure> {
+    ) -> Result<(Vec<DeliverySummary>, Option<Certificate>), ReplicaFailure> {
         let request = proto::BlockRangeRequest {
             height,
             descendant_count: (last_height - height) as u32,
             allow_stale: self.config.allow_stale,
+            allow_uncertified: true,
         };
         let call = |mut stub: Stub| async move { stub.get_block_range(request).await };
-        let proof =
-            borsh::from_slice::<BlockProof>(&self.call_replica(replica, call).await?.block_proof).ok();
-        proof
-            .filter(|proof| proof.verify_summary_chain().is_ok_and(|first| first.height == height))
+        decode_summaries(&self.call_replica(replica, call).await?)
+            .filter(|(summaries, _)| summaries.first().is_some_and(|first| first.height == height))
             .ok_or_else(|| report_broken_chain(replica, height))
     }
 
@@ -109,7 +122,9 @@ impl Group {
         let closing = &epochs.get_proofs().get(epoch as usize)?.certificate;
         let distant_height = summary.height.checked_add(FINALITY_DEPTH)?;
         if distant_height < self.find_closing_ancestor(closing, summary.height).0
-            && let Ok(proof) = self.fetch_summaries(replica, summary.height, distant_height).await
+            && let Ok((summaries, Some(certificate))) =
+                self.fetch_summaries(replica, summary.height, distant_height).await
+            && let proof = (BlockProof { summaries, certificate })
             && proof.summaries[0] == summary
             && proof.certificate.block.height >= distant_height
             && !epochs.rests_on_retired_keys(&proof.certificate)
@@ -137,7 +152,7 @@ impl Group {
         let (mut proven_height, mut proven_digest) = self.find_closing_ancestor(closing, summary.height);
         while proven_height > summary.height {
             let height = summary.height.max(proven_height.saturating_sub(MAX_DESCENDANT_COUNT.into()));
-            let summaries = self.fetch_summaries(replica, height, proven_height).await?.summaries;
+            let (summaries, _) = self.fetch_summaries(replica, height, proven_height).await?;
             summaries
                 .get((proven_height - height) as usize)
                 .filter(|last| last.compute_digest() == proven_digest)

@@ -9,7 +9,8 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use stockade_storage::{LogImport, Reader, StorageConfig};
 use stockade_types::{
-    BlockProof, Checkpoint, EpochChain, HeightRanges, HistoryItem, LogRecord, SigningState, is_bug_planted,
+    BlockProof, Checkpoint, DeliverySummary, EpochChain, HeightRanges, HistoryItem, LogRecord, SigningState,
+    is_bug_planted,
 };
 
 use crate::{
@@ -19,6 +20,9 @@ use crate::{
     proven_log::{LogSource, ProvenLog, rank_damage},
     report::UsableSnapshot,
 };
+
+/// Bounds the writer's queue while the summaries of a gap are stored.
+const SUMMARIES_PER_FLUSH: u64 = 1 << 16;
 
 /// Returns the heights of a new log whose head range is `head_heights`: those, and each lower range of `log` from its
 /// first readable block to its last.
@@ -59,7 +63,7 @@ pub(crate) fn stage_blocks(
     let proofs = &proofs[..proofs.partition_point(|proof| proof.closing_header.height <= last_height)];
     import.write_log((first_height, first_index.or(lowest_index).unwrap_or(0)), proofs, records)?;
     for source in log.list_sources() {
-        heights.iter_ranges().try_for_each(|range| import.copy_summaries(source.get_reader(), range))?;
+        import.copy_summaries(source.get_reader(), heights)?;
     }
     log.check_reads()
 }
@@ -111,12 +115,7 @@ impl Backup {
         retention_s: Option<u64>,
     ) -> Result<u64, RecoveryError> {
         let Some(retention_s) = retention_s else { return Ok(1) };
-        let (expiry_ms, mut heights) = (self.get_expiry_ms(retention_s)?, log.list_proven_heights());
-        heights.remove_range(end_height..=u64::MAX);
-        let is_expired = |&height: &u64| {
-            log.read_block(height).is_some_and(|(block, _)| block.summary.timestamp_ms < expiry_ms)
-        };
-        Ok(heights.iter_ranges().flatten().rfind(is_expired).unwrap_or(0) + 1)
+        Ok(log.find_first_unexpired_height(end_height, self.verify()?.timestamp_ms, retention_s))
     }
 }
 
@@ -197,7 +196,8 @@ impl LockedDisk {
             .collect()
     }
 
-    /// Durably stores the blocks of `log` at `heights`. It changes neither the head nor the signing state.
+    /// Durably stores the blocks of `log` at `heights`, and the summaries of the remaining gaps. It changes
+    /// neither the head nor the signing state.
     pub(crate) fn store_blocks(&self, log: &ProvenLog, heights: &HeightRanges) -> Result<(), RecoveryError> {
         for height in heights.iter_ranges().flatten().rev() {
             let Some((block, batches)) = read_better_copy(log, &self.storage.reader, height) else {
@@ -205,6 +205,16 @@ impl LockedDisk {
             };
             log.check_reads()?;
             self.storage.writer.store_items(HistoryItem::list_block_items(block, batches));
+        }
+        let held_heights = self.storage.reader.get_held_ranges().compute_union(heights);
+        let is_missing = |summary: &DeliverySummary| {
+            self.storage.reader.read_unverified_summary(summary.height).as_ref() != Some(summary)
+        };
+        for summary in log.iter_gap_summaries(&held_heights).filter(is_missing) {
+            self.storage.writer.store_items(vec![HistoryItem::Summary(summary)]);
+            if summary.height % SUMMARIES_PER_FLUSH == 0 {
+                self.storage.writer.flush_items();
+            }
         }
         self.store_proofs(log.list_end_proofs(heights))
     }

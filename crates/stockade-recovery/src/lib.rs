@@ -50,7 +50,9 @@ pub use output_directory::{mark_backup_complete, mark_backup_incomplete};
 pub use plan::{Plan, PlanOptions, create_plan, select_backup};
 pub use recovery::{Recovery, RecoveryReport, Round, RoundKind};
 pub use report::BackupReport;
-pub use restore::{RestoreReport, restore_backup, restore_stateless_backup, restore_trusted_backup};
+pub use restore::{
+    RestoreReport, restore_backup, restore_member_backup, restore_stateless_backup, restore_trusted_backup,
+};
 pub use sign::sign_plan;
 pub use stateless_backup::{OpenedBackup, StatelessBackup};
 pub use unverified::{UnverifiedPart, UnverifiedPolicy};

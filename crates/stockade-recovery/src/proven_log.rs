@@ -236,6 +236,32 @@ impl<'a> ProvenLog<'a> {
         copies.find(|summary| summary.compute_digest() == digest)
     }
 
+    /// Returns the summaries of the gaps of `heights` that lead to a proven record above them, from the highest down.
+    pub fn iter_gap_summaries(&self, heights: &HeightRanges) -> impl Iterator<Item = DeliverySummary> {
+        let ranges = Vec::from_iter(heights.iter_ranges().rev());
+        (1..ranges.len()).flat_map(move |index| {
+            let (upper_range, gap_start) = (ranges[index - 1].clone(), ranges[index].end() + 1);
+            let gap = gap_start..*upper_range.start();
+            let record = upper_range.into_iter().find_map(|height| self.read_block(height));
+            let read_parent = move |child: &DeliverySummary| {
+                self.read_summary_copy((child.height > gap_start).then(|| child.height - 1)?, child.previous)
+            };
+            std::iter::successors(record.map(|(block, _)| block.summary), read_parent)
+                .filter(move |summary| gap.contains(&summary.height))
+        })
+    }
+
+    /// Returns the height after the newest block below `end_height` that is older than `retention_s` at `now_ms`, or else 1.
+    pub fn find_first_unexpired_height(&self, end_height: u64, now_ms: u64, retention_s: u64) -> u64 {
+        let (expiry_ms, mut heights) =
+            (now_ms.saturating_sub(retention_s.saturating_mul(1_000)), self.list_proven_heights());
+        heights.remove_range(end_height..=u64::MAX);
+        let is_expired = |&height: &u64| {
+            self.read_block(height).is_some_and(|(block, _)| block.summary.timestamp_ms < expiry_ms)
+        };
+        heights.iter_ranges().flatten().rfind(is_expired).unwrap_or(0) + 1
+    }
+
     /// Forgets the unanchored range that contains `height`, since it does not descend from the anchor below it.
     fn discard_forged_range(&mut self, height: u64) {
         let Some(heights) = self.unanchored_heights.find_range(height) else { return };

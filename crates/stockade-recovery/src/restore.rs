@@ -1,6 +1,7 @@
 //! Restores one replica from any member's backup.
 //!
-//! An empty directory gets the whole backup. A directory with blocks gets those that it lacks below its own newest one.
+//! An empty directory gets the whole backup. A directory with blocks gets those that it lacks below its own newest one,
+//! unless they are older than its retention period.
 //! Invariant: a restore discards no block, and neither creates nor changes a signing state that can vote.
 //! Memory: that of a [`ProvenLog`].
 
@@ -10,7 +11,7 @@ use stockade_storage::{LogImport, StorageConfig};
 use stockade_types::{HeightRanges, RECOVERY_VIEW};
 
 use crate::{
-    Backup, RecoveryError, StatelessBackup, UnverifiedPolicy,
+    Backup, LocalMember, RecoveryError, StatelessBackup, UnverifiedPolicy,
     error::IoContext,
     import::{ImportOptions, import_backup},
     locked_disk::LockedDisk,
@@ -28,7 +29,8 @@ pub struct RestoreReport {
     pub added_ranges: HeightRanges,
     /// The heights that the directory holds now.
     pub held_ranges: HeightRanges,
-    /// The heights that the backup holds, and the directory does not. They are above its newest block, or nothing proves them.
+    /// The heights that the backup holds, and the directory does not. They are above its newest block or older
+    /// than its `retention_s`, or nothing proves them.
     pub omitted_ranges: HeightRanges,
     /// The number of blocks whose results were copied. `None` unless the backup is trusted.
     pub result_block_count: Option<u64>,
@@ -37,7 +39,7 @@ pub struct RestoreReport {
 /// Restores `backup` into the data directory of `target`, unless that takes an [`crate::UnverifiedPart`]. A repetition succeeds,
 /// and leaves the log unchanged.
 pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<RestoreReport, RecoveryError> {
-    restore_with_policy(backup, target, UnverifiedPolicy::Refuse)
+    restore_with_policy(backup, target, None, UnverifiedPolicy::Refuse)
 }
 
 /// Like [`restore_backup`], but accepts the parts that cannot be verified.
@@ -45,32 +47,42 @@ pub fn restore_trusted_backup(
     backup: &Backup,
     target: &StorageConfig,
 ) -> Result<RestoreReport, RecoveryError> {
-    restore_with_policy(backup, target, UnverifiedPolicy::Allow)
+    restore_with_policy(backup, target, None, UnverifiedPolicy::Allow)
 }
 
-/// Adds the blocks of `stateless` to the log of `target`. It fails for an empty directory, which needs a state.
-pub fn restore_stateless_backup(
-    stateless: StatelessBackup,
-    target: &StorageConfig,
+/// Like [`restore_backup`], but adds no block that is older than the `retention_s` of `member` to an existing log.
+pub fn restore_member_backup(
+    backup: &Backup,
+    member: &LocalMember,
     policy: UnverifiedPolicy,
 ) -> Result<RestoreReport, RecoveryError> {
-    let disk = LockedDisk::open(target)?;
+    restore_with_policy(backup, &member.storage, member.retention_s, policy)
+}
+
+/// Adds the blocks of `stateless` to the log of `member`. It fails for an empty directory, which needs a state.
+pub fn restore_stateless_backup(
+    stateless: StatelessBackup,
+    member: &LocalMember,
+    policy: UnverifiedPolicy,
+) -> Result<RestoreReport, RecoveryError> {
+    let disk = LockedDisk::open(&member.storage)?;
     if disk.storage.reader.get_stored_height() == 0 {
         return Err(stateless.cause);
     }
-    let added_ranges = add_missing_blocks(&stateless.backup, disk, policy)?;
-    finish_restore(&stateless.backup, target, policy, Some(added_ranges))
+    let added_ranges = add_missing_blocks(&stateless.backup, disk, member.retention_s, policy)?;
+    finish_restore(&stateless.backup, &member.storage, policy, Some(added_ranges))
 }
 
 fn restore_with_policy(
     backup: &Backup,
     target: &StorageConfig,
+    retention_s: Option<u64>,
     policy: UnverifiedPolicy,
 ) -> Result<RestoreReport, RecoveryError> {
     backup.verify()?;
     let disk = LockedDisk::open(target)?;
     if disk.storage.reader.get_stored_height() > 0 {
-        let added_ranges = add_missing_blocks(backup, disk, policy)?;
+        let added_ranges = add_missing_blocks(backup, disk, retention_s, policy)?;
         // This deletes the staging directory of a killed import, and syncs the data directory.
         drop(LogImport::start(target)?);
         return finish_restore(backup, target, policy, Some(added_ranges));
@@ -92,6 +104,7 @@ fn restore_with_policy(
 fn add_missing_blocks(
     backup: &Backup,
     disk: LockedDisk,
+    retention_s: Option<u64>,
     policy: UnverifiedPolicy,
 ) -> Result<HeightRanges, RecoveryError> {
     let (reader, mut epochs) = (&disk.storage.reader, backup.known_epochs.clone());
@@ -108,7 +121,18 @@ fn add_missing_blocks(
     }
     let head = head.map(|block| (block.summary.height, block.summary.compute_digest()));
     let log = ProvenLog::new([LogSource::Disk(reader), LogSource::Backup(backup)], &epochs, head)?;
-    let heights = disk.list_improvable_heights(&log, log.get_source_heights(1));
+    let mut heights = log.get_source_heights(1).clone();
+    if let Some(retention_s) = retention_s {
+        // The disk's own time counts, since every block of an old backup can have expired.
+        let mut own_heights = log.get_source_heights(0).iter_ranges().flatten().rev();
+        let newest_block = own_heights.find_map(|height| reader.read_block(height).ok());
+        let newest_ms = newest_block.map_or(0, |block| block.summary.timestamp_ms);
+        let first_height = log.find_first_unexpired_height(reader.get_first_height(), newest_ms, retention_s);
+        let expired_heights =
+            HeightRanges::from(0..=first_height - 1).compute_difference(&reader.get_held_ranges());
+        heights = heights.compute_difference(&expired_heights);
+    }
+    let heights = disk.list_improvable_heights(&log, &heights);
     // The disk's own record anchors a repair.
     let new_heights = heights.compute_difference(log.get_source_heights(0));
     let unanchored_heights = log.list_unanchored_heights().compute_intersection(&new_heights);

@@ -39,6 +39,8 @@ pub struct Appender {
     next_eviction_position: u64,
     /// Whether new manifests state the identity of their file.
     pub records_file_ids: bool,
+    /// How many of the newest pruned blocks keep their summaries.
+    pub pruned_summary_count: u64,
 }
 
 impl Appender {
@@ -61,6 +63,7 @@ impl Appender {
             earlier_log,
             next_eviction_position: 0,
             records_file_ids: false,
+            pruned_summary_count: 0,
         };
         if appender.blocks.segments.list_segments().is_empty() {
             appender.switch_segment(0)?;

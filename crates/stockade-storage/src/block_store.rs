@@ -31,7 +31,7 @@ use crate::{
     record::{LOCATION_BYTES, Location, RecordKind},
     replay_start::AwaitedRepairs,
     segments::{Segment, Segments},
-    summary_copies::{self, SummaryCopies},
+    summary_copies::SummaryCopies,
 };
 
 const CACHE_BYTES: usize = 2 << 20;
@@ -173,13 +173,8 @@ impl BlockStore {
         let entry_count = self.get_extent().get_held_ranges().count_heights();
         self.segments.get_used_bytes()
             + self.earlier_segments.get_used_bytes()
-            + entry_count * (height_index::ENTRY_BYTES + summary_copies::ENTRY_BYTES)
-    }
-
-    /// Frees the index entries and the summary copies below `height`.
-    pub fn discard_entries_below(&self, height: u64) {
-        self.heights.discard_entries_below(height);
-        self.summaries.discard_summaries_below(height);
+            + entry_count * height_index::ENTRY_BYTES
+            + self.summaries.get_used_bytes()
     }
 
     /// Returns the number of blocks that this process has appended.

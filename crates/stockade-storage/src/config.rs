@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use stockade_types::{Digest, PublicKey};
 
+use crate::summary_copies::{ENTRY_BYTES, MAX_PRUNED_BYTES};
+
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
     pub directory: PathBuf,
@@ -40,5 +42,10 @@ impl StorageConfig {
     /// Returns the size of new segments, so that a log at `max_disk_bytes` has several that pruning can delete.
     pub(crate) fn get_segment_bytes(&self) -> u64 {
         self.segment_bytes.min(self.max_disk_bytes / 8)
+    }
+
+    /// Returns how many of the newest pruned blocks keep their summaries.
+    pub(crate) fn get_pruned_summary_count(&self) -> u64 {
+        MAX_PRUNED_BYTES.min(self.max_disk_bytes / 16) / ENTRY_BYTES
     }
 }

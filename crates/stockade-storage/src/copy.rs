@@ -160,10 +160,7 @@ fn copy_directory(
     let is_end_unread = main_failures.lacks_commit
         || (main_failures.end_position)
             .is_some_and(|position| !precedes_block(position, extent.stored_height, FIRST_EARLIER_POSITION));
-    let source_summaries = SummaryCopies::open(&source);
-    for heights in held_ranges.iter_ranges() {
-        blocks.summaries.copy_missing_summaries(&source_summaries, heights);
-    }
+    blocks.summaries.copy_missing_summaries(&SummaryCopies::open(&source), &held_ranges);
     blocks.findings.save_changes();
     blocks.heights.sync_entries()?;
     IdIndex::open(blocks.clone())?;

@@ -6,12 +6,11 @@
 
 use std::{
     fs, io,
-    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use stockade_types::{EpochProof, LogRecord};
+use stockade_types::{EpochProof, HeightRanges, LogRecord};
 
 use crate::{
     Reader, StorageConfig, StorageError,
@@ -145,8 +144,8 @@ impl LogImport {
         IdIndex::open(blocks.clone()).map(drop)
     }
 
-    /// Takes from `source` the summary copies of the damaged blocks among `heights`, after [`Self::write_log`].
-    pub fn copy_summaries(&self, source: &Reader, heights: RangeInclusive<u64>) -> Result<(), StorageError> {
+    /// Takes from `source` the summary copies of the damaged blocks among `heights` and of their gaps, after [`Self::write_log`].
+    pub fn copy_summaries(&self, source: &Reader, heights: &HeightRanges) -> Result<(), StorageError> {
         SummaryCopies::open(&Disk::open(&self.staging)?)
             .copy_missing_summaries(&source.get_blocks().summaries, heights);
         Ok(())

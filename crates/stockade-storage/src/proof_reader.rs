@@ -11,7 +11,7 @@ use stockade_types::{BlockProof, DeliverySummary};
 use crate::{ReadError, Reader};
 
 /// The search for the next certificate passes at most this many damaged or missing records.
-pub const MAX_UNREADABLE_PROOF_BLOCKS: usize = 1024;
+const MAX_UNREADABLE_PROOF_BLOCKS: usize = 1024;
 
 impl Reader {
     /// Returns the summaries from `height` to the next certified block, with that block's certificate.
@@ -29,6 +29,15 @@ impl Reader {
             self.extend_proof(proof, certified_height.saturating_sub(first_height))
         });
         result.or_else(|error| self.read_detached_proof(first_height, last_height).ok_or(error))
+    }
+
+    /// Returns the summaries of `heights` without a certificate, also in a gap. Each has the digest that the next one states.
+    pub fn read_summaries(&self, heights: RangeInclusive<u64>) -> Option<Vec<DeliverySummary>> {
+        let mut child = self.read_unverified_summary(heights.end().checked_add(1)?)?;
+        let read_parent = |_| self.read_parent_summary(&child).ok().inspect(|parent| child = *parent);
+        let mut summaries: Vec<_> = heights.map(read_parent).collect::<Option<_>>()?;
+        summaries.reverse();
+        Some(summaries)
     }
 
     /// Prepends `summary_count` summaries. Their number is fixed, because those of an edited backup can state any height.

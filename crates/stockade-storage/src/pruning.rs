@@ -34,8 +34,13 @@ impl Appender {
         self.earlier_log.delete_unused_segments()?;
         let (old_lowest, new_extent) = (extent.get_lowest_start(), self.blocks.get_extent());
         self.blocks.findings.retain_heights(&new_extent.get_held_ranges());
-        if new_extent.get_lowest_start() > old_lowest {
-            self.blocks.discard_entries_below(new_extent.get_lowest_start().height);
+        let lowest = new_extent.get_lowest_start();
+        if lowest > old_lowest {
+            self.blocks.heights.discard_entries_below(lowest.height);
+        }
+        if lowest > old_lowest || is_space_low {
+            let kept_count = if is_space_low { 0 } else { self.pruned_summary_count };
+            self.blocks.summaries.discard_summaries_below(lowest.height.saturating_sub(kept_count));
         }
         self.blocks.segments.delete_oldest_segments(segment_count)
     }

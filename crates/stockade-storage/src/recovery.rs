@@ -153,13 +153,14 @@ pub fn recover_log_with_snapshots(
         }
         tracing::error!(path = %path.display(), "a sector is unreadable; its blocks are fetched from peers");
     }
-    let appender = Appender::new(
+    let mut appender = Appender::new(
         blocks.clone(),
         config.get_segment_bytes(),
         manifest,
         signing_state.clone(),
         earlier_log,
     )?;
+    appender.pruned_summary_count = config.get_pruned_summary_count();
     let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height, error: None };
     let recovered = RecoveredState {
         signing_state,

@@ -1,7 +1,8 @@
 //! A second copy of each block's summary: one sparse file with the encoding at offset `124 * height`.
 //!
 //! Rationale: the proof of a block can need every later summary of its epoch, and no peer can repair a block that only
-//! an archive still has. One damaged record must not make the earlier blocks unprovable.
+//! an archive still has. Neither a damaged record nor a gap may make the earlier blocks unprovable. The summaries of
+//! pruned blocks are therefore kept, up to [`MAX_PRUNED_BYTES`]: an archive that missed those blocks fetches them.
 //! Invariant: a copy is used only if it has the digest that the next summary states. The file therefore needs no
 //! checksum and no sync, and a failed read or write only loses a copy, which the scrub writes again. Only the
 //! summaries of missing and damaged records are synced.
@@ -9,19 +10,17 @@
 
 use std::{
     fs::File,
-    ops::RangeInclusive,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use stockade_types::{DeliverySummary, encode};
+use stockade_types::{DeliverySummary, HeightRanges, encode};
 
-use crate::{
-    disk::{self, Disk},
-    proof_reader::MAX_UNREADABLE_PROOF_BLOCKS,
-};
+use crate::disk::{self, Disk};
 
 pub const ENTRY_BYTES: u64 = 124;
+/// The limit of the summaries below the lowest held height: 8.6 million blocks.
+pub const MAX_PRUNED_BYTES: u64 = 1 << 30;
 
 pub struct SummaryCopies {
     /// `None` if the file cannot be opened.
@@ -40,6 +39,11 @@ impl SummaryCopies {
             result.inspect_err(|error| tracing::warn!(%error, "block summaries get no second copy")).ok()
         };
         Self { file, needs_sync: AtomicBool::new(false) }
+    }
+
+    /// Returns the allocated size of the file.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.file.as_ref().and_then(|file| file.metadata().ok()).map_or(0, |metadata| metadata.blocks() * 512)
     }
 
     pub fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
@@ -79,8 +83,8 @@ impl SummaryCopies {
     }
 
     /// Takes from `source` the summaries of `heights` that this file lacks, or of which only `source` has the one that the
-    /// next summary states. It also takes the run of summaries directly below `heights`, which can cross a gap.
-    pub fn copy_missing_summaries(&self, source: &Self, heights: RangeInclusive<u64>) {
+    /// next summary states. It also takes the run of summaries directly below each range, which can cross its gap.
+    pub fn copy_missing_summaries(&self, source: &Self, heights: &HeightRanges) {
         let is_better = |summary: &DeliverySummary| {
             self.read_unverified_summary(summary.height).is_none_or(|stored| {
                 stored != *summary
@@ -89,11 +93,14 @@ impl SummaryCopies {
             })
         };
         let read_summary = |height| source.read_unverified_summary(height);
-        let lower_summaries =
-            (1..*heights.start()).rev().take(MAX_UNREADABLE_PROOF_BLOCKS).map_while(read_summary);
-        (heights.rev().filter_map(read_summary).chain(lower_summaries))
-            .filter(is_better)
-            .for_each(|summary| self.write_sole_summary(&summary));
+        let mut lower_ranges = heights.iter_ranges().rev().skip(1);
+        for range in heights.iter_ranges().rev() {
+            let gap_start = lower_ranges.next().map_or(1, |lower_range| lower_range.end() + 1);
+            let gap_summaries = (gap_start..*range.start()).rev().map_while(read_summary);
+            (range.rev().filter_map(read_summary).chain(gap_summaries))
+                .filter(is_better)
+                .for_each(|summary| self.write_sole_summary(&summary));
+        }
         self.sync_sole_summaries();
     }
 

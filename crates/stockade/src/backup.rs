@@ -11,8 +11,7 @@ use serde_json::json;
 use stockade_node::{NodeConfig, read_key_file};
 use stockade_recovery::{
     Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, UnverifiedPolicy, create_backup,
-    mark_backup_complete, mark_backup_incomplete, restore_backup, restore_stateless_backup,
-    restore_trusted_backup,
+    mark_backup_complete, mark_backup_incomplete, restore_member_backup, restore_stateless_backup,
 };
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
@@ -248,7 +247,7 @@ fn restore_member(
     let backup = match opened.with_context(|| format!("--backup {}", directory.display()))? {
         OpenedBackup::Usable(backup) => backup,
         OpenedBackup::Stateless(backup) => {
-            return Ok(restore_stateless_backup(backup, &member.storage, policy)?);
+            return Ok(restore_stateless_backup(backup, member, policy)?);
         }
     };
     let first_height = backup.verify()?.first_height;
@@ -263,10 +262,7 @@ fn restore_member(
          start the replica on an empty directory while a member with the complete history runs. \
          --allow-pruned accepts the gap"
     );
-    Ok(match policy {
-        UnverifiedPolicy::Refuse => restore_backup(&backup, &member.storage),
-        UnverifiedPolicy::Allow => restore_trusted_backup(&backup, &member.storage),
-    }?)
+    Ok(restore_member_backup(&backup, member, policy)?)
 }
 
 fn print_restore_report(
@@ -287,7 +283,8 @@ fn print_restore_report(
     };
     if !omitted_ranges.is_empty() {
         text += &format!(
-            "\nOmitted: blocks {omitted_ranges}, which are above height {height} or have no proof; keep the backup"
+            "\nOmitted: blocks {omitted_ranges}, which are above height {height}, older than snapshots.retention_s or \
+             without a proof; keep the backup"
         );
     }
     text.extend(report.result_block_count.map(|count| format!("\nCopied the results of {count} blocks")));

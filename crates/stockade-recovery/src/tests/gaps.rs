@@ -270,7 +270,7 @@ fn restores_only_the_kept_blocks_of_a_backup_whose_end_a_recovery_has_abandoned(
     let Ok(OpenedBackup::Stateless(abandoned)) = OpenedBackup::open(&directory, recovery.get_epochs()) else {
         panic!("an abandoned backup is usable");
     };
-    let report = restore_stateless_backup(abandoned, &member.storage, UnverifiedPolicy::Refuse).unwrap();
+    let report = restore_stateless_backup(abandoned, &member, UnverifiedPolicy::Refuse).unwrap();
     assert_eq!(
         (report.added_ranges, report.omitted_ranges),
         (create_ranges([[1, 5]]), create_ranges([[12, 14]]))
@@ -305,5 +305,39 @@ fn keeps_the_blocks_of_an_unfinished_replay_that_a_later_certificate_proves() {
             restore_backup(&backup, &member.storage).unwrap();
         }
         assert_eq!(list_served_heights(&member, &chain), expected, "{case:?}");
+    }
+}
+
+#[test]
+fn restores_no_expired_block_into_the_log_of_a_pruning_member() {
+    // The block at height `h` has the time of `h` seconds.
+    for (retention_s, first_height) in [(None, 1), (Some(6), 3), (Some(1), 6)] {
+        let (fixture, chain, _) = create_pruned_backup();
+        let archive_backup = fixture.write_disk(1, list_records(&chain[..5], &[]), None);
+        let member = LocalMember { retention_s, ..fixture.get_member(0) };
+        let report = restore_member_backup(&archive_backup, &member, UnverifiedPolicy::Refuse).unwrap();
+        assert_eq!(report.held_ranges, (first_height..=9).into(), "retention_s={retention_s:?}");
+        assert_eq!(report.omitted_ranges.count_heights(), first_height - 1);
+    }
+}
+
+#[test]
+fn backup_and_restore_keep_the_summaries_of_a_gap() {
+    let (fixture, chain, pruned) = create_pruned_backup();
+    let summaries = Vec::from_iter(chain.iter().map(|block| block.block.summary));
+    restore_backup(&pruned, &fixture.get_member(1).storage).unwrap();
+    fixture.write_disk(2, list_records(&chain[..2], &[]), None);
+    write_verifiable_disk(&fixture, 2, &chain);
+    let storage = stockade_storage::open(&fixture.get_member(2).storage, drop).unwrap();
+    storage.writer.store_items(summaries[2..5].iter().copied().map(HistoryItem::Summary).collect());
+    assert!(storage.writer.flush_items());
+    drop(storage);
+    create_backup(&fixture.get_member(2).storage, &fixture.get_backup_directory(8)).unwrap();
+    let backup = Backup::open(&fixture.get_backup_directory(8), &fixture.group.epochs).unwrap();
+    // Member 1 has a log, and member 3 has none.
+    for member in [1, 3].map(|index| get_archive(&fixture, index)) {
+        let report = restore_backup(&backup, &member.storage).unwrap();
+        assert_eq!(report.held_ranges, create_ranges([[1, 2], [6, 9]]));
+        assert_eq!(open_reader(&member).read_summaries(1..=8).as_deref(), Some(&summaries[..8]));
     }
 }

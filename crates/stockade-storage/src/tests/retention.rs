@@ -291,3 +291,21 @@ fn keeps_the_blocks_that_a_pruned_log_has_fetched_from_height_one() {
     assert_eq!((fixture.reader.get_first_height(), fixture.reader.get_final_height()), (1, 123));
     fixture.check_all_reads(&history);
 }
+
+#[test]
+fn keeps_the_newest_pruned_summaries_until_space_is_low() {
+    let (history, directory) = (History::generate(1, 300), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    let (_, _, mut appender) = recover_log(&blocks, &config).unwrap();
+    appender.pruned_summary_count = 100;
+    appender.prune_below(250, false).unwrap();
+    let first_height = blocks.get_extent().get_lowest_start().height;
+    let list_heights = || -> HeightRanges {
+        (1..=300).filter(|&height| blocks.summaries.read_unverified_summary(height).is_some()).collect()
+    };
+    assert_eq!((first_height, list_heights()), (250, (150..=300).into()));
+    appender.prune_below(250, true).unwrap();
+    assert_eq!(list_heights(), (250..=300).into());
+}

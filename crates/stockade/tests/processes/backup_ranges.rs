@@ -18,11 +18,15 @@ use crate::{
     retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_large_message},
 };
 
-const ARCHIVE: usize = 3;
+pub const ARCHIVE: usize = 3;
 
 /// Starts a group in which every member but the archive prunes. The archive has no snapshot setting.
 fn start_group_with_archive() -> Group {
-    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    start_group_with_archive_and_options("")
+}
+
+pub fn start_group_with_archive_and_options(options: &str) -> Group {
+    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS} {options}"));
     let path = group.get_path().join(format!("replica-{ARCHIVE}/config.toml"));
     let config = fs::read_to_string(&path).unwrap();
     fs::write(path, config.replace("retention_s = 0", "").replace("interval_blocks = 16", "")).unwrap();
@@ -31,13 +35,13 @@ fn start_group_with_archive() -> Group {
 }
 
 /// Saves a message that expires soon, so that it delays no pruning.
-fn save_expiring_message(group: &Group, payload: &[u8]) -> Value {
+pub fn save_expiring_message(group: &Group, payload: &[u8]) -> Value {
     let mut request = create_request(payload);
     request["expires_at_ms"] = (std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 4_000).into();
     group.save_message(0, &request)
 }
 
-fn wait_until_pruned(group: &Group, height: u64) {
+pub fn wait_until_pruned(group: &Group, height: u64) {
     wait_until("the members with retention have pruned the height", || {
         post_large_message(group);
         (0..ARCHIVE).all(|replica| fetch_status_number(group, replica, "first_height") > height)
@@ -45,12 +49,12 @@ fn wait_until_pruned(group: &Group, height: u64) {
 }
 
 /// A backup ends at the last sync, which precedes the vote for the second block after `reply`.
-fn wait_until_synced(group: &Group, replica: usize, reply: &Value) {
+pub fn wait_until_synced(group: &Group, replica: usize, reply: &Value) {
     let height = reply["height"].as_u64().unwrap();
     wait_until("the block is synced", || fetch_status_number(group, replica, "height") > height + 1);
 }
 
-fn wait_until_served(group: &Group, replica: usize, reply: &Value) {
+pub fn wait_until_served(group: &Group, replica: usize, reply: &Value) {
     wait_until("the replica serves the message", || {
         let (_, page) = group.get(replica, &format!("/v1/messages?from_index={}&limit=1", reply["index"]));
         page["messages"][0]["message_id"] == reply["message_id"]

@@ -23,5 +23,6 @@ mod read_lease;
 mod recovery;
 mod removed_pair;
 mod retention;
+mod retired_keys;
 mod safe_operations;
 mod setup;

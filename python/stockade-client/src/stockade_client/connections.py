@@ -32,7 +32,7 @@ from .failures import (
     describe_failures,
     list_claimants,
 )
-from .group import Group, decode_block_proof
+from .group import Group, decode_block_proof, decode_summaries
 from .messages import Message
 from .options import ClientOptions, FilePath, TlsOptions
 from .receipts import Receipt, decode_receipt
@@ -401,12 +401,13 @@ class Connections:
 
     def _fetch_summaries(
         self, replica: int, height: int, last_height: int, deadline: float
-    ) -> tuple[list[Summary], Certificate]:
-        """Return linked summaries from `height` to at least `last_height`. The certificate is not verified."""
-        request = pb.BlockRangeRequest(height=height, descendant_count=last_height - height)
+    ) -> tuple[list[Summary], Certificate | None]:
+        """Return linked summaries from `height` to at least `last_height`, and an unverified certificate if any."""
+        request = pb.BlockRangeRequest(height=height, descendant_count=last_height - height, allow_uncertified=True)
         response = self.call_method(replica, "GetBlockRange", request, pb.BlockResponse, deadline - time.monotonic())
-        summaries, certificate = decode_block_proof(response.block_proof)
-        if summaries[0].height != height or len(summaries) <= last_height - height:
+        proof = response.block_proof
+        summaries, certificate = decode_block_proof(proof) if proof else (decode_summaries(response.summaries), None)
+        if len(summaries) <= last_height - height or summaries[0].height != height:
             raise VerificationError(f"the summaries do not cover heights {height} to {last_height}")
         return summaries, certificate
 
@@ -423,7 +424,7 @@ class Connections:
         proven_height, proven_digest = min((item for item in ancestors if item[0] >= summary.height), default=closing)
         if accepts_attested and (distant_height := summary.height + MAX_DESCENDANT_COUNT) < proven_height:
             summaries, certificate = self._fetch_summaries(replica, summary.height, distant_height, deadline)
-            if summaries[0] == summary and not self.group.rests_on_retired_keys(certificate):
+            if certificate and summaries[0] == summary and not self.group.rests_on_retired_keys(certificate):
                 self.group.verify_certificate(certificate)
                 return True
         while proven_height > summary.height:
@@ -467,7 +468,8 @@ class Connections:
         raise ReplicaError(
             "unproven",
             f"the certificate of height {summary.height} rests on retired keys, "
-            f"and only {confirmation_count} members of epoch {epoch.number} confirm its block",
+            f"and only {confirmation_count} members of epoch {epoch.number} confirm its block. Unless its descendants "
+            "link it to the end of its epoch, only this replica's GET /v1/messages returns its messages, unverified",
         )
 
     def verify_receipt(self, replica: int, encoding: bytes, message: Message) -> Receipt:

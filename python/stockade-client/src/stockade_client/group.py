@@ -60,6 +60,16 @@ def decode_block_proof(block_proof: bytes) -> tuple[list[Summary], Certificate]:
     return summaries, certificate
 
 
+def decode_summaries(encoding: bytes) -> list[Summary]:
+    """Check that each summary has the digest that the next one states."""
+    decoder = Decoder(encoding)
+    summaries = [decoder.read_summary() for _ in range(decoder.read_count())]
+    decoder.check_end()
+    if [summary.previous for summary in summaries[1:]] != [summary.digest for summary in summaries[:-1]]:
+        raise VerificationError(f"summaries do not lead to that of height {summaries[-1].height}")
+    return summaries
+
+
 class Group:
     """A group's id and epochs. It is safe to share between threads and clients."""
 

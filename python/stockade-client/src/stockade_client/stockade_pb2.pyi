@@ -228,22 +228,26 @@ class BlockRequest(_message.Message):
     def __init__(self, height: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class BlockRangeRequest(_message.Message):
-    __slots__ = ("height", "descendant_count", "allow_stale")
+    __slots__ = ("height", "descendant_count", "allow_stale", "allow_uncertified")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     DESCENDANT_COUNT_FIELD_NUMBER: _ClassVar[int]
     ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_UNCERTIFIED_FIELD_NUMBER: _ClassVar[int]
     height: int
     descendant_count: int
     allow_stale: bool
-    def __init__(self, height: _Optional[int] = ..., descendant_count: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
+    allow_uncertified: bool
+    def __init__(self, height: _Optional[int] = ..., descendant_count: _Optional[int] = ..., allow_stale: _Optional[bool] = ..., allow_uncertified: _Optional[bool] = ...) -> None: ...
 
 class BlockResponse(_message.Message):
-    __slots__ = ("header", "block_proof")
+    __slots__ = ("header", "block_proof", "summaries")
     HEADER_FIELD_NUMBER: _ClassVar[int]
     BLOCK_PROOF_FIELD_NUMBER: _ClassVar[int]
+    SUMMARIES_FIELD_NUMBER: _ClassVar[int]
     header: bytes
     block_proof: bytes
-    def __init__(self, header: _Optional[bytes] = ..., block_proof: _Optional[bytes] = ...) -> None: ...
+    summaries: bytes
+    def __init__(self, header: _Optional[bytes] = ..., block_proof: _Optional[bytes] = ..., summaries: _Optional[bytes] = ...) -> None: ...
 
 class EpochsRequest(_message.Message):
     __slots__ = ("from_epoch", "is_confirmation_required")

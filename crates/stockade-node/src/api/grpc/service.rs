@@ -15,7 +15,7 @@ use super::{
 };
 use crate::api::{
     limits::ApiError,
-    operations::{Api, Evidence, History, Lookup, ReadMode, SavedMessage, encode_json},
+    operations::{Api, BlockRange, Evidence, History, Lookup, ReadMode, SavedMessage, encode_json},
 };
 
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -35,11 +35,23 @@ impl GrpcService {
         caller: &Caller,
         request: proto::BlockRangeRequest,
     ) -> GrpcResult<proto::BlockResponse> {
-        let proto::BlockRangeRequest { height, descendant_count, allow_stale } = request;
-        let mode = ReadMode::from_allow_stale(allow_stale);
-        let (header, proof) = self.0.reads.read_block(&caller.client, mode, height, descendant_count).await?;
-        let header = header.map(|header| encode(&header)).unwrap_or_default();
-        Ok(Response::new(proto::BlockResponse { header: header.into(), block_proof: encode(&proof).into() }))
+        let proto::BlockRangeRequest { height, descendant_count, allow_stale, allow_uncertified } = request;
+        let (reads, mode) = (&self.0.reads, ReadMode::from_allow_stale(allow_stale));
+        let range = if allow_uncertified {
+            reads.read_block_or_summaries(&caller.client, mode, height, descendant_count).await?
+        } else {
+            BlockRange::Proven(reads.read_block(&caller.client, mode, height, descendant_count).await?.into())
+        };
+        let mut response = proto::BlockResponse::default();
+        match range {
+            BlockRange::Proven(block) => {
+                let (header, proof) = *block;
+                response.header = header.map(|header| encode(&header)).unwrap_or_default().into();
+                response.block_proof = encode(&proof).into();
+            }
+            BlockRange::Uncertified(summaries) => response.summaries = encode(&summaries).into(),
+        }
+        Ok(Response::new(response))
     }
 }
 
@@ -164,7 +176,7 @@ impl Stockade for GrpcService {
         let (caller, proto::BlockRequest { height, allow_stale }) = split_request(request);
         self.read_block_response(
             &caller,
-            proto::BlockRangeRequest { height, descendant_count: 0, allow_stale },
+            proto::BlockRangeRequest { height, allow_stale, ..Default::default() },
         )
         .await
     }

@@ -60,7 +60,8 @@ async fn grpc_reads_need_a_lease_or_allow_stale() {
         let (request, height) = (proto::ReadRequest { allow_stale, ..Default::default() }, 1);
         let lookup =
             proto::LookupRequest { message_id: message_id.clone(), allow_stale, ..Default::default() };
-        let range = proto::BlockRangeRequest { height, descendant_count: 1, allow_stale };
+        let range =
+            proto::BlockRangeRequest { height, descendant_count: 1, allow_stale, allow_uncertified: true };
         let errors: [_; 6] = tokio::join!(
             async { server.create_stub().read(request).await.err() },
             async { server.create_stub().read_ids(request).await.err() },

@@ -36,6 +36,8 @@ pub(super) struct PassContext<'a> {
     pub claims: &'a BTreeMap<ReplicaId, Claim>,
     /// The linked peers that are not suspended.
     pub available: MemberSet,
+    /// The peers from which an earlier pass has obtained everything, and that have claimed nothing more since.
+    pub exhausted: MemberSet,
 }
 
 #[derive(Debug)]
@@ -135,6 +137,7 @@ impl Pass {
 
     /// Returns the next heights: the highest of each range of targets, those below a proven summary, and those that a peer
     /// claims. A former member sends no inventory, so the first two need no claim.
+    /// The summaries of a long gap are traversed only while a peer is not exhausted.
     fn plan_inspection(&self, context: &PassContext) -> Option<Inspection> {
         let previous = self.windows.back();
         let end_height = previous.map_or(u64::MAX, |window| *window.heights.start());
@@ -143,7 +146,9 @@ impl Pass {
         let (mut first_height, mut last_height, mut anchor) = (*range.start(), *range.end(), None);
         if let Some(window) = previous.filter(|_| last_height >= end_height) {
             let lower_anchor = window.get_lower_anchor();
-            if lower_anchor.summary_digest.is_some() || self.purpose != Purpose::Backfill {
+            let is_repetition = !window.has_offers() && (context.available - context.exhausted).is_empty();
+            if (lower_anchor.summary_digest.is_some() && !is_repetition) || self.purpose != Purpose::Backfill
+            {
                 (last_height, anchor) = (end_height - 1, Some(lower_anchor));
             } else {
                 let remaining = HeightRanges::from(first_height..=end_height - 1);
@@ -156,8 +161,8 @@ impl Pass {
                     None => ranges.next()?.into_inner(),
                 };
             }
-            // A listing may still prove the lowest summary.
-            if lower_anchor.summary_digest.is_none() && !window.jobs.is_empty() {
+            // A listing may still prove the lowest summary, or offer a record.
+            if anchor.is_none_or(|anchor| anchor.summary_digest.is_none()) && !window.jobs.is_empty() {
                 return None;
             }
         }

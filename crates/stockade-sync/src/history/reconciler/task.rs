@@ -135,7 +135,14 @@ impl Task {
             }
             None => return Vec::new(),
         };
-        let context = PassContext { now, epochs, targets: &self.targets, claims: &self.claims, available };
+        let context = PassContext {
+            now,
+            epochs,
+            targets: &self.targets,
+            claims: &self.claims,
+            available,
+            exhausted: self.exhausted_peers,
+        };
         if let Some(needs) = pass.advance(&context, &mut self.holders, outbox) {
             return needs;
         }

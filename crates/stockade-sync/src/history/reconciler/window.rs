@@ -133,6 +133,11 @@ impl Window {
         self.listings.keys().copied().collect()
     }
 
+    /// Returns whether a listing has had a record.
+    pub fn has_offers(&self) -> bool {
+        self.offered_at.is_some()
+    }
+
     pub fn insert_listing(&mut self, now: Instant, peer: ReplicaId, listing: Listing, epochs: &EpochChain) {
         self.offered_at = self.offered_at.or((!listing.records.is_empty()).then_some(now));
         self.listings.insert(peer, listing);

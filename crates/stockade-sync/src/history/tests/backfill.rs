@@ -513,3 +513,34 @@ fn fetches_the_successors_of_more_than_64_lost_records_without_a_delay() {
     assert!(fixture.disk.records.len() as u64 >= UNPROVEN_BLOCK_BURST);
     assert_eq!(fixture.disk.records.len(), 100, "intact blocks wait for the quota");
 }
+
+/// Peer 1 holds the blocks up to 100 and from 2,000 on, and the others from 2,000 on. Peer 2 has every summary.
+#[test]
+fn crosses_a_gap_after_a_key_change_by_the_summaries_of_a_pruning_member_and_lists_them_once() {
+    let mut history = create_short_history(2_010);
+    history.replace_keys();
+    let summaries =
+        Vec::from_iter(history.blocks.iter().map(|(block, _)| (block.summary.height, block.summary)));
+    let earlier_disk = MemoryDisk::new(&history, 1..=100);
+    let mut fixture = Fixture::from_snapshot(history, &[2_000; 6]);
+    fixture.edit_holder(1, |disk| {
+        earlier_disk.records.into_values().for_each(|record| disk.store_item(HistoryItem::Record(record)));
+        disk.batches.extend(earlier_disk.batches);
+    });
+    fixture.edit_holder(2, |disk| disk.summaries.extend(summaries));
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(1)));
+    fixture.run_steps(300, |_, _, body| body);
+    assert_eq!(fixture.list_stored_heights(), [1..=100, 2_000..=2_011].into_iter().collect());
+    assert_eq!(fixture.disk.summaries.len(), 2_011);
+    assert_eq!(fixture.blocker, None);
+
+    let listed_heights = Cell::new((0, u64::MAX));
+    fixture.run_steps(1_000, |_, request, body| {
+        if let SyncRequest::Blocks(request) = request {
+            let (request_count, lowest_height) = listed_heights.get();
+            listed_heights.set((request_count + 1, lowest_height.min(request.first_height)));
+        }
+        body
+    });
+    assert!(matches!(listed_heights.get(), (1.., 1_744)), "{listed_heights:?}");
+}

@@ -8,4 +8,4 @@ pub use history::{
     EncodedProof, Evidence, History, Location, MAX_PAGE_BYTES, Section, choose_page_bytes, create_receipt,
     withhold_pruned,
 };
-pub use requests::{Lookup, PendingMessages, Reads};
+pub use requests::{BlockRange, Lookup, PendingMessages, Reads};

@@ -11,7 +11,7 @@ use std::{
 
 use stockade_proto::{ErrorCode, MAX_DESCENDANT_COUNT};
 use stockade_storage::Reader;
-use stockade_types::{BlockHeader, BlockProof, Digest, Receipt};
+use stockade_types::{BlockHeader, BlockProof, DeliverySummary, Digest, Receipt};
 
 use super::{
     history::{Evidence, History, Location, choose_page_bytes, withhold_pruned},
@@ -205,32 +205,71 @@ impl Reads {
         mode: ReadMode,
         height: u64,
         descendant_count: u32,
-    ) -> Result<(Option<BlockHeader>, BlockProof), ApiError> {
-        if height == 0 {
-            return Err(ApiError::new(
-                ErrorCode::NotFound,
-                "height 0 has no block; the first block has height 1",
-            ));
-        }
-        let read = move |history: &History, evidence: Evidence| {
-            let newest_height = history.reader.get_certified_height();
-            if height > newest_height {
-                evidence?;
-                if height <= history.reader.get_final_height() {
-                    history.reader.read_block(height)?;
-                    return Err(ApiError::from_uncertified_height(height));
-                }
-                let message = format!("height {height} is above the newest certified height {newest_height}");
-                return Err(ApiError::new(ErrorCode::NotFound, message));
-            }
-            let last_height =
-                newest_height.min(height + u64::from(descendant_count.min(MAX_DESCENDANT_COUNT)));
-            let header = match history.reader.read_block(height) {
-                Err(_) if descendant_count > 0 => None,
-                block => Some(block?.header.clone()),
-            };
-            Ok((header, history.reader.read_range_proof(height..=last_height)?))
+    ) -> Result<ProvenBlock, ApiError> {
+        let read =
+            move |history: &History, evidence| read_proven_block(history, evidence, height, descendant_count);
+        self.read_large(client, mode, read).await
+    }
+
+    /// Like [`Self::read_block`], but returns only the summaries if no stored certificate is near enough to prove them.
+    pub async fn read_block_or_summaries(
+        &self,
+        client: &Arc<ClientQuota>,
+        mode: ReadMode,
+        height: u64,
+        descendant_count: u32,
+    ) -> Result<BlockRange, ApiError> {
+        let read = move |history: &History, evidence| {
+            read_proven_block(history, evidence, height, descendant_count)
+                .map(|block| BlockRange::Proven(block.into()))
+                .or_else(|error| {
+                    let last_height =
+                        height.saturating_add(descendant_count.min(MAX_DESCENDANT_COUNT).into());
+                    history
+                        .reader
+                        .read_summaries(height..=last_height)
+                        .map(BlockRange::Uncertified)
+                        .ok_or(error)
+                })
         };
         self.read_large(client, mode, read).await
     }
+}
+
+/// The header is `None` if the block is damaged or missing.
+type ProvenBlock = (Option<BlockHeader>, BlockProof);
+
+pub enum BlockRange {
+    Proven(Box<ProvenBlock>),
+    Uncertified(Vec<DeliverySummary>),
+}
+
+fn read_proven_block(
+    history: &History,
+    evidence: Evidence,
+    height: u64,
+    descendant_count: u32,
+) -> Result<ProvenBlock, ApiError> {
+    if height == 0 {
+        return Err(ApiError::new(
+            ErrorCode::NotFound,
+            "height 0 has no block; the first block has height 1",
+        ));
+    }
+    let newest_height = history.reader.get_certified_height();
+    if height > newest_height {
+        evidence?;
+        if height <= history.reader.get_final_height() {
+            history.reader.read_block(height)?;
+            return Err(ApiError::from_uncertified_height(height));
+        }
+        let message = format!("height {height} is above the newest certified height {newest_height}");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    }
+    let last_height = newest_height.min(height + u64::from(descendant_count.min(MAX_DESCENDANT_COUNT)));
+    let header = match history.reader.read_block(height) {
+        Err(_) if descendant_count > 0 => None,
+        block => Some(block?.header.clone()),
+    };
+    Ok((header, history.reader.read_range_proof(height..=last_height)?))
 }
