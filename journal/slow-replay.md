@@ -50,3 +50,11 @@ Every correct peer that prunes reaches that state if the replay is slower than t
 ## What failed
 
 The directed model test first passed without the fix, with an outage of 12 s and the uplink of seed 157. With 20 s and 15 kB/s, the old rule leaves the member at height 131 of 5,263.
+
+## Sweeps
+
+Seeds 0 to 399 of the group model pass, as do 199 of its 200 seeds from 1,000,000 and 500 simulator seeds (0 to 199, and 1,000,000,400 to 1,000,000,699).
+
+Seed 1,000,182 fails, also without the new rules, and is an expected failure. Both correct peers of an archive have uplinks of 30 kB/s, about the rate of the log. A chunk of 96 kB takes them over 3 s,
+and the fetcher repeats a request after 2 s. The duplicates fill both uplinks, whose queues grew to 36 s, so the archive restores four times and never replays the blocks after a snapshot in time.
+No choice of mode helps. The fetcher's timeout would have to follow a holder's rate, which was not tried.

@@ -316,3 +316,10 @@ fn member_reaches_the_head_if_the_only_correct_holder_is_slow_and_a_hostile_memb
 fn group_converges_with_snapshot_faults() {
     (FIRST_SNAPSHOT_FAULT_SEED..FIRST_SNAPSHOT_FAULT_SEED + 6).for_each(|seed| Model::new(seed).run_to_end());
 }
+
+/// Both correct peers of member 0 have uplinks of 30 kB/s, which repeated requests fill. The third peer flips bytes.
+#[test]
+#[should_panic(expected = "member 0 is not ready")]
+fn member_reaches_the_head_if_every_correct_uplink_is_about_the_rate_of_the_log() {
+    Model::new(1_000_182).run_to_end();
+}
