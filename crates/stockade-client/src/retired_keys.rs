@@ -206,3 +206,19 @@ impl Group {
         Confirmation::Unconfirmed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_uncertified_summaries_only_if_they_are_linked() {
+        let parent: DeliverySummary = borsh::from_slice(&[0; 124]).unwrap();
+        let child = DeliverySummary { height: 1, previous: parent.compute_digest(), ..parent };
+        for (first, is_linked) in [(parent, true), (DeliverySummary { first_index: 1, ..parent }, false)] {
+            let summaries = stockade_types::encode(&vec![first, child]).into();
+            let decoded = decode_summaries(&proto::BlockResponse { summaries, ..Default::default() });
+            assert_eq!(decoded, is_linked.then(|| (vec![first, child], None)));
+        }
+    }
+}

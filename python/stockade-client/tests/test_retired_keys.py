@@ -116,6 +116,34 @@ def test_descendants_prove_the_history_that_only_one_member_has(create_mocked_cl
         assert [client.read_messages(index, 1)[0].payload for index in range(20)] == payloads
 
 
+@pytest.mark.parametrize("is_linked", [True, False])
+def test_summaries_of_a_gap_prove_a_block_only_if_they_are_linked(create_mocked_client, create_group, is_linked):
+    def omit_certificate(forward, request, context):
+        assert request.allow_uncertified
+        proof = forward(request).block_proof
+        summaries = bytearray(proof[: 4 + struct.calcsize(SUMMARY_LAYOUT) * struct.unpack_from("<I", proof)[0]])
+        if not is_linked:
+            # The last byte of the second summary is part of its root.
+            summaries[3 + 2 * struct.calcsize(SUMMARY_LAYOUT)] ^= 1
+        return pb.BlockResponse(summaries=bytes(summaries))
+
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        for payload in (b"archived", b"second", b"third"):
+            client.submit_message(payload)
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+    handlers = dict.fromkeys(("Read", "GetBlock", "GetBlockRange"), refuse_as_pruned)
+    handlers[0] = {"GetBlockRange": omit_certificate}
+    client = create_mocked_client(handlers, range(4), group)
+    if is_linked:
+        assert client.read_messages(0, 1)[0].payload == b"archived"
+    else:
+        with pytest.raises(UnavailableError, match="retired keys"):
+            client.read_messages(0, 1)
+
+
 def damage_summary(group, replica, summary):
     """Overwrite the summary in the log of `replica`."""
     encoding, copy_count = struct.pack(SUMMARY_LAYOUT, *summary[:-1]), 0
