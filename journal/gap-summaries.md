@@ -27,6 +27,8 @@ Only the first was built. The others were rejected by reasoning.
 - A backup copied 1,024 summaries below each range, and a restore onto a log copied none. Both now take the whole run.
 - Low space deletes the kept summaries. Otherwise an upgrade could leave a tightly sized disk busy for ever.
 
+The tester's script, with four gaps and three rotations under load, then passed in one run: the client read all five ranges, and a new archive copied them.
+
 ## What remains
 
 The limit is 8.6 million blocks: 60 hours beyond `retention_s` at 40 blocks/s, and 100 days in an idle log. The fetch takes one round trip per 256 heights, and was not timed at that size.
