@@ -8,4 +8,4 @@ Found by a model tester of the operator's tools, on real processes. A member wit
 
 **Cost.** One download. If its disk cannot store the snapshot, the replica tries again at its next start.
 
-**Test.** `member_that_takes_no_snapshots_downloads_one_for_its_pruned_log`.
+**Test.** `member_without_an_interval_gets_a_snapshot_for_its_pruned_log`.

@@ -372,7 +372,7 @@ fn replica_learns_of_its_removal_without_an_updated_group_file() {
 }
 
 #[test]
-fn member_that_takes_no_snapshots_downloads_one_for_its_pruned_log() {
+fn member_without_an_interval_gets_a_snapshot_for_its_pruned_log() {
     let mut group = Group::start(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
     let path = group.get_path().to_owned();
     wait_until("every member has pruned", || {
@@ -396,5 +396,6 @@ fn member_that_takes_no_snapshots_downloads_one_for_its_pruned_log() {
     let report =
         run_json_command(&path, "backup create --config replica-3/config.toml --output-directory backup");
     assert_eq!(report["is_state_verified"], true);
-    assert_eq!(report["snapshot_heights"].as_array().unwrap().len(), 1, "{report}");
+    // It downloads one, and may take more once it has inherited the interval.
+    assert!(!report["snapshot_heights"].as_array().unwrap().is_empty(), "{report}");
 }
