@@ -36,15 +36,16 @@ mod encoding;
 mod governance;
 mod join_requests;
 mod rate_limit;
+mod record_error;
 mod rejoin_quota;
 mod report;
 mod reporter;
 mod sanctions;
 mod schedule;
 
-pub use admission::RecordError;
 pub use changes::{ChangeError, apply_changes};
 pub use governance::Governance;
+pub use record_error::RecordError;
 pub use report::{
     AdoptedProposal, ComplaintReport, ComplaintTally, EvidenceReport, MemberState, MemberStatus,
     PendingProposal, ProofReport, ProposalReport, SanctionReport, SanctionSummary,

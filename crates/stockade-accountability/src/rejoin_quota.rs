@@ -11,10 +11,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Membership, ReplicaId};
 
-use crate::RecordError;
-
-/// 13 of 40 members can add 390 epochs, which is a fifteenth of what a group file holds.
-pub(crate) const MAX_EXCESS_REJOINS: u32 = 30;
+use crate::{RecordError, record_error::MAX_EXCESS_REJOINS};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RejoinQuota {

@@ -13,7 +13,8 @@ use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     Client, ClientError, ErrorCode, Failures, ReplicaFailure,
-    group::{Group, Stub, lock},
+    group::{Group, Stub},
+    mutex::lock,
     proto,
     recovered_chain::{append_proofs, has_signing_id, report_other_history},
 };

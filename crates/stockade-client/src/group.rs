@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
 
@@ -25,6 +25,7 @@ use crate::{
     channel::{MemberChannel, create_channel},
     epochs::EpochCheck,
     linger::compute_linger_time,
+    mutex::lock,
     proto::{self, stockade_client::StockadeClient},
     query::QueryTimings,
     retired_keys::ClosingAncestors,
@@ -44,10 +45,6 @@ impl Interceptor for GroupHeader {
         request.metadata_mut().insert(proto::GROUP_ID_HEADER, self.0.clone());
         Ok(request)
     }
-}
-
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub(crate) fn get_unix_ms() -> u64 {

@@ -19,6 +19,7 @@
 
 mod channel;
 mod client;
+mod config;
 mod dispatcher;
 mod entries;
 mod epochs;
@@ -31,6 +32,7 @@ mod link_queue;
 mod links;
 pub mod load;
 mod log_position;
+mod mutex;
 mod pending;
 mod query;
 mod reads;
@@ -45,7 +47,8 @@ mod subscription;
 pub mod testing;
 mod window;
 
-pub use client::{Client, ClientConfig};
+pub use client::Client;
+pub use config::ClientConfig;
 pub use error::{ClientError, Rejection};
 pub use failure::{FailureKind, Failures, ReplicaFailure};
 pub use proto::ErrorCode;

@@ -17,8 +17,9 @@ use tokio::{
 
 use crate::{
     FailureKind, ReplicaFailure, SavedMessage,
-    group::{Group, lock},
+    group::Group,
     link_queue::{BatchStream, LinkQueue},
+    mutex::lock,
     proto,
     submission::ProvenLeaves,
 };

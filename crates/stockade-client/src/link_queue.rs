@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_stream::Stream;
 
 use crate::{
-    group::lock,
+    mutex::lock,
     proto::{self, SubmissionBatch},
 };
 

@@ -9,9 +9,10 @@ use stockade_types::{MAX_MEMBERS, MemberSet, Membership, ReplicaId};
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
-    group::{Group, lock},
+    group::Group,
     link::{LinkEvent, LinkHandle, start_link},
     link_queue::Attempt,
+    mutex::lock,
 };
 
 #[derive(Default)]

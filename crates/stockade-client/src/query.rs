@@ -13,9 +13,8 @@ use stockade_types::{MemberSet, Membership, ReplicaId, Thresholds};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    ClientError, ErrorCode, FailureKind, Failures, Rejection, ReplicaFailure,
-    epochs::EPOCH_CHECK_LIFETIME,
-    group::{Group, lock},
+    ClientError, ErrorCode, FailureKind, Failures, Rejection, ReplicaFailure, epochs::EPOCH_CHECK_LIFETIME,
+    group::Group, mutex::lock,
 };
 
 /// Time without an answer after which the number of open calls doubles.

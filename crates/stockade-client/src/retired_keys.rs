@@ -13,7 +13,8 @@ use tokio::task::JoinSet;
 
 use crate::{
     FailureKind, ReplicaFailure,
-    group::{Group, Stub, lock},
+    group::{Group, Stub},
+    mutex::lock,
     proto::{self, ErrorCode, MAX_DESCENDANT_COUNT},
 };
 

@@ -15,7 +15,7 @@ use tokio_stream::{Stream, StreamExt, wrappers::UnboundedReceiverStream};
 use tonic::transport::Uri;
 use tower::util::ServiceFn;
 
-use crate::group::lock;
+use crate::mutex::lock;
 
 const ADDRESS_PREFIX: &str = "in-memory.invalid:";
 /// Per direction. It equals Linux's default limit on the send buffer of a TCP socket.

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use stockade_types::{Digest, Epoch, MAX_MEMBERS, MemberSet, ReplicaId};
 
-use crate::id_map::IdMap;
+use crate::id_map::{IdMap, Key};
 
 /// Width of a bucket's range of expiry times.
 pub(crate) const BUCKET_MS: u64 = 1_000;
@@ -26,9 +26,6 @@ const AVERAGED_BUCKETS: u64 = 32;
 const UNORDERED_POOL_DIVISOR: u64 = 4;
 
 const TABLES_PER_BUCKET: usize = 20;
-
-/// Occupying another message's key takes a 128-bit second preimage.
-pub(crate) type Key = [u8; 16];
 
 #[derive(Debug)]
 struct Bucket {

@@ -8,7 +8,8 @@ use std::hash::BuildHasher;
 
 use hashbrown::{HashTable, hash_table::Entry};
 
-use crate::dedup::Key;
+/// Occupying another message's key takes a 128-bit second preimage.
+pub(crate) type Key = [u8; 16];
 
 /// An entry of 20 bytes in a vector that is 8/9 full, and a slot of 5 bytes in a table that is 7/16 full.
 pub const DEDUPLICATION_ENTRY_BYTES: u64 = 34;

@@ -17,7 +17,10 @@ use stockade_types::{
     assemble_message, is_bug_planted,
 };
 
-use crate::dedup::{BUCKET_MS, DedupEntry, DedupTable, Key, TableShares, to_key};
+use crate::{
+    dedup::{BUCKET_MS, DedupEntry, DedupTable, TableShares, to_key},
+    id_map::Key,
+};
 
 /// Stands for the height of the entries that came from a snapshot.
 const RESTORED_HEIGHT: u64 = 0;

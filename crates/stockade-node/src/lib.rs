@@ -62,6 +62,7 @@ mod descriptors;
 mod disk_inspector;
 mod drain_report;
 mod driver;
+mod error;
 mod event_loop_load;
 mod group_file_monitor;
 mod handle;
@@ -80,12 +81,13 @@ pub use admin::{AdminRequest, call_admin_socket};
 pub use api::{ApiConfig, ServeError, TlsConfig};
 pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
 pub use drain_report::{DrainReport, HeldHistory};
+pub use error::{ABANDONED_FILE, NodeError};
 pub use event_loop_load::EventLoopLoad;
 pub(crate) use handle::{DriverHandle, EventReceiver, NodeEvent, NodeHandle, Submission, SubmitError};
 pub use health::{Cause, Problem};
 pub use identity::{IdentityError, generate_seed, load_identity, read_key_file, read_stored_membership};
 pub use memory::MemoryBudget;
-pub use node::{ABANDONED_FILE, NodeError, run_node, run_service, run_wrapped_service};
+pub use node::{run_node, run_service, run_wrapped_service};
 pub use service::{
     Application, ArtifactError, ArtifactEvent, ArtifactKind, ArtifactPriority, ArtifactSubscription,
     ArtifactVerdict, BlockOutcome, Bytes, Digest, HeldResults, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES,

@@ -4,27 +4,28 @@
 
 use std::{
     io,
-    net::{SocketAddr, TcpListener},
-    path::{Path, PathBuf},
+    net::TcpListener,
+    path::Path,
     sync::{Arc, OnceLock, mpsc},
     time,
 };
 
-use stockade_replica::{Protocol, Replica, ReplicaConfig, StartError};
-use stockade_storage::{Storage, StorageError};
+use stockade_replica::{Protocol, Replica, ReplicaConfig};
+use stockade_storage::Storage;
 use stockade_transport::{Limits, Transport, TransportConfig, TransportError};
-use stockade_types::{Epoch, EpochChain, EpochChainError, SecretKey, WIRE_VERSION};
+use stockade_types::{Epoch, EpochChain, SecretKey, WIRE_VERSION};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
 };
 
 use crate::{
-    ConfigError, IdentityError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot, ServeError, TlsConfig,
+    ConfigError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot, TlsConfig,
     admin::{AdminResources, AdminSocket, drain_before_stop},
     api::{ApiResources, TlsContext, serve_api},
     descriptors::limit_connections,
     driver::{Clock, Driver, DriverState, LoopEnd, Notification, Notifier},
+    error::{ABANDONED_FILE, NodeError},
     generate_seed,
     group_file_monitor::start_group_file_monitor,
     handle::create_handles,
@@ -32,56 +33,11 @@ use crate::{
     identity::{check_member_key, read_key_and_group, read_stored_membership},
     latency::StageLatencies,
     memory::get_max_event_bytes,
-    service::{
-        Application, SNAPSHOT_DIRECTORY, ServiceHandle, ServiceHost, ServiceSetupError, SnapshotStore,
-    },
+    service::{Application, SNAPSHOT_DIRECTORY, ServiceHandle, ServiceHost, SnapshotStore},
 };
-
-/// In a data directory, it keeps a restarted replica from serving an abandoned log until its peers have answered.
-pub const ABANDONED_FILE: &str = "abandoned";
 
 /// Bounds the wait for a read that hangs on the disk.
 const SHUTDOWN_TIMEOUT: time::Duration = time::Duration::from_secs(2);
-
-#[derive(Debug, thiserror::Error)]
-pub enum NodeError {
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    #[error(transparent)]
-    Identity(#[from] IdentityError),
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-    #[error(transparent)]
-    Transport(#[from] TransportError),
-    #[error(transparent)]
-    Start(#[from] StartError),
-    #[error(transparent)]
-    Service(#[from] ServiceSetupError),
-    #[error("the log in {data_directory} contradicts group file {group_file}: {cause}")]
-    EpochConflict { data_directory: PathBuf, group_file: PathBuf, cause: EpochChainError },
-    #[error("cannot listen on api_listen_address {address}: {cause}")]
-    ApiListen { address: SocketAddr, cause: io::Error },
-    #[error("cannot listen on admin_socket {path}: {cause}")]
-    AdminListen { path: PathBuf, cause: io::Error },
-    #[error(
-        "the limit of {limit} open files is below the {required_count} that this replica needs; raise `ulimit -n`"
-    )]
-    TooFewDescriptors { limit: u64, required_count: u64 },
-    #[error("cannot start a thread or a signal handler: {0}")]
-    Thread(#[from] io::Error),
-    #[error("stopping, because a replica must not vote after a failed write or sync: {0}")]
-    StorageFailed(StorageError),
-    #[error(
-        "f + 1 members know a recovery that abandoned this replica's log or the newest epochs of its group file; move \
-         the data directory away, reset a service that stores its state, and copy a recovered member's group file, and the replica rejoins. To use the \
-         directory for another recovery, delete its file `{ABANDONED_FILE}`"
-    )]
-    HistoryAbandoned,
-    #[error("the API server failed: {0}")]
-    Api(ServeError),
-    #[error("the API server failed: {0}")]
-    ApiPanic(tokio::task::JoinError),
-}
 
 /// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails. SIGTERM drains
 /// the replica first. SIGHUP reloads the TLS files.

@@ -56,6 +56,7 @@ mod erasure;
 mod event;
 mod feedback;
 mod link;
+mod link_error;
 mod listen_filter;
 mod live_share;
 mod memory;

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::{ConnectionError, ConnectionEvent, Dir, StreamEvent, StreamId, VarInt};
+use quinn_proto::{ConnectionEvent, Dir, StreamEvent, StreamId, VarInt};
 use stockade_types::{Channel, ReplicaId};
 
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES, STREAM_RESERVE_BYTES},
     context::{Account, Context},
     datagram::{Content, DatagramPath},
+    link_error::{LinkError, check_limit},
     live_share::LiveShare,
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
@@ -23,7 +24,7 @@ use crate::{
     sequencer::Sequencer,
     shard::ShardEncoder,
     socket::{MAX_SEGMENTS, Received, Route},
-    stream::{self, FrameQueue, OversizedFrame, RETAINED_ENTRY_BYTES, STREAM_CHANNELS, STREAM_COUNT},
+    stream::{self, FrameQueue, RETAINED_ENTRY_BYTES, STREAM_CHANNELS, STREAM_COUNT},
     stream_input::{StreamInput, get_max_held_bytes},
 };
 
@@ -38,32 +39,6 @@ const PACKET_OVERHEAD_BYTES: usize = 64;
 pub(crate) const MIN_LINK_BYTES_PER_S: f64 = 800_000.0;
 /// Random loss does not take this many full packets in a row.
 const MIN_STALLED_PACKETS: usize = 32;
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum LinkError {
-    #[error(transparent)]
-    Connection(#[from] ConnectionError),
-    #[error(transparent)]
-    OversizedFrame(#[from] OversizedFrame),
-    #[error("the peer caused {count} {resource}, above the limit of {limit}")]
-    LimitExceeded { resource: &'static str, count: usize, limit: usize },
-    #[error("the peer closed the stream of channel {0:?}")]
-    StreamClosed(Channel),
-    #[error("the peer acknowledged nothing for idle_timeout {0:?}")]
-    TimedOut(Duration),
-    #[error(
-        "the peer acknowledged no packet of {MIN_UDP_PAYLOAD_BYTES} bytes for idle_timeout {0:?}; check the path's MTU"
-    )]
-    FullPacketsLost(Duration),
-    #[error("a newer connection replaced it")]
-    Replaced,
-    #[error("the peer left the membership or changed its key, or the transport stopped")]
-    Removed,
-}
-
-pub(crate) fn check_limit(resource: &'static str, count: usize, limit: usize) -> Result<(), LinkError> {
-    if count <= limit { Ok(()) } else { Err(LinkError::LimitExceeded { resource, count, limit }) }
-}
 
 pub(crate) struct Link {
     pub session: Session,

@@ -30,11 +30,12 @@ use crate::{
     Limits, PeerConfig,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
     dial_tag::{DIAL_TAG_BYTES, DialTag, DialTagKey},
-    link::{LinkError, check_limit},
-    sequencer::SEQUENCE_BYTES,
+    link_error::{LinkError, check_limit},
     socket::Route,
     tls::{Identity, OfferedVersion},
 };
+
+pub(crate) const SEQUENCE_BYTES: usize = 3;
 
 const CRYPTO_BUFFER_BYTES: usize = 8 * 1024;
 /// A correct peer sends about ten handshake, token and connection id frames in a connection's life. Each can leave

@@ -20,21 +20,14 @@ use crate::{
     peer::Peer,
     stream::{self, STREAM_CHANNELS, STREAM_COUNT},
     sync_budget::SyncBudget,
-    token_bucket::TokenBucket,
 };
 
 const QUANTUM_BYTES: usize = 32 * 1024;
 /// Smaller grants would produce partly filled packets.
 const MIN_GRANT_BYTES: f64 = 2048.0;
-pub(crate) const BUDGET_BURST: Duration = Duration::from_millis(20);
-pub(crate) const MIN_BURST_BYTES: f64 = 64.0 * 1024.0;
 const MIN_UPLINK_BYTES_PER_S: f64 = 2_000_000.0;
 /// With fewer links, their own pacers suffice and a median is not robust.
 const MIN_LINKS_FOR_MEDIAN: usize = 3;
-
-pub(crate) fn create_budget(bytes_per_s: u64, now: Instant) -> TokenBucket {
-    TokenBucket::new(bytes_per_s as f64, BUDGET_BURST, MIN_BURST_BYTES, now)
-}
 
 pub(crate) struct Scheduler {
     pacer: Pacer,

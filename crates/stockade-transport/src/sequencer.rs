@@ -10,10 +10,9 @@ use std::{collections::BTreeMap, ops::Range, time::Instant};
 
 use crate::{
     arrivals::{Arrivals, Novelty, ReorderingWindow},
-    quic::{CONNECTION_ID_BYTES, has_long_header},
+    quic::{CONNECTION_ID_BYTES, SEQUENCE_BYTES, has_long_header},
 };
 
-pub(crate) const SEQUENCE_BYTES: usize = 3;
 const SEQUENCE_RANGE: Range<usize> = 1 + CONNECTION_ID_BYTES - SEQUENCE_BYTES..1 + CONNECTION_ID_BYTES;
 /// Sequence numbers wrap at this value. They are sent plus 1, since 0 marks a packet without one.
 const SEQUENCE_COUNT: u64 = (1 << (8 * SEQUENCE_BYTES)) - 1;

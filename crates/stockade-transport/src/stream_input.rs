@@ -11,7 +11,7 @@ use quinn_proto::{Connection, Dir, ReadError, StreamId, VarInt};
 use crate::{
     Event, Limits, MAX_URGENT_FRAME_BYTES,
     context::{Account, Context},
-    link::{LinkError, check_limit},
+    link_error::{LinkError, check_limit},
     reassembly::Reassembler,
     stream::{FrameReader, STREAM_CHANNELS, STREAM_COUNT},
 };

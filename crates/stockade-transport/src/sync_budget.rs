@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::{
     Limits,
-    scheduler::{BUDGET_BURST, MIN_BURST_BYTES, create_budget},
-    token_bucket::TokenBucket,
+    token_bucket::{BUDGET_BURST, MIN_BURST_BYTES, TokenBucket, create_budget},
 };
 
 /// Ten holders at this rate still exceed a tenfold burst of a group's load.

@@ -5,6 +5,10 @@
 
 use std::time::{Duration, Instant};
 
+pub(crate) const BUDGET_BURST: Duration = Duration::from_millis(20);
+
+pub(crate) const MIN_BURST_BYTES: f64 = 64.0 * 1024.0;
+
 /// Rates above this are equivalent to no limit, and keep the arithmetic exact.
 const MAX_RATE_PER_S: f64 = 1e12;
 
@@ -64,4 +68,8 @@ impl TokenBucket {
     pub fn get_refill_delay(&mut self, tokens: f64, now: Instant) -> Duration {
         Duration::from_secs_f64((tokens - self.get_tokens(now)).max(0.0) / self.rate_per_s)
     }
+}
+
+pub(crate) fn create_budget(bytes_per_s: u64, now: Instant) -> TokenBucket {
+    TokenBucket::new(bytes_per_s as f64, BUDGET_BURST, MIN_BURST_BYTES, now)
 }

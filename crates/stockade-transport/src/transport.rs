@@ -18,7 +18,8 @@ use crate::{
     Event, PeerConfig, PeerStats, TransportConfig, TransportError, Waker,
     context::Context,
     dial_tag::DialTagKey,
-    link::{LINK_CHECK_INTERVAL, LinkError},
+    link::LINK_CHECK_INTERVAL,
+    link_error::LinkError,
     listen_filter::{FilterRules, ListenFilter, ListenQuota},
     notice::NoticeExchange,
     packing::Packer,
@@ -26,11 +27,12 @@ use crate::{
     poller::Poller,
     quic::parse_sender,
     quota::{SendQuota, create_duplicate_quota, create_handshake_quota},
-    scheduler::{Scheduler, create_budget},
+    scheduler::Scheduler,
     shard::ShardEncoder,
     socket::{ReadBatch, Route, Socket},
     stream::get_stream_index,
     tls::Identity,
+    token_bucket::create_budget,
 };
 
 /// The poller's token for the listen socket. A member's socket has its id as token.

@@ -43,6 +43,7 @@ mod crypto;
 mod epoch;
 mod epoch_chain;
 mod evidence;
+mod evidence_error;
 mod group_file;
 mod height_ranges;
 mod ids;
@@ -79,7 +80,8 @@ pub use epoch::{
     RECOVERED_EPOCH_VERSION,
 };
 pub use epoch_chain::{CheckpointHead, EpochChain, EpochChainError, EpochProof, RECOVERY_VIEW, RecoveryId};
-pub use evidence::{Evidence, EvidenceDocument, EvidenceError, Verdict};
+pub use evidence::{Evidence, EvidenceDocument, Verdict};
+pub use evidence_error::EvidenceError;
 pub use group_file::{GroupFile, GroupFileError, MAX_GROUP_FILE_BYTES};
 pub use height_ranges::{HeightRanges, InvalidHeightRange};
 pub use ids::{

@@ -14,6 +14,7 @@ use stockade_types::MAX_PAYLOAD_BYTES;
 
 use crate::{
     client::{ClientOptions, StopSignals, parse_seconds},
+    options::parse_rate,
     output::{OutputFormat, print_progress},
 };
 
@@ -40,12 +41,6 @@ fn parse_exponent(text: &str) -> anyhow::Result<f64> {
     let exponent = text.parse()?;
     ensure!((0.0..=100.0).contains(&exponent), "expected 0 to 100");
     Ok(exponent)
-}
-
-pub fn parse_rate(text: &str) -> anyhow::Result<f64> {
-    let rate = text.parse()?;
-    ensure!((0.001..=1e8).contains(&rate), "expected 0.001 to 100000000 messages per second");
-    Ok(rate)
 }
 
 /// Submit messages at a fixed rate, whatever the group's speed, and report throughput and latency

@@ -2,6 +2,7 @@
 
 mod adopt_directory;
 mod adopt_key;
+mod assignments;
 mod backup;
 mod check;
 mod client;
@@ -10,6 +11,7 @@ mod diagnosis;
 mod drain;
 mod files;
 mod fleet;
+mod group_show;
 mod group_update;
 mod load;
 mod logging;
@@ -90,7 +92,7 @@ enum Command {
 enum GroupCommand {
     Create(setup::GroupCreateArguments),
     Check(check::GroupCheckArguments),
-    Show(parameters::GroupShowArguments),
+    Show(group_show::GroupShowArguments),
     SuggestLeaders(diagnosis::SuggestLeadersArguments),
     Update(group_update::GroupUpdateArguments),
 }
@@ -126,7 +128,7 @@ fn run_command() -> anyhow::Result<ExitCode> {
         Command::Group(GroupCommand::Update(arguments)) => {
             block_on(group_update::run_group_update(arguments))
         }
-        Command::Group(GroupCommand::Show(arguments)) => block_on(parameters::run_group_show(arguments)),
+        Command::Group(GroupCommand::Show(arguments)) => block_on(group_show::run_group_show(arguments)),
         Command::Group(GroupCommand::SuggestLeaders(arguments)) => {
             block_on(diagnosis::run_suggest_leaders(arguments))
         }

@@ -6,9 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use serde::{Serialize, de::DeserializeOwned};
-use stockade_node::{NodeConfig, merge_tables};
+use stockade_node::NodeConfig;
 use stockade_types::{EpochChain, GroupFile, MAX_MEMBERS, MIN_MEMBERS, Parameters, ReplicaId};
+
+use crate::assignments::apply_assignments;
 
 #[derive(clap::Args)]
 pub struct GroupOption {
@@ -63,23 +64,6 @@ impl ConfigSettings {
     }
 }
 
-/// Applies each `KEY=VALUE` to the serialized form of `value`. A `VALUE` that is not TOML is a string. The result is
-/// validated once, because some keys are valid only together.
-pub fn apply_assignments<T: Serialize + DeserializeOwned>(
-    value: T,
-    option: &str,
-    assignments: &[String],
-) -> anyhow::Result<T> {
-    let mut table = toml::Table::try_from(value)?;
-    for assignment in assignments {
-        let describe_error = || format!("{option} {assignment} does not have the form KEY=VALUE");
-        let (key, text) = assignment.split_once('=').with_context(describe_error)?;
-        let value: toml::Value = text.trim().parse().unwrap_or_else(|_| text.trim().into());
-        merge_tables(&mut table, &format!("{key} = {value}").parse().with_context(describe_error)?);
-    }
-    table.try_into().with_context(|| format!("{option} {}", assignments.join(&format!(" {option} "))))
-}
-
 pub fn parse_replica_id(text: &str) -> anyhow::Result<ReplicaId> {
     Ok(text.trim().parse::<u64>()?.try_into()?)
 }
@@ -113,4 +97,10 @@ pub fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
     let bytes = read_bytes().with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(bytes.len() <= max_bytes, "{} exceeds the limit of {max_bytes} bytes", path.display());
     Ok(bytes)
+}
+
+pub fn parse_rate(text: &str) -> anyhow::Result<f64> {
+    let rate = text.parse()?;
+    ensure!((0.001..=1e8).contains(&rate), "expected 0.001 to 100000000 messages per second");
+    Ok(rate)
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use stockade_node::{AdminRequest, MemoryBudget, NodeConfig, call_admin_socket, read_stored_membership};
 use stockade_types::Membership;
 
-use crate::load::parse_rate;
+use crate::options::parse_rate;
 
 /// Stored bytes of a message besides its payload: its framing, its id, and its share of batches and blocks.
 const MESSAGE_OVERHEAD_BYTES: u64 = 116;

@@ -15,9 +15,9 @@ use tokio::task::JoinSet;
 
 use crate::{
     client::{TlsOptions, parse_seconds, query_groups},
-    diagnosis::{Causes, Verdict, escape_text, format_ids},
+    diagnosis::{Causes, Verdict},
     options::GroupsOption,
-    output::OutputFormat,
+    output::{OutputFormat, escape_text, format_ids, format_table},
 };
 
 /// A smaller distance from the group's height is normal.
@@ -156,18 +156,6 @@ pub fn format_value(value: &Value) -> String {
         Value::Bool(is_true) => if *is_true { "yes" } else { "no" }.into(),
         other => other.as_str().unwrap_or("?").escape_debug().take(40).collect(),
     }
-}
-
-pub fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
-    let rows: Vec<_> = [header.iter().map(ToString::to_string).collect()].into_iter().chain(rows).collect();
-    let get_width =
-        |column| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);
-    let widths: Vec<_> = (0..header.len()).map(get_width).collect();
-    let format_row = |row: &Vec<String>| {
-        let cells = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}"));
-        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
-    };
-    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
 
 fn format_groups(groups: &[GroupStatus]) -> String {

@@ -14,7 +14,7 @@ use stockade_types::{MAX_PAYLOAD_BYTES, Message, UnhashedMessage};
 use tokio::sync::mpsc;
 
 use super::{MessageOutcome, Recorder, ScheduledMessage};
-use crate::{Client, SubmitOptions, group::lock, submission::Submission};
+use crate::{Client, SubmitOptions, mutex::lock, submission::Submission};
 
 /// Messages that fall due within this time share one wake-up and, per replica, one packet.
 const TICK: Duration = Duration::from_millis(1);

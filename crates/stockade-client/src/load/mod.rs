@@ -25,7 +25,7 @@ pub use schedule::{ConstantLoad, ScheduledMessage};
 use stockade_types::MAX_PAYLOAD_BYTES;
 use tokio::sync::watch;
 
-use crate::{Client, SubmitOutcome, group::lock};
+use crate::{Client, SubmitOutcome, mutex::lock};
 
 /// Payloads are slices of a random buffer, at one of this many offsets. Nonces make every message distinct.
 const PAYLOAD_OFFSET_COUNT: usize = 1 << 16;

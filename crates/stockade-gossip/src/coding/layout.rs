@@ -5,8 +5,10 @@
 
 use stockade_types::{MAX_MEMBERS, MIN_MEMBERS, Thresholds};
 
-use super::{HASH_BYTES, symbol::SYMBOL_HEADER_BYTES};
+use super::HASH_BYTES;
 use crate::tuning::*;
+
+pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 7 + HASH_BYTES + 2;
 
 /// The codec is fastest with symbols of a multiple of this size.
 const SYMBOL_ALIGNMENT_BYTES: usize = 64;

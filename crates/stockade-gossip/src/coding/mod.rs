@@ -169,7 +169,7 @@ mod tests {
         let coded = CodedBody::encode(ReplicaId::from_index(0), 12, body).unwrap();
         let data_offset = coded.symbols[0].frame.len() - coded.symbols[0].layout.symbol_bytes;
         // The root, the index, the path and the first byte of the data.
-        for offset in symbol::SYMBOL_HEADER_BYTES - 2 - HASH_BYTES..=data_offset {
+        for offset in layout::SYMBOL_HEADER_BYTES - 2 - HASH_BYTES..=data_offset {
             let alter_symbol = |symbol: &Symbol| {
                 let mut frame = symbol.frame.to_vec();
                 frame[offset] ^= u8::from(random.u8(..4) == 0);

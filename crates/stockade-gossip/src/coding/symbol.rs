@@ -8,10 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::ReplicaId;
 
-use super::{HASH_BYTES, Hash, Layout, hash_leaves, hash_nodes};
+use super::{Hash, Layout, hash_leaves, hash_nodes, layout::SYMBOL_HEADER_BYTES};
 use crate::frame::SYMBOL_TAG;
-
-pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 7 + HASH_BYTES + 2;
 
 /// Names one coding of a body. Symbols describe themselves, so they are usable before any announcement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MemberSet};
 
-use super::{FetchSpec, HolderCounters, ResponseError, URGENCY_COUNT, Urgency, latency::LatencyModel};
+use super::{
+    FetchSpec, HolderCounters, ResponseError, URGENCY_COUNT, Urgency, latency::LatencyModel, request::Request,
+};
 use crate::{TokenBucket, tuning::*};
 
 /// Timed-out requests whose ids are remembered, one per slot. A response to an older one is always `Late`.
@@ -24,36 +26,6 @@ pub(super) enum Tier {
     /// It is in backoff or has an overdue request.
     Failing,
     Demoted,
-}
-
-#[derive(Debug)]
-pub(super) struct Request<K> {
-    pub id: u64,
-    pub key: K,
-    pub urgency: Urgency,
-    pub expected_bytes: u64,
-    /// The expected bytes of this response and of those that the holder had to send first.
-    pub queued_bytes: u64,
-    /// Whether the response is subject to the queueing delay of large transfers.
-    pub is_bulk: bool,
-    pub is_paced: bool,
-    pub was_advertised: bool,
-    pub sent_at: Instant,
-    pub overdue_at: Instant,
-    /// A later response counts as a stall.
-    pub stalled_at: Instant,
-    pub is_overdue: bool,
-    pub is_answered: bool,
-}
-
-impl<K> Request<K> {
-    pub fn get_deadline(&self) -> Instant {
-        if self.is_overdue { self.get_expiry() } else { self.overdue_at }
-    }
-
-    fn get_expiry(&self) -> Instant {
-        (self.sent_at + REQUEST_TIMEOUT).max(self.stalled_at)
-    }
 }
 
 #[derive(Debug)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stockade_types::{Instant, Thresholds};
 
-use super::{FetchSpec, Urgency, holder::Request};
+use super::{FetchSpec, Urgency, request::Request};
 use crate::tuning::*;
 
 /// One holder's slots can replace the samples, so that the median follows a change within one round of requests.

@@ -15,6 +15,7 @@
 mod holder;
 mod latency;
 mod need;
+mod request;
 mod scheduling;
 
 use std::{
@@ -24,11 +25,7 @@ use std::{
 
 use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
 
-use self::{
-    holder::{Holder, Request},
-    latency::LatencyModel,
-    need::Need,
-};
+use self::{holder::Holder, latency::LatencyModel, need::Need, request::Request};
 use crate::tuning::{MAX_NEEDS_PER_URGENCY, REQUEST_TIMEOUT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,10 +10,8 @@ use std::time::Duration;
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use super::{
-    FetchSpec, Fetcher, HolderCounters, URGENCY_COUNT, Urgency,
-    holder::{Request, Tier},
-    latency::is_bulk,
-    need::Need,
+    FetchSpec, Fetcher, HolderCounters, URGENCY_COUNT, Urgency, holder::Tier, latency::is_bulk, need::Need,
+    request::Request,
 };
 use crate::tuning::*;
 

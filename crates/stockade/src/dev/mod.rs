@@ -27,8 +27,8 @@ use stockade_types::{Parameters, SecretKey};
 
 use crate::{
     client::StopSignals,
-    load::{Workload, check_report, format_report, measure_load, parse_rate},
-    options::{ConfigSettings, GroupSettings, check_base_port, parse_replica_count},
+    load::{Workload, check_report, format_report, measure_load},
+    options::{ConfigSettings, GroupSettings, check_base_port, parse_rate, parse_replica_count},
     output::{OutputFormat, print_line, print_progress},
 };
 

@@ -7,7 +7,9 @@ use stockade_accountability::{MemberState, SanctionSummary};
 use stockade_replica::{PeerStatus, Role};
 use stockade_types::{Class, Membership, ReplicaId};
 
-use super::{View, Views, escape_text, select_agreed};
+use super::{View, Views, select_agreed};
+
+use crate::output::escape_text;
 
 /// Fewer dropped, delayed or rejected frames in one interval occur after a pause or a reconnect.
 const MIN_FLOOD_FRAMES: u64 = 20;

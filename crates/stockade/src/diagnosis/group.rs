@@ -7,13 +7,14 @@ use stockade_replica::Role;
 use stockade_types::{Membership, ReplicaId, Thresholds};
 
 use super::{
-    Causes, Verdict, View, Views, escape_text,
+    Causes, Verdict, View, Views,
     fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
     findings::{Dispute, Finding, Sanction, Symptom, list_disputes, list_findings, list_sanctions},
-    format_ids,
     host_size::{SmallHost, list_advice, list_small_hosts},
     progress::Progress,
 };
+
+use crate::output::{escape_text, format_ids};
 
 #[derive(Debug, Serialize)]
 pub(super) struct Diagnosis {

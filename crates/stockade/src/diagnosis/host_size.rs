@@ -6,7 +6,9 @@ use serde::Serialize;
 use stockade_node::EventLoopLoad;
 use stockade_types::{Membership, ReplicaId};
 
-use super::{Views, format_ids};
+use super::Views;
+
+use crate::output::format_ids;
 
 /// A longer interval adds more delay than it saves work.
 const MAX_ADVISED_BLOCK_INTERVAL_MS: u64 = 160;

@@ -14,8 +14,9 @@ use stockade_types::{Membership, ReplicaId};
 
 use super::{REQUEST_TIMEOUT, Views, collect_views};
 use crate::{
-    client::ClientOptions, member::format_replicas, options::parse_replica_id, output::OutputFormat,
-    status::format_table,
+    client::ClientOptions,
+    options::parse_replica_id,
+    output::{OutputFormat, format_replicas, format_table},
 };
 
 /// Estimates that round to the same multiple of this keep their current order, so that jitter suggests no change.

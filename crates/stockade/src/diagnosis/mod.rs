@@ -29,10 +29,8 @@ use stockade_replica::{PeerStatus, ReplicaStatus};
 use stockade_types::ReplicaId;
 pub use verdict::{Causes, Verdict};
 
-use crate::status::query_current_members;
+use crate::{output::escape_text, status::query_current_members};
 
-/// It bounds what a hostile member can add to a report, and fits the advice for a diverged service.
-const MAX_TEXT_CHARACTERS: usize = 400;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One member's reply to `GET /v1/status`. Every field is that member's claim.
@@ -118,19 +116,4 @@ fn select_agreed<T: PartialEq + Clone>(values: impl Iterator<Item = T>, witness_
     let values: Vec<_> = values.collect();
     let count_equal = |value: &&T| values.iter().filter(|other| other == value).count();
     values.iter().max_by_key(count_equal).filter(|value| count_equal(value) >= witness_count).cloned()
-}
-
-pub fn escape_text(text: &str) -> String {
-    let escape_character = |character: char| match character {
-        ' '..='~' => character.to_string(),
-        _ => character.escape_default().to_string(),
-    };
-    text.chars().take(MAX_TEXT_CHARACTERS).map(escape_character).collect()
-}
-
-pub fn format_ids(replicas: &[ReplicaId]) -> String {
-    match replicas {
-        [] => "none".into(),
-        _ => replicas.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
-    }
 }

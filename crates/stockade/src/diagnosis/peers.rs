@@ -10,8 +10,8 @@ use super::{LinkCounters, REQUEST_TIMEOUT, Views, collect_views, select_agreed, 
 use crate::{
     client::{ClientOptions, check_member},
     options::parse_replica_id,
-    output::OutputFormat,
-    status::{format_table, format_value},
+    output::{OutputFormat, format_table},
+    status::format_value,
 };
 
 /// Show each member's quota drops, stalls, hedges, missing votes and lag

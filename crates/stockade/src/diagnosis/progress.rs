@@ -8,7 +8,9 @@ use stockade_node::Cause;
 use stockade_replica::{PeerStatus, Role};
 use stockade_types::{Membership, ReplicaId, Thresholds};
 
-use super::{Views, escape_text, format_ids, select_agreed, select_attested};
+use super::{Views, select_agreed, select_attested};
+
+use crate::output::{escape_text, format_ids};
 
 /// A field is `None` if fewer than `f + 1` members answer or agree.
 #[derive(Debug, Serialize)]

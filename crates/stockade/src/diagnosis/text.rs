@@ -8,10 +8,11 @@ use super::{
     Verdict,
     fillers::sum_rates,
     findings::{Dispute, Finding, Sanction},
-    format_ids,
     group::Diagnosis,
     host_size::list_replicas,
 };
+
+use crate::output::format_ids;
 
 fn format_known(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "unknown".into(), |value| value.to_string())

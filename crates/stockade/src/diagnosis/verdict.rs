@@ -6,7 +6,7 @@ use serde::Serialize;
 use stockade_node::Problem;
 use stockade_types::{ReplicaId, Thresholds};
 
-use super::format_ids;
+use crate::output::format_ids;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -23,9 +23,8 @@ use stockade_types::{GroupFile, HeightRanges, ReplicaId};
 use self::{removed::check_removed_replica, signals::run_interruptibly};
 use crate::{
     client::{TlsOptions, block_on, parse_seconds},
-    diagnosis::format_ids,
     group_update::read_stored_epochs,
-    output::OutputFormat,
+    output::{OutputFormat, format_ids},
     sole_ranges::{fetch_copies, get_min_result_copies, list_needed_results, list_sole_ranges},
 };
 

@@ -15,7 +15,11 @@ use super::{
     changes::list_changes,
     manifest::{Manifest, TlsMode},
 };
-use crate::{files::update_file, output::OutputFormat, resources::check_host_limits, status::format_table};
+use crate::{
+    files::update_file,
+    output::{OutputFormat, format_table},
+    resources::check_host_limits,
+};
 
 /// Write the missing group files, the hosts' certificates and the Prometheus targets
 ///

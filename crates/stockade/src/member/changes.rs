@@ -8,6 +8,7 @@ use stockade_types::{Change, ChangeProposal, Epoch, EpochChain, PublicKey, Repli
 
 use crate::{
     options::parse_replica_id,
+    output::format_replicas,
     parameters::override_parameters,
     setup::{parse_member, parse_public_key},
 };
@@ -98,10 +99,6 @@ impl ChangeOptions {
         }
         Ok(changes)
     }
-}
-
-pub fn format_replicas(replicas: &[ReplicaId]) -> String {
-    replicas.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
 }
 
 /// Addresses are quoted, because another member chose them.

@@ -6,10 +6,12 @@ use stockade_node::HeldHistory;
 use stockade_types::{Change, MemberSet, ReplicaId};
 use tokio::task::JoinSet;
 
-use super::format_replicas;
-use crate::sole_ranges::{
-    create_complete_archive, fetch_copies, fetch_history, get_min_result_copies, list_needed_results,
-    list_sole_ranges,
+use crate::{
+    output::format_replicas,
+    sole_ranges::{
+        create_complete_archive, fetch_copies, fetch_history, get_min_result_copies, list_needed_results,
+        list_sole_ranges,
+    },
 };
 
 /// Fails if `changes` remove or replace a member that has the only copy of a block, and returns warnings otherwise.

@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use changes::build_preview;
-pub use changes::{ChangeOptions, Preview, describe_change, format_replicas};
+pub use changes::{ChangeOptions, Preview, describe_change};
 pub use confirmation::confirm_changes;
 use confirmation::confirm_proposal;
 use serde_json::json;
@@ -28,9 +28,8 @@ use stockade_types::{CONFIRMATION_LIFETIME_MS, Digest, Member, PublicKey, Replic
 
 use crate::{
     client::{ClientOptions, TlsOptions, check_member},
-    diagnosis::escape_text,
     options::parse_replica_id,
-    output::OutputFormat,
+    output::{OutputFormat, escape_text, format_replicas},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

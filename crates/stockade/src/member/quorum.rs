@@ -12,7 +12,7 @@ use stockade_replica::{ReplicaStatus, Role};
 use stockade_types::{Epoch, Member, MemberSet, Membership, ReplicaId};
 
 use super::{POLL_INTERVAL, PROPAGATION_TIMEOUT};
-use crate::diagnosis::format_ids;
+use crate::output::format_ids;
 
 /// The status document of one replica, normally the signer's own.
 #[derive(serde::Deserialize)]

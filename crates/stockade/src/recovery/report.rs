@@ -4,9 +4,8 @@ use stockade_recovery::{Recovery, RecoveryReport, Round, RoundKind};
 
 use crate::{
     backup::format_time,
-    diagnosis::format_ids,
-    member::{describe_change, format_replicas},
-    output::OutputFormat,
+    member::describe_change,
+    output::{OutputFormat, format_ids, format_replicas},
 };
 
 pub fn describe_loss(report: &RecoveryReport) -> String {

@@ -24,9 +24,8 @@ use stockade_types::{
 use self::confirmation::{Claim, confirm_claim};
 use crate::{
     client::{TlsOptions, block_on},
-    diagnosis::format_ids,
     options::{GroupOption, read_input},
-    output::OutputFormat,
+    output::{OutputFormat, format_ids},
 };
 
 const MAX_DOCUMENT_BYTES: usize = 64 << 20;
