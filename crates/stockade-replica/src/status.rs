@@ -46,7 +46,6 @@ pub struct ReplicaStatus {
     /// Whether the replica is a caught-up voter with links to a quorum, and is not draining.
     pub is_ready: bool,
     /// `None` if and only if the replica is ready.
-    #[serde(default)]
     pub unready_cause: Option<UnreadyCause>,
     /// Only the replica's own API reads it, like `read_lease_expiry`.
     #[serde(skip)]
@@ -55,7 +54,6 @@ pub struct ReplicaStatus {
     #[serde(skip)]
     pub read_lease_expiry: Instant,
     /// Whether the replica does not vote because its data directory is a file copy.
-    #[serde(default)]
     pub is_file_copy: bool,
     pub is_draining: bool,
     pub epoch: u64,
@@ -78,25 +76,19 @@ pub struct ReplicaStatus {
     /// Why the replica suspects the leader, if it does.
     pub suspicion: Option<String>,
     /// What the replica suspected the previous leader of when its view ended, if anything.
-    #[serde(default)]
     pub view_change_cause: Option<String>,
     /// Whether this replica's lanes had used their share of the deduplication table within the last 5 s.
-    #[serde(default)]
     pub is_deduplication_full: bool,
     /// Whether `f + 1` members state that their disk space is low, so that no member admits messages.
-    #[serde(default)]
     pub is_group_space_low: bool,
     /// How much of that share they have used. Only the replica's own API reads it.
     #[serde(skip)]
     pub deduplication_used_percent: u64,
     /// By how much the own clock is ahead of the group's range; negative if it is behind.
-    #[serde(default)]
     pub clock_offset_ms: i64,
     /// The parameter, or up to three times that while a third of the members are short of CPU.
-    #[serde(default)]
     pub block_interval_ms: u64,
     /// Charged bytes that the log has ordered from this replica's lanes.
-    #[serde(default)]
     pub ordered_bytes: u64,
     pub peers: Vec<PeerStatus>,
 }
@@ -110,16 +102,12 @@ pub struct PeerStatus {
     pub is_voter: bool,
     pub is_draining: bool,
     /// The peer's own claim that its service is not current.
-    #[serde(default)]
     pub has_service_outage: bool,
     /// The members whose votes do not arrive at the peer, by its own claim.
-    #[serde(default)]
     pub missing_voters: Vec<ReplicaId>,
     /// The peer's own claim that it holds all blocks that the group retains.
-    #[serde(default = "get_true")]
     pub has_retained_history: bool,
     /// Charged bytes that the log has ordered from the peer's lanes.
-    #[serde(default)]
     pub ordered_bytes: u64,
     /// The peer did something that no correct member does, or signed conflicting statements.
     pub has_violated_protocol: bool,
@@ -131,7 +119,6 @@ pub struct PeerStatus {
     /// Delivered blocks since the newest block for which the peer's commit vote arrived.
     pub vote_lag_blocks: u64,
     /// Whether the peer's votes arrive in time for fewer than about a third of the recent blocks.
-    #[serde(default)]
     pub is_skipping_votes: bool,
     /// Frames dropped because they were beyond credit, unrequested or malformed.
     pub rejected_frame_count: u64,
@@ -139,10 +126,6 @@ pub struct PeerStatus {
     pub stalled_request_count: u64,
     /// Requests to this peer that another holder was asked in addition for.
     pub hedged_request_count: u64,
-}
-
-fn get_true() -> bool {
-    true
 }
 
 /// Several heartbeats.

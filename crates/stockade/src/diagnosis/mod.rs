@@ -45,15 +45,12 @@ struct View {
     is_space_low: bool,
     damaged_block_count: u64,
     problem: Option<Problem>,
-    #[serde(default)]
     warnings: Vec<String>,
-    #[serde(default)]
     busy_count: u64,
     event_loop: Option<EventLoopLoad>,
     retention_s: Option<u64>,
     /// `None` if the member takes no snapshots.
     effective_interval_blocks: Option<u64>,
-    #[serde(default)]
     has_service: bool,
 }
 
