@@ -132,9 +132,9 @@ impl Governance {
 
     fn check_author(&self, membership: &Membership, author: ReplicaId) -> Result<(), RecordError> {
         membership.require_member(author)?;
-        (!self.sanctions.convictions.contains_key(&author))
+        (!self.sanctions.proven_faults.contains_key(&author))
             .then_some(())
-            .ok_or(RecordError::Convicted(author))
+            .ok_or(RecordError::ProvenFaulty(author))
     }
 
     /// Runs the expensive checks: signatures, and the validity of a new proposal's result.

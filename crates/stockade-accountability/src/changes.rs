@@ -27,7 +27,7 @@ pub enum ChangeError {
     #[error("address {address:?} of replica {replica} is also the address of another member")]
     DuplicateAddress { replica: ReplicaId, address: String },
     #[error(
-        "learner {0} has the id, the key or the peer address of a member, which keeps it while the learner syncs"
+        "learner {0} has the id, the key or the peer address of a member, which keeps it while the learner catches up"
     )]
     LearnerConflict(ReplicaId),
     #[error(

@@ -11,8 +11,8 @@ pub(crate) const MAX_EXCESS_REJOINS: u32 = 30;
 pub enum RecordError {
     #[error("the log already contains this record or an equivalent one")]
     Redundant,
-    #[error("replica {0} is convicted, so its records do not count until it is reinstated")]
-    Convicted(ReplicaId),
+    #[error("replica {0} is proven faulty, so its records do not count until it is reinstated")]
+    ProvenFaulty(ReplicaId),
     #[error("rejoin request is for epoch {epoch}, but the current epoch is {current_epoch}")]
     OutdatedRejoin { epoch: u64, current_epoch: u64 },
     #[error(

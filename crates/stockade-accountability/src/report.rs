@@ -27,7 +27,6 @@ pub struct MemberStatus {
     pub replica: ReplicaId,
     pub state: MemberState,
     /// Whether its lanes get a minimal share, because `c` services have reported its messages.
-    #[serde(default)]
     pub is_lane_limited: bool,
 }
 
@@ -40,7 +39,7 @@ pub struct ComplaintTally {
     pub reasons: BTreeSet<Reason>,
 }
 
-/// A conviction, a current demotion or a lane limit, without its evidence.
+/// A proven fault, a current demotion or a lane limit, without its evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SanctionSummary {
     pub replica: ReplicaId,
@@ -55,7 +54,7 @@ pub struct EvidenceReport {
     pub complaint_threshold: usize,
     /// Automatic removals that remain until operators approve another membership.
     pub removal_budget: u64,
-    /// One per culprit.
+    /// One per signer.
     pub proofs: Vec<ProofReport>,
     /// The complaints that currently count toward a threshold.
     pub complaints: Vec<ComplaintReport>,
@@ -83,7 +82,7 @@ pub struct ComplaintReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SanctionReport {
     pub replica: ReplicaId,
-    /// The member's current state. A convicted member stays `active` while `f` others are disconnected.
+    /// The member's current state. A proven-faulty member stays `active` while `f` others are disconnected.
     pub state: MemberState,
     pub class: Class,
     pub reason: String,
@@ -111,10 +110,8 @@ pub struct PendingProposal {
     pub proposal: ChangeProposal,
     pub approvers: Vec<ReplicaId>,
     /// The learners that must catch up before the adoption.
-    #[serde(default)]
     pub awaited_learners: Vec<ReplicaId>,
     /// The incoming members that must confirm the proposal. Empty until a quorum has approved it.
-    #[serde(default)]
     pub awaited_confirmations: Vec<ReplicaId>,
 }
 
@@ -167,10 +164,10 @@ impl Governance {
     }
 
     pub fn list_sanctions(&self) -> Vec<SanctionSummary> {
-        let convictions = self.sanctions.convictions.values().map(|conviction| &conviction.evidence);
+        let proven_faults = self.sanctions.proven_faults.values().map(|proven_fault| &proven_fault.evidence);
         let demotions = self.sanctions.demotions.iter().filter(|entry| self.get_demoted().contains(*entry.0));
         let summaries =
-            convictions.chain(demotions.map(|entry| &entry.1.evidence)).map(|evidence| SanctionSummary {
+            proven_faults.chain(demotions.map(|entry| &entry.1.evidence)).map(|evidence| SanctionSummary {
                 replica: evidence.get_accused(),
                 class: evidence.get_class(),
                 reason: evidence.get_reason_name().into(),
@@ -205,8 +202,8 @@ impl Governance {
             expires_at_ms,
             document: create_document(evidence),
         };
-        let convictions = (self.sanctions.convictions.values())
-            .map(|conviction| describe_sanction(&conviction.evidence, conviction.since_ms, None));
+        let proven_faults = (self.sanctions.proven_faults.values())
+            .map(|proven_fault| describe_sanction(&proven_fault.evidence, proven_fault.since_ms, None));
         let (demotions, ended_demotions): (Vec<_>, _) = (self.sanctions.demotions.values())
             .map(|demotion| {
                 describe_sanction(&demotion.evidence, demotion.since_ms, Some(demotion.expires_at_ms))
@@ -226,7 +223,7 @@ impl Governance {
                 Some(expires_at_ms),
             ))
         });
-        let sanctions: Vec<_> = convictions.chain(demotions).chain(limits).collect();
+        let sanctions: Vec<_> = proven_faults.chain(demotions).chain(limits).collect();
         let proofs = (sanctions.iter().filter(|sanction| sanction.class == Class::Provable).cloned()).map(
             |SanctionReport { replica, class, reason, document, .. }| ProofReport {
                 replica,

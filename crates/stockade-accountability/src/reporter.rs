@@ -113,14 +113,14 @@ impl Reporter {
     /// Queues a proof that was found here, or a record from `source` that passed [`Governance::check_record`].
     /// It replaces a queued record of `source` about the same subject.
     pub fn queue_record(&mut self, source: ReplicaId, record: Record) {
-        // An invalid proof must not replace a valid one against the same culprit.
+        // An invalid proof must not replace a valid one against the same signer.
         let is_invalid = matches!(&record, Record::Proof(proof) if proof.check_view().is_err());
         if is_invalid || self.queues.values().flatten().any(|queued| queued.record == record) {
             return;
         }
         let queue = self.queues.entry(source).or_default();
         if let Some(queued) = queue.iter_mut().find(|queued| has_same_subject(&queued.record, &record)) {
-            // A culprit can sign any number of conflicting pairs, so a further proof gets no earlier offer.
+            // A signer can sign any number of conflicting pairs, so a further proof gets no earlier offer.
             if !matches!(record, Record::Proof(_)) {
                 queued.retry = Retry::default();
             }

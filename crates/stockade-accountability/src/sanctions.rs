@@ -1,10 +1,10 @@
-//! Complaint tallies, convictions and demotions.
+//! Complaint tallies, proven faults and demotions.
 //!
-//! Invariant: every tallied complaint is unexpired and is between two current incarnations, neither convicted.
+//! Invariant: every tallied complaint is unexpired and is between two current incarnations, neither proven faulty.
 //! Statistical complaints only demote. At most `f` members are disconnected or demoted, so sanctions alone never
 //! cost the group its quorum or its last leader candidate.
 //! Service complaints only limit lanes, of at most `f` members, so faulty services cannot stop the group.
-//! Memory: one complaint per (accused, class, accuser), and one conviction and one demotion per replica id.
+//! Memory: one complaint per (accused, class, accuser), and one proven fault and one demotion per replica id.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
@@ -27,7 +27,7 @@ const REPEAT_MEMORY_MS: u64 = 600_000;
 
 /// Provable or blamable misbehavior, kept until operators reinstate the member or reuse its id.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Conviction {
+pub(crate) struct ProvenFault {
     pub since_ms: u64,
     pub evidence: Arc<Evidence>,
 }
@@ -48,18 +48,18 @@ type Tally = Arc<BTreeMap<ReplicaId, Complaint>>;
 pub(crate) struct Sanctions {
     /// By accused and class.
     pub tallies: BTreeMap<(ReplicaId, Class), Tally>,
-    pub convictions: BTreeMap<ReplicaId, Conviction>,
+    pub proven_faults: BTreeMap<ReplicaId, ProvenFault>,
     pub demotions: BTreeMap<ReplicaId, Demotion>,
-    /// The `f` earliest convicted members.
+    /// The `f` earliest proven-faulty members.
     pub disconnected: MemberSet,
     pub demoted: MemberSet,
 }
 
 impl Sanctions {
-    pub fn has_proof(&self, culprit: ReplicaId) -> bool {
-        self.convictions
-            .get(&culprit)
-            .is_some_and(|conviction| conviction.evidence.get_class() == Class::Provable)
+    pub fn has_proof(&self, signer: ReplicaId) -> bool {
+        self.proven_faults
+            .get(&signer)
+            .is_some_and(|proven_fault| proven_fault.evidence.get_class() == Class::Provable)
     }
 
     pub fn is_redundant(&self, statement: &ComplaintStatement) -> bool {
@@ -72,7 +72,7 @@ impl Sanctions {
         let has_recent_entry = tallied.is_some_and(|entry| {
             timestamp_ms.saturating_sub(entry.statement.timestamp_ms) < reason.get_lifetime_ms() / 2
         });
-        self.convictions.contains_key(&accused) || is_covered_by_demotion || has_recent_entry
+        self.proven_faults.contains_key(&accused) || is_covered_by_demotion || has_recent_entry
     }
 
     pub fn insert_complaint(&mut self, complaint: Complaint) {
@@ -81,19 +81,19 @@ impl Sanctions {
     }
 
     pub fn insert_proof(&mut self, proof: Proof, time_ms: u64) {
-        self.convict_member(Evidence::Proof(Box::new(proof)), time_ms);
+        self.record_proven_fault(Evidence::Proof(Box::new(proof)), time_ms);
     }
 
-    fn convict_member(&mut self, evidence: Evidence, time_ms: u64) {
+    fn record_proven_fault(&mut self, evidence: Evidence, time_ms: u64) {
         let replica = evidence.get_accused();
-        let since_ms = self.convictions.get(&replica).map_or(time_ms, |earlier| earlier.since_ms);
-        self.convictions.insert(replica, Conviction { since_ms, evidence: Arc::new(evidence) });
+        let since_ms = self.proven_faults.get(&replica).map_or(time_ms, |earlier| earlier.since_ms);
+        self.proven_faults.insert(replica, ProvenFault { since_ms, evidence: Arc::new(evidence) });
         self.demoted.remove(replica);
         self.erase_complaints(replica);
     }
 
     pub fn lift_sanctions(&mut self, replica: ReplicaId) {
-        self.convictions.remove(&replica);
+        self.proven_faults.remove(&replica);
         self.demotions.remove(&replica);
         self.demoted.remove(replica);
     }
@@ -129,19 +129,19 @@ impl Sanctions {
         let max_faulty = membership.thresholds.max_faulty;
         for accused in membership.members.iter() {
             if let Some(certificate) = self.build_certificate(membership, accused, Class::Blamable, time_ms) {
-                self.convict_member(Evidence::ComplaintCertificate(certificate), time_ms);
+                self.record_proven_fault(Evidence::ComplaintCertificate(certificate), time_ms);
             }
         }
-        let mut convicted: Vec<_> = (self.convictions.iter())
+        let mut proven_faulty: Vec<_> = (self.proven_faults.iter())
             .filter(|(replica, _)| membership.members.contains(**replica))
-            .map(|(&replica, conviction)| {
-                (!self.disconnected.contains(replica), conviction.since_ms, replica)
+            .map(|(&replica, proven_fault)| {
+                (!self.disconnected.contains(replica), proven_fault.since_ms, replica)
             })
             .collect();
-        convicted.sort_unstable();
+        proven_faulty.sort_unstable();
         let disconnection_limit = max_faulty + usize::from(is_bug_planted("more_than_f_disconnected"));
         self.disconnected =
-            convicted.into_iter().take(disconnection_limit).map(|(.., replica)| replica).collect();
+            proven_faulty.into_iter().take(disconnection_limit).map(|(.., replica)| replica).collect();
 
         let demotion_limit = disconnection_limit - self.disconnected.len();
         let mut demoted: Vec<_> = (self.demoted & membership.members).iter().collect();

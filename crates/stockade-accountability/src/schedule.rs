@@ -200,7 +200,7 @@ impl Schedule {
         self.pending.as_ref().map(|pending| pending.epoch.as_ref())
     }
 
-    /// Returns the proposal whose learners may sync. There is one at a time, since two may name the same id.
+    /// Returns the proposal whose learners may catch up. There is one at a time, since two may name the same id.
     pub fn find_learner_proposal(&self, quorum: usize) -> Option<&OpenProposal> {
         self.proposals.values().find(|open| !open.get_learners().is_empty() && open.has_quorum(quorum))
     }
@@ -298,7 +298,7 @@ impl Schedule {
             .map(|learner| (learner.replica, learner.public_key))
             .chain(
                 (membership.epoch.members.iter())
-                    .filter(|member| !sanctions.convictions.contains_key(&member.replica))
+                    .filter(|member| !sanctions.proven_faults.contains_key(&member.replica))
                     .map(|member| (member.replica, member.public_key)),
             )
             .collect();
@@ -452,11 +452,11 @@ impl Schedule {
         time_ms: u64,
         has_current_rules: bool,
     ) -> u64 {
-        let unconvicted = membership.members - sanctions.convictions.keys().copied().collect();
-        self.rejoin_requests.retain(|&replica, _| unconvicted.contains(replica));
+        let eligible_members = membership.members - sanctions.proven_faults.keys().copied().collect();
+        self.rejoin_requests.retain(|&replica, _| eligible_members.contains(replica));
         self.proposals
             .values_mut()
-            .for_each(|open| open.approvers = open.approvers & (unconvicted | open.get_learners()));
+            .for_each(|open| open.approvers = open.approvers & (eligible_members | open.get_learners()));
         if self.pending.is_some() {
             return u64::MAX;
         }
@@ -505,7 +505,7 @@ impl Schedule {
         }
         let mut changes = proposal.iter().flat_map(|proposal| &proposal.changes);
         if !changes.any(|change| matches!(change, Change::SetLeaderOrder { .. })) {
-            rotate_leader_order(&mut epoch, membership, view, unconvicted - sanctions.demoted);
+            rotate_leader_order(&mut epoch, membership, view, eligible_members - sanctions.demoted);
         }
         self.pending = Some(PendingEpoch { epoch: Arc::new(epoch), proposal });
         u64::MAX
@@ -523,11 +523,11 @@ impl Schedule {
         self.automatic_epochs = AutomaticEpochLimit::default();
     }
 
-    /// Returns the disconnected members that may be removed, each with the time of its conviction, earliest first.
+    /// Returns the disconnected members that may be removed, each with the time of its proven fault, earliest first.
     fn select_removals(&self, membership: &Membership, sanctions: &Sanctions) -> Vec<(u64, ReplicaId)> {
         let disconnected = sanctions.disconnected.iter();
         let mut removals: Vec<_> =
-            disconnected.map(|replica| (sanctions.convictions[&replica].since_ms, replica)).collect();
+            disconnected.map(|replica| (sanctions.proven_faults[&replica].since_ms, replica)).collect();
         removals.sort_unstable();
         removals.truncate((self.removal_budget as usize).min(membership.members.len() - MIN_MEMBERS));
         removals

@@ -18,7 +18,7 @@ pub struct ClientConfig {
     /// Timeout of every other call to one replica. Default: 5 s.
     pub request_timeout: Duration,
     /// Whether a submission waits for capacity until `submit_timeout`, instead of ending as
-    /// [`ClientError::Busy`] once no member has room and `f + 1` are busy. Default: `false`.
+    /// [`ClientError::Busy`] once no member has capacity and `f + 1` are busy. Default: `false`.
     pub retries_busy: bool,
     /// Whether reads accept a replica's own disk, without a read lease and without a quorum for a negative answer. The log
     /// may then be incomplete, or abandoned by a recovery. Proofs are still verified. Default: `false`.

@@ -91,8 +91,8 @@ pub(crate) struct Dispatcher {
     /// When receipts last resumed after all pending ones were overdue.
     resumed_at: Instant,
     hedge_budget: HedgeBudget,
-    /// Whether this step has found no member with room for a new message.
-    has_lacked_room: bool,
+    /// Whether this step has found no member with capacity for a new message.
+    has_lacked_capacity: bool,
     /// The entry replica that this step chose last for a message without a preference.
     shared_entry: Option<ReplicaId>,
     /// Whether a submission waited too long for this task, in this step and in the previous one.
@@ -173,7 +173,7 @@ impl Dispatcher {
             newest_receipt_at: now,
             resumed_at: now,
             hedge_budget: HedgeBudget::new(now),
-            has_lacked_room: false,
+            has_lacked_capacity: false,
             shared_entry: None,
             is_step_overdue: false,
             was_step_overdue: false,
@@ -200,7 +200,7 @@ impl Dispatcher {
     }
 
     fn begin_step(&mut self) {
-        if std::mem::take(&mut self.has_lacked_room) {
+        if std::mem::take(&mut self.has_lacked_capacity) {
             self.windows.iter_mut().for_each(|window| window.record_overload(self.now));
         }
         self.now = Instant::now();
@@ -359,7 +359,7 @@ impl Dispatcher {
             return self.wait_for_timer(pending, delay);
         }
         let retry_after = self.candidates.retry_after;
-        self.has_lacked_room |= self.is_overloaded() && pending.attempt_count == 0;
+        self.has_lacked_capacity |= self.is_overloaded() && pending.attempt_count == 0;
         if self.is_overloaded() && pending.is_unadmitted() && !self.group.config.retries_busy {
             self.epoch_checks.request_refresh();
             return self.complete_submission(pending, Err(self.create_busy_error()));
@@ -632,7 +632,7 @@ impl Dispatcher {
                 && pending.is_small()
                 && self.pending.get_count() < SPARSE_PENDING_COUNT
             {
-                // No other message finds out which members have room, and one at a time takes `n` round trips.
+                // No other message finds out which members have capacity, and one at a time takes `n` round trips.
                 self.send_parallel_attempts(pending);
             } else if was_last_attempt || pending.outstanding.is_empty() {
                 self.retry_refused_attempt(pending, failure.get_code());

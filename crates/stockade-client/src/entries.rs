@@ -239,7 +239,7 @@ impl EntrySelector {
     }
 
     /// Returns which members are usable at `now`. The result serves a whole batch of messages. `backlogged`
-    /// members have no room.
+    /// members have no capacity.
     pub fn get_candidates(&self, now: Instant, backlogged: MemberSet) -> Candidates {
         let select = |predicate: &dyn Fn(&Entry) -> bool| -> MemberSet {
             self.members.iter().filter(|member| predicate(&self.entries[member.to_index()])).collect()
@@ -272,7 +272,7 @@ pub(crate) struct Candidates {
     adequate: MemberSet,
     trusted: MemberSet,
     usable: MemberSet,
-    /// Includes the members that have no room.
+    /// Includes the members that have no capacity.
     unblocked: MemberSet,
     /// Time until the first busy member may be tried again.
     pub retry_after: Duration,
@@ -293,7 +293,7 @@ impl Candidates {
         Self { usable: self.trusted, ..self }
     }
 
-    /// Adds the members that have no room, as the last choice.
+    /// Adds the members that have no capacity, as the last choice.
     pub fn include_congested(self) -> Self {
         Self { usable: self.unblocked, ..self }
     }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the window starts with a busy reply, so it never delays a burst that the replica would admit. It is
 //! then as large as what the replica holds, and grows slowly with each receipt. It ends [`WINDOW_LIFETIME`] after
-//! the last busy reply and the last message for which no member had room.
+//! the last busy reply and the last message for which no member had capacity.
 //! Rationale: a replica pays for reading and hashing a message even if it refuses it. A window that ended during an
 //! overload would send the excess of the whole group to one replica.
 
@@ -47,7 +47,7 @@ impl CongestionWindow {
         }
     }
 
-    /// Records that no member had room for a message.
+    /// Records that no member had capacity for a message.
     pub fn record_overload(&mut self, now: Instant) {
         if let Some((_, expiry)) = self.limit.as_mut().filter(|(_, expiry)| now < *expiry) {
             *expiry = now + WINDOW_LIFETIME;

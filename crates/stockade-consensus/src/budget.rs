@@ -69,7 +69,7 @@ pub(crate) struct Budget {
     recorded_at: Instant,
     /// Until when the leader counts as making lanes wait.
     limiting_until: Instant,
-    /// A large message waits until the capacity's backlog has room for it.
+    /// A large message waits until the capacity's backlog has space for it.
     pub drains_backlog: bool,
 }
 
@@ -147,8 +147,8 @@ impl Budget {
                 (false, true) => 2 * sustained_bytes,
                 (false, false) => to_bytes(established_rate) * BURST_FACTOR,
             };
-            let room_bytes = budget_bytes - budget_bytes / BUDGET_FACTOR - steady_bytes;
-            light_bytes[index] = bytes.min(max_bytes).min(room_bytes);
+            let free_bytes = budget_bytes - budget_bytes / BUDGET_FACTOR - steady_bytes;
+            light_bytes[index] = bytes.min(max_bytes).min(free_bytes);
             steady_bytes += light_bytes[index];
         }
         let remainders: Vec<_> =

@@ -1,7 +1,7 @@
 //! Bounds the wait of a large message that a leader can excuse by stating that lanes compete for its budget.
 //!
 //! Invariant: a correct leader stays within the bound whatever the other lanes send. While a lane waits, each of its
-//! blocks has the least spare bytes to divide. The lanes get equal bytes, and large messages get room in the order of
+//! blocks has the least spare bytes to divide. The lanes get equal bytes, and large messages get space in the order of
 //! their arrival. So a wait is excused only by ordered bytes, and by a finite number from each lane.
 //! Memory: one offset per lane.
 
@@ -36,7 +36,7 @@ impl BulkWait {
         let turn_bytes = 2 * BULK_WINDOW_BYTES;
         let queue_bytes = sum_ordered_bytes(&|lane| if lane.is_bulk() { turn_bytes } else { 0 });
         let max_lane_bytes = MAX_ADVANCE_BYTES + queue_bytes + turn_bytes;
-        // While blocks order less than the least spare bytes, the rest of the capacity makes room in its backlog.
+        // While blocks order less than the least spare bytes, the rest of the capacity makes space in its backlog.
         let drain_bytes = BULK_WINDOW_BYTES / (2 * BUDGET_FACTOR - 1);
         // No header shows the fragments that have travelled ahead.
         self.spare_bytes <= MAX_ADVANCE_BYTES + drain_bytes + sum_ordered_bytes(&|_| max_lane_bytes)

@@ -44,7 +44,7 @@ impl CongestionController {
         let base = self.base.unwrap_or(commit_time);
         let margin = get_margin(base);
         let headroom = (1.0 - commit_time.saturating_sub(base).div_duration_f64(margin)).max(-1.0);
-        // Unused room returns slowly, so that filler gains little by pausing, and hosts with uneven delays keep little.
+        // Unused capacity returns slowly, so that filler gains little by pausing, and hosts with uneven delays keep little.
         let gain = if headroom > 0.0 && !is_used { 2.0 * SPARE_GAIN * MIN_FRACTION } else { SPARE_GAIN };
         // A change shows one commit later, so that is the unit of time.
         let step = gain * headroom * elapsed.div_duration_f64(base + margin).min(1.0);

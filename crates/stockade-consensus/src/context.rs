@@ -17,7 +17,7 @@ pub struct Context<'a> {
     /// The epoch that the next closing block must name.
     pub pending_epoch: Option<&'a Epoch>,
     /// The members that are demoted or disconnected, or that this replica has seen violate the protocol.
-    pub unfit_members: MemberSet,
+    pub ineligible_members: MemberSet,
     /// Those of them that are only demoted, which an honest member can be.
     pub demoted_members: MemberSet,
     /// The members whose lanes get a minimal share, because `c` services have reported their messages.

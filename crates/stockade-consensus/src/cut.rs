@@ -5,8 +5,8 @@
 //!   time (start-time fair queueing).
 //! - A body holds at most the budget and one batch, and the excess is taken from the next budgets. A large message
 //!   therefore travels with several blocks, and the last of them orders it.
-//! - A large message that lacks room accumulates it. The capacity's backlog drains until the message fits, and younger
-//!   messages leave the oldest one room to travel.
+//! - A large message that lacks space accumulates it. The capacity's backlog drains until the message fits, and younger
+//!   messages leave the oldest one space to travel.
 //!
 //! Memory: O(lanes).
 
@@ -79,9 +79,9 @@ pub(crate) struct CutScheduler {
     carried_tips: [Option<LaneTip>; MAX_LANES],
     excess_bytes: u64,
     /// The tip before a large message that did not fit the capacity's backlog.
-    awaiting_backlog_room: Option<LaneTip>,
+    awaiting_backlog_space: Option<LaneTip>,
     /// The tips before the messages that did not fit [`MAX_ADVANCE_BYTES`], oldest first; at most one per lane.
-    awaiting_advance_room: VecDeque<LaneTip>,
+    awaiting_advance_space: VecDeque<LaneTip>,
 }
 
 impl Default for CutScheduler {
@@ -91,8 +91,8 @@ impl Default for CutScheduler {
             virtual_time: 0,
             carried_tips: [None; MAX_LANES],
             excess_bytes: 0,
-            awaiting_backlog_room: None,
-            awaiting_advance_room: VecDeque::new(),
+            awaiting_backlog_space: None,
+            awaiting_advance_space: VecDeque::new(),
         }
     }
 }
@@ -119,11 +119,11 @@ impl CutScheduler {
         };
         let demands: Vec<_> = queues.iter().zip(&choices).map(get_demand).collect();
         let find_queue = |tip: LaneTip| queues.iter().position(|queue| queue.previous == tip);
-        self.awaiting_backlog_room.take_if(|tip| find_queue(*tip).is_none());
-        self.awaiting_advance_room
+        self.awaiting_backlog_space.take_if(|tip| find_queue(*tip).is_none());
+        self.awaiting_advance_space
             .retain(|&tip| find_queue(tip).is_some_and(|index| choices[index].carried.end == 0));
-        let oldest_index = self.awaiting_advance_room.front().and_then(|&tip| find_queue(tip));
-        budget.drains_backlog = self.awaiting_backlog_room.is_some();
+        let oldest_index = self.awaiting_advance_space.front().and_then(|&tip| find_queue(tip));
+        budget.drains_backlog = self.awaiting_backlog_space.is_some();
         let Allowance { total_bytes: budget_bytes, light_bytes } =
             budget.plan_block(&demands, timing, membership);
         let mut advance_bytes: u64 = queues
@@ -131,9 +131,9 @@ impl CutScheduler {
             .zip(&choices)
             .map(|(queue, choice)| queue.get_bytes(queue.round_up(choice.carried.end)))
             .sum();
-        let mut backlog_room = get_hard_backlog_limit(parameters).saturating_sub(backlog_bytes);
-        // Heavy lanes leave room for the light lanes of this block and the next.
-        let reserved_room = 2 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000;
+        let mut free_backlog_bytes = get_hard_backlog_limit(parameters).saturating_sub(backlog_bytes);
+        // Heavy lanes leave space for the light lanes of this block and the next.
+        let reserved_bytes = 2 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000;
         let mut used_bytes = self.excess_bytes;
 
         // Turns are taken in ascending order: a lane's light bytes first, then by virtual start time.
@@ -162,15 +162,15 @@ impl CutScheduler {
             }
             let is_single_batch = queue.is_indivisible || message_end <= first + 1;
             if !is_heavy || is_single_batch || used_bytes + uncarried_bytes <= budget_bytes {
-                if message_bytes + if is_heavy || first > choice.ordered_count { reserved_room } else { 0 }
-                    > backlog_room
+                if message_bytes + if is_heavy || first > choice.ordered_count { reserved_bytes } else { 0 }
+                    > free_backlog_bytes
                 {
                     if queue.previous.lane.is_bulk() && choice.ordered_count == 0 {
-                        self.awaiting_backlog_room.get_or_insert(queue.previous);
+                        self.awaiting_backlog_space.get_or_insert(queue.previous);
                     }
                     continue;
                 }
-                backlog_room -= message_bytes;
+                free_backlog_bytes -= message_bytes;
                 (choice.carried.end, choice.ordered_count) = (first.max(message_end), message_end);
             } else if first > choice.ordered_count {
                 choice.carried.end += 1;
@@ -178,8 +178,8 @@ impl CutScheduler {
                 advance_bytes += message_bytes;
                 choice.carried.end += 1;
             } else {
-                if first == 0 && !self.awaiting_advance_room.contains(&queue.previous) {
-                    self.awaiting_advance_room.push_back(queue.previous);
+                if first == 0 && !self.awaiting_advance_space.contains(&queue.previous) {
+                    self.awaiting_advance_space.push_back(queue.previous);
                 }
                 continue;
             }

@@ -18,7 +18,7 @@ use crate::id_map::{IdMap, Key};
 /// Width of a bucket's range of expiry times.
 pub(crate) const BUCKET_MS: u64 = 1_000;
 
-/// Admission leaves this fraction of the room that a member had on average, over this many buckets.
+/// Admission leaves this fraction of the capacity that a member had on average, over this many buckets.
 const RESERVE_DIVISOR: u64 = 4;
 const AVERAGED_BUCKETS: u64 = 32;
 
@@ -133,29 +133,31 @@ impl DedupTable {
     }
 
     /// Returns whether delivery accepts another entry of `owner`.
-    pub fn has_room_for(&self, owner: ReplicaId, shares: &TableShares) -> bool {
-        let has_pool_room = || {
+    pub fn has_capacity_for(&self, owner: ReplicaId, shares: &TableShares) -> bool {
+        let has_pool_capacity = || {
             let Occupancy { own_pooled_count, pooled_count, .. } = self.get_occupancy(owner, shares);
             own_pooled_count < 2 * shares.pool_count.saturating_sub(pooled_count)
         };
         self.total_count < shares.max_count
-            && (self.counts[owner.to_index()] < shares.reserved_count || has_pool_room())
+            && (self.counts[owner.to_index()] < shares.reserved_count || has_pool_capacity())
     }
 
     /// The same under the rules of format version 1, which have no reserves.
-    pub fn has_unreserved_room_for(&self, owner: ReplicaId, shares: &TableShares) -> bool {
+    pub fn has_unreserved_capacity_for(&self, owner: ReplicaId, shares: &TableShares) -> bool {
         self.counts[owner.to_index()] + self.total_count < shares.max_count
     }
 
-    /// Returns how many unordered messages `owner` may have. Part of its room is released only gradually: a table that
+    /// Returns how many unordered messages `owner` may have. Part of its capacity is released only gradually: a table that
     /// filled at once would admit only as much as expires, which leaves the steady load no slack.
     pub fn count_admissible_messages(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
-        self.count_room(owner, shares, |room, growth| room.saturating_sub((room + growth) / RESERVE_DIVISOR))
+        self.count_free_entries(owner, shares, |free_count, growth| {
+            free_count.saturating_sub((free_count + growth) / RESERVE_DIVISOR)
+        })
     }
 
-    /// The same for a load that the share of `owner` sustains, which may also use the room that is not yet released.
+    /// The same for a load that the share of `owner` sustains, which may also use the capacity that is not yet released.
     pub fn count_admissible_steady_messages(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
-        self.count_room(owner, shares, |room, _| room)
+        self.count_free_entries(owner, shares, |free_count, _| free_count)
     }
 
     /// Returns how many entries admission lets `owner` reach, if the other members keep theirs.
@@ -164,8 +166,8 @@ impl DedupTable {
         shares.reserved_count + shares.pool_count.saturating_sub(pooled_count - own_pooled_count) / 2
     }
 
-    /// `count_released` maps a room, and the recent growth of the entries in it, to the part that admission may use.
-    fn count_room(
+    /// `count_released` maps a count of free entries, and the recent growth of the used ones, to the part that admission may use.
+    fn count_free_entries(
         &self,
         owner: ReplicaId,
         shares: &TableShares,
@@ -175,15 +177,16 @@ impl DedupTable {
         let own_growth = self.counts[owner.to_index()]
             .saturating_sub(self.count_sums[owner.to_index()] / AVERAGED_BUCKETS);
         let total_growth = self.total_count.saturating_sub(self.total_sum / AVERAGED_BUCKETS);
-        let reserved_room = count_released(current.free_reserved_count, own_growth);
-        let pool_room = shares.pool_count.saturating_sub(current.pooled_count + current.own_pooled_count);
-        let pool_room = count_released(pool_room, own_growth + total_growth);
+        let free_reserved_count = count_released(current.free_reserved_count, own_growth);
+        let free_pool_count =
+            shares.pool_count.saturating_sub(current.pooled_count + current.own_pooled_count);
+        let free_pool_count = count_released(free_pool_count, own_growth + total_growth);
         let divisor = UNORDERED_POOL_DIVISOR * shares.members.len() as u64;
         // After a change of the epoch, the pool can hold entries that the reserves lack.
         if current.pooled_count > shares.pool_count {
-            return reserved_room.min(shares.max_count.saturating_sub(self.total_count) / divisor);
+            return free_reserved_count.min(shares.max_count.saturating_sub(self.total_count) / divisor);
         }
-        reserved_room + pool_room / divisor
+        free_reserved_count + free_pool_count / divisor
     }
 
     /// Returns how close `owner` is to the end of both its reserve and its part of the pool.
@@ -290,7 +293,7 @@ mod tests {
             table.set_time(timestamp_ms);
             let first_count = table.get_live_count();
             while table.count_admissible_messages(owner, &shares) > 0 {
-                assert!(table.has_room_for(owner, &shares));
+                assert!(table.has_capacity_for(owner, &shares));
                 add_entry(&mut table, owner);
             }
             table.get_live_count() - first_count
@@ -316,7 +319,7 @@ mod tests {
         let (mut table, shares) = (DedupTable::new(), create_shares(40, 80_000));
         for owner in (0..40).map(ReplicaId::from_index) {
             assert!(table.count_admissible_messages(owner, &shares) >= 750, "owner={owner}");
-            while table.has_room_for(owner, &shares) {
+            while table.has_capacity_for(owner, &shares) {
                 add_entry(&mut table, owner);
             }
             assert!(table.counts[owner.to_index()] >= 1_000, "owner={owner}");
@@ -336,7 +339,7 @@ mod tests {
             for owner in
                 admitted.into_iter().flat_map(|(owner, count)| std::iter::repeat_n(owner, count as usize))
             {
-                assert!(table.has_room_for(owner, &shares), "round={round}, owner={owner}");
+                assert!(table.has_capacity_for(owner, &shares), "round={round}, owner={owner}");
                 add_entry(&mut table, owner);
             }
         }

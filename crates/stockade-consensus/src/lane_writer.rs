@@ -124,7 +124,7 @@ impl LaneWriter {
     }
 
     /// Returns whether `message` fits the window of its lane, whose final tip is `final_tip`.
-    pub fn has_room_for_message(
+    pub fn has_capacity_for_message(
         &self,
         message: &Message,
         final_tip: LaneTip,
@@ -140,7 +140,7 @@ impl LaneWriter {
     }
 
     /// Returns whether any one batch fits the window of `final_tip`'s lane.
-    pub fn has_room_for_batch(&self, final_tip: LaneTip, parameters: &Parameters) -> bool {
+    pub fn has_capacity_for_batch(&self, final_tip: LaneTip, parameters: &Parameters) -> bool {
         let sealed_bytes =
             self.tips[usize::from(final_tip.lane.is_bulk())].offset.saturating_sub(final_tip.offset);
         sealed_bytes + MAX_BATCH_CHARGE_BYTES + BATCH_CHARGE_BYTES
@@ -208,9 +208,9 @@ impl LaneWriter {
 
     /// Seals the oldest large message if it fits the window of the bulk lane, whose final tip is `final_tip`.
     pub fn seal_fragments(&mut self, final_tip: LaneTip) -> Option<Vec<Arc<Batch>>> {
-        let room_bytes = (final_tip.offset + BULK_WINDOW_BYTES).saturating_sub(self.tips[1].offset);
+        let free_bytes = (final_tip.offset + BULK_WINDOW_BYTES).saturating_sub(self.tips[1].offset);
         let message =
-            self.pending_large.pop_front_if(|message| get_fragments_charge(message) <= room_bytes)?;
+            self.pending_large.pop_front_if(|message| get_fragments_charge(message) <= free_bytes)?;
         self.pending_large_bytes -= get_fragments_charge(&message);
         let mut unsealed = message.get_encoding().clone();
         let mut fragments = Vec::new();

@@ -239,8 +239,8 @@ impl Ledger {
     }
 
     /// Returns whether delivery would accept another message of `owner` in `epoch`, under the current rules.
-    pub fn has_delivery_room(&self, owner: ReplicaId, epoch: &Epoch) -> bool {
-        self.dedup.has_room_for(owner, &TableShares::from_epoch(epoch))
+    pub fn has_delivery_capacity(&self, owner: ReplicaId, epoch: &Epoch) -> bool {
+        self.dedup.has_capacity_for(owner, &TableShares::from_epoch(epoch))
     }
 
     /// Returns how much of its share of the deduplication table `owner` has used.
@@ -264,10 +264,10 @@ impl Ledger {
     ) {
         let (parent, parameters) = (self.get_executed_head(), &membership.epoch.parameters);
         let shares = TableShares::from_epoch(&membership.epoch);
-        let has_room_for = if self.has_current_rules(header) {
-            DedupTable::has_room_for
+        let has_capacity_for = if self.has_current_rules(header) {
+            DedupTable::has_capacity_for
         } else {
-            DedupTable::has_unreserved_room_for
+            DedupTable::has_unreserved_capacity_for
         };
         let lifetime = header.timestamp_ms..=header.timestamp_ms.saturating_add(parameters.max_lifetime_ms);
         self.dedup.set_time(header.timestamp_ms);
@@ -280,7 +280,7 @@ impl Ledger {
             let (id, expires_at_ms) = (message.get_id(), message.get_expiry_ms());
             let index = parent.message_count + locations.len() as u64;
             if (lifetime.contains(&expires_at_ms) || is_bug_planted("delivery_outside_lifetime"))
-                && has_room_for(&self.dedup, owner, &shares)
+                && has_capacity_for(&self.dedup, owner, &shares)
                 && (self.dedup.insert_entry(DedupEntry { id, expires_at_ms, owner }, index, header.height)
                     || is_bug_planted("no_deduplication"))
             {

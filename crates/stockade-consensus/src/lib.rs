@@ -11,7 +11,7 @@
 //!
 //! let (group_id, key, blocks) = (Digest([1; 32]), SecretKey::from_seed([2; 32]), BlockStore::default());
 //! let base = BlockId { height: 0, digest: group_id };
-//! let [block, rival] = [3, 4].map(|byte| BlockId { height: 1, digest: Digest([byte; 32]) });
+//! let [block, conflicting_block] = [3, 4].map(|byte| BlockId { height: 1, digest: Digest([byte; 32]) });
 //!
 //! let mut voter = Voter::new(group_id, key.clone(), SigningState::default());
 //! assert!(voter.sign_prepare(block, base.digest, base, &blocks).is_some());
@@ -19,7 +19,7 @@
 //! let synced_state = voter.take_changed_state().unwrap();
 //!
 //! let mut restarted = Voter::new(group_id, key, synced_state);
-//! assert!(restarted.sign_prepare(rival, base.digest, base, &blocks).is_none());
+//! assert!(restarted.sign_prepare(conflicting_block, base.digest, base, &blocks).is_none());
 //! ```
 
 mod block_rules;
@@ -63,12 +63,12 @@ pub use id_map::DEDUPLICATION_ENTRY_BYTES;
 pub use lane_limit::LIMITED_BYTES_PER_S;
 pub use lane_writer::{LaneWriter, MAX_PENDING_LARGE_BYTES, SealedMessage, is_large_message};
 pub use ledger::{Ledger, LedgerHead, LedgerState, PEAK_DEDUPLICATION_ENTRY_BYTES};
-pub use monitor::{Cause, LaneFacts, LeaderMonitor, Suspicion};
+pub use monitor::{Cause, LaneObservation, LeaderMonitor, Suspicion};
 pub use orderer::{
     BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE,
 };
 pub use pace::Pace;
-pub use peers::{Peer, Peers, Position, SuspicionKind};
+pub use peers::{Peer, PeerState, Peers, SuspicionKind};
 pub use timing::Timing;
 pub use tuning::HISTORY_LAG_ROUND_TRIPS;
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};

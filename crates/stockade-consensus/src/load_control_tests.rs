@@ -62,7 +62,7 @@ fn stall_of_a_minute_keeps_the_established_load() {
 }
 
 #[test]
-fn unused_room_returns_more_slowly_than_room_that_lanes_wait_for() {
+fn unused_capacity_returns_more_slowly_than_capacity_that_lanes_wait_for() {
     let [used_fraction, unused_fraction] = [Duration::ZERO, Duration::MAX].map(|unlimited_time| {
         let mut controller = CongestionController::default();
         controller.start_view(true);

@@ -22,13 +22,13 @@ pub enum SuspicionKind {
     Early,
     /// The time that the leader's blocks take to reach the sender. No member joins it.
     SlowCommits,
-    /// The leader's own conduct toward the sender. All members may join.
+    /// The leader's own behavior toward the sender. All members may join.
     Accusation,
 }
 
 /// A replica's position and its opinion of the leader. Each status replaces the previous one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Position {
+pub struct PeerState {
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub epoch: u64,
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
@@ -88,7 +88,7 @@ pub struct Peer {
     pub lowest_round_trip: Duration,
     /// The round trip of the newest status, including both hosts' queues.
     pub status_round_trip: Duration,
-    pub position: Position,
+    pub position: PeerState,
     pub heard_at: Option<Instant>,
     /// When the peer's last symbol arrived.
     pub symbol_received_at: Option<Instant>,
@@ -110,7 +110,7 @@ impl Default for Peer {
             measured_round_trip: Duration::ZERO,
             lowest_round_trip: MAX_ROUND_TRIP,
             status_round_trip: Duration::ZERO,
-            position: Position::default(),
+            position: PeerState::default(),
             heard_at: None,
             symbol_received_at: None,
             commit_height: 0,

@@ -9,7 +9,7 @@ use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, MemberSet, Parameters, Thresholds};
 
 use crate::{
-    Context, Peer, Peers, Position, budget::get_min_budget_rate, get_max_payload_bytes, select_largest,
+    Context, Peer, PeerState, Peers, budget::get_min_budget_rate, get_max_payload_bytes, select_largest,
     tuning::*,
 };
 
@@ -145,13 +145,13 @@ impl Timing {
     }
 
     /// Returns a position with this replica's own measurements.
-    pub fn to_position(&self) -> Position {
-        Position {
+    pub fn to_position(&self) -> PeerState {
+        PeerState {
             quorum_round_trip_ms: to_ms(self.own_round_trip),
             voter_round_trip_ms: to_ms(self.own_voter_round_trip.value),
             processing_delay_ms: self.own_processing_delay.value.as_millis().try_into().unwrap_or(u8::MAX),
             requested_pace_ms: self.pace.get_requested_ms(),
-            ..Position::default()
+            ..PeerState::default()
         }
     }
 }

@@ -107,7 +107,7 @@ pub(crate) const LEADER_STRETCH_FACTOR: u32 = 3;
 /// A leader may be this fraction farther from the quorum than the members are, which is half of the delay that is tolerated.
 pub(crate) const LEADER_DISTANCE_DIVISOR: u32 = 4;
 
-// Succession.
+// Leader selection.
 
 /// The time over which excess delays, accusations and starvation are forgotten. A leader that fails this soon after its
 /// predecessor fails for the same reason: collusion, or a slow group.

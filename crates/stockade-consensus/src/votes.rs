@@ -200,16 +200,17 @@ impl VoteTable {
     }
 
     /// Returns the votes at `height` that name a block other than `digest`.
-    pub fn get_dissenting_votes(
+    pub fn get_conflicting_votes(
         &self,
         height: u64,
         digest: Digest,
     ) -> impl Iterator<Item = (ReplicaId, Vote)> {
         [Phase::Prepare, Phase::Commit].into_iter().flat_map(move |phase| {
             let tallies = self.rounds.get(&(phase, height)).into_iter().flat_map(|round| &round.tallies);
-            let dissenters =
+            let conflicting_signers =
                 tallies.filter(move |tally| tally.digest != digest).flat_map(|tally| tally.signers.iter());
-            dissenters.filter_map(move |signer| Some((signer, self.get_vote(signer, phase, height)?)))
+            conflicting_signers
+                .filter_map(move |signer| Some((signer, self.get_vote(signer, phase, height)?)))
         })
     }
 

@@ -88,7 +88,7 @@ impl LaneCollector {
             .max(STREAM_TIMEOUT.as_secs() * parameters.capacity_bytes_per_s)
     }
 
-    /// Stores a batch from its owner's link. A batch that is useless or has no room is dropped before it is hashed.
+    /// Stores a batch from its owner's link. A batch that is useless or has no space is dropped before it is hashed.
     pub fn collect_batch(
         &mut self,
         owner: ReplicaId,

@@ -143,16 +143,18 @@ async fn handle_call(
         _ if user_id != owner_id && user_id != 0 => Err(format!("user {user_id} does not own the replica")),
         Err(error) => Err(format!("the request is not valid: {error}")),
         Ok(AdminRequest::GetEpoch) => {
-            Ok(serde_json::to_value(&node.get_snapshot().epochs.get_newest().epoch)?)
+            Ok(serde_json::to_value(&node.get_node_status().epochs.get_newest().epoch)?)
         }
-        Ok(AdminRequest::GetHistory) => {
-            Ok(serde_json::to_value(HeldHistory::from_snapshot(&node.get_snapshot(), reader, *retention_s))?)
-        }
+        Ok(AdminRequest::GetHistory) => Ok(serde_json::to_value(HeldHistory::from_node_status(
+            &node.get_node_status(),
+            reader,
+            *retention_s,
+        ))?),
         Ok(request) => {
             if request != AdminRequest::GetDrainReport {
                 notifier.send_notification(Notification::Drain(request == AdminRequest::Drain));
             }
-            Ok(serde_json::to_value(DrainReport::from_snapshot(&node.get_snapshot()))?)
+            Ok(serde_json::to_value(DrainReport::from_node_status(&node.get_node_status()))?)
         }
     };
     stream.write_all(format!("{}\n", serde_json::to_string(&reply)?).as_bytes()).await
@@ -162,9 +164,9 @@ async fn handle_call(
 pub(crate) async fn drain_before_stop(node: &NodeHandle, notifier: &Notifier) {
     notifier.send_notification(Notification::Drain(true));
     let is_finished = || {
-        let snapshot = node.get_snapshot();
-        let (report, status) = (DrainReport::from_snapshot(&snapshot), &snapshot.status);
-        let has_quorum = status.list_voters().count() >= snapshot.epochs.get_newest().thresholds.quorum;
+        let node_status = node.get_node_status();
+        let (report, status) = (DrainReport::from_node_status(&node_status), &node_status.status);
+        let has_quorum = status.list_voters().count() >= node_status.epochs.get_newest().thresholds.quorum;
         // A handover is useless if the group loses its quorum with this replica, as when all members stop.
         let is_last_step = report.is_draining && report.unordered_bytes == 0 && report.spare_vote_count < 0;
         report.is_drained() || is_last_step || !has_quorum
@@ -175,7 +177,8 @@ pub(crate) async fn drain_before_stop(node: &NodeHandle, notifier: &Notifier) {
         }
     };
     if tokio::time::timeout(STOP_DRAIN_TIMEOUT, wait_until_finished).await.is_err() {
-        let DrainReport { leader, unordered_bytes, .. } = DrainReport::from_snapshot(&node.get_snapshot());
+        let DrainReport { leader, unordered_bytes, .. } =
+            DrainReport::from_node_status(&node.get_node_status());
         tracing::warn!(%leader, unordered_bytes, "stopping before the drain has finished");
     }
     tokio::time::sleep(REPLY_FLUSH_DELAY).await;

@@ -317,7 +317,7 @@ impl NodeConfig {
                 .throttled_packets_per_s
                 .unwrap_or(default.throttled_packets_per_s),
             sync_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(sync_bytes_per_s),
-            sync_budget_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
+            catch_up_budget_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
             queue_bytes: overrides.queue_bytes.unwrap_or(default.queue_bytes),
             total_queue_bytes: None,
             window_bytes: overrides.window_bytes.unwrap_or(window_bytes),
@@ -364,7 +364,7 @@ mod tests {
     }
 
     #[test]
-    fn windows_of_the_correct_members_carry_the_sync_rate_at_a_round_trip_of_100_ms() {
+    fn windows_of_the_correct_members_carry_the_catch_up_rate_at_a_round_trip_of_100_ms() {
         let config = NodeConfig::from_toml(&create_text()).unwrap();
         for member_count in 5..=MAX_MEMBERS {
             let limits = config.to_transport_limits(&Parameters::default(), member_count);

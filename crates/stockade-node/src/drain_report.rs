@@ -7,7 +7,7 @@ use stockade_replica::{PeerStatus, ReplicaStatus, VoteGraph};
 use stockade_storage::Reader;
 use stockade_types::{HeightRanges, MemberSet, ReplicaId};
 
-use crate::{HeldResults, NodeSnapshot};
+use crate::{HeldResults, NodeStatus};
 
 /// The part of `GET /v1/status` that describes a replica's blocks and results.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,15 +25,19 @@ pub struct HeldHistory {
 }
 
 impl HeldHistory {
-    pub(crate) fn from_snapshot(snapshot: &NodeSnapshot, reader: &Reader, retention_s: Option<u64>) -> Self {
+    pub(crate) fn from_node_status(
+        node_status: &NodeStatus,
+        reader: &Reader,
+        retention_s: Option<u64>,
+    ) -> Self {
         Self {
             held_ranges: reader.get_held_ranges(),
             damaged_ranges: reader.get_damaged_ranges(),
             retention_s,
-            expired_height: snapshot.service.expired_height,
-            held_results: snapshot.service.held_results.clone(),
-            is_ready: snapshot.get_health().problem.is_none(),
-            is_draining: snapshot.status.is_draining,
+            expired_height: node_status.service.expired_height,
+            held_results: node_status.service.held_results.clone(),
+            is_ready: node_status.get_health().problem.is_none(),
+            is_draining: node_status.status.is_draining,
         }
     }
 }
@@ -79,12 +83,12 @@ impl DrainReport {
         peer.height.min(status.height.saturating_sub(peer.vote_lag_blocks))
     }
 
-    pub(crate) fn from_snapshot(snapshot: &NodeSnapshot) -> Self {
-        let (status, membership) = (&snapshot.status, snapshot.epochs.get_newest());
+    pub(crate) fn from_node_status(node_status: &NodeStatus) -> Self {
+        let (status, membership) = (&node_status.status, node_status.epochs.get_newest());
         // Stopping a replica whose own service is down loses no entry replica.
-        let has_own_outage = snapshot.service.is_service_current == Some(false);
+        let has_own_outage = node_status.service.is_service_current == Some(false);
         let is_counted = |peer: &&PeerStatus| {
-            snapshot.is_fresh() && Self::is_counted(peer) && (has_own_outage || !peer.has_service_outage)
+            node_status.is_fresh() && Self::is_counted(peer) && (has_own_outage || !peer.has_service_outage)
         };
         let (counted, uncounted): (Vec<_>, Vec<_>) = status.peers.iter().partition(is_counted);
         // A learner gets no votes, and the members do not depend on it.
@@ -104,8 +108,8 @@ impl DrainReport {
             missing_voters,
             uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
             height: status.height,
-            archive_members: snapshot.service.archive_peers.unwrap_or(MemberSet::EMPTY).iter().collect(),
-            is_only_archive: snapshot.service.archive_peers == Some(MemberSet::EMPTY),
+            archive_members: node_status.service.archive_peers.unwrap_or(MemberSet::EMPTY).iter().collect(),
+            is_only_archive: node_status.service.archive_peers == Some(MemberSet::EMPTY),
             counted_heights: counted.iter().map(|peer| (peer.replica, get_height(peer))).collect(),
             draining_members: uncounted
                 .iter()

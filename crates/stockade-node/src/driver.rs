@@ -11,24 +11,24 @@ use std::{
     time::{self, Duration},
 };
 
-use stockade_replica::{Admission, Input, Output, Protocol, create_recovery_prompt};
+use stockade_replica::{Admission, Input, Output, Protocol, create_recovery_notification};
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
 use stockade_transport::{Event, PeerConfig, Transport, Waker};
 use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
 
 use crate::{
-    DriverHandle, NodeError, NodeEvent, NodeSnapshot, Submission,
+    DriverHandle, NodeError, NodeEvent, NodeStatus, Submission,
     health::HealthMonitor,
     history_server::{HistoryResponse, HistoryServer},
     latency::{Stage, StageLatencies},
+    node_status::{Timestamp, get_boot_time, get_unix_ms},
     service::{ServiceHost, ServiceNotification},
-    snapshot::{Timestamp, get_boot_time, get_unix_ms},
     status_log::StatusLog,
 };
 
-const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
-/// A drain waits for snapshots.
-const DRAINING_SNAPSHOT_INTERVAL: Duration = Duration::from_millis(30);
+const NODE_STATUS_INTERVAL: Duration = Duration::from_millis(200);
+/// A drain waits for status updates.
+const DRAINING_NODE_STATUS_INTERVAL: Duration = Duration::from_millis(30);
 const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const FULL_DISK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const BACK_PRESSURE_RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -124,10 +124,10 @@ pub(crate) struct DriverState {
     is_history_abandoned: bool,
     /// When the protocol last ran its timers.
     progressed_at: Now,
-    /// The height of the last snapshot, and when a snapshot first had it.
+    /// The height of the last node status, and when a status first had it.
     delivered: (u64, Now),
     health: HealthMonitor,
-    snapshot_deadline: Instant,
+    node_status_deadline: Instant,
     status_log: StatusLog,
 }
 
@@ -177,7 +177,7 @@ impl<P: Protocol> Driver<P> {
                     }
                     Notification::Drain(is_draining) => {
                         self.protocol.handle_input(now, Input::Drain(is_draining));
-                        self.state.snapshot_deadline = now.instant;
+                        self.state.node_status_deadline = now.instant;
                     }
                     Notification::Stop(result) => return result.map(|()| LoopEnd::Stop),
                 }
@@ -200,11 +200,11 @@ impl<P: Protocol> Driver<P> {
             let history_deadline =
                 self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
             self.transport.flush(time::Instant::now());
-            if now.instant >= self.state.snapshot_deadline {
-                self.publish_snapshot(now);
+            if now.instant >= self.state.node_status_deadline {
+                self.publish_node_status(now);
                 self.release_throttled_peers(now);
             }
-            let deadline = self.protocol.get_deadline().min(self.state.snapshot_deadline);
+            let deadline = self.protocol.get_deadline().min(self.state.node_status_deadline);
             let deadline = history_deadline.map_or(deadline, |history| history.min(deadline));
             // A service must see a message before the seal, so it needs the message at once.
             self.api.defer_wakeups(self.protocol.has_unsealed_messages() && !self.service.has_service());
@@ -214,12 +214,12 @@ impl<P: Protocol> Driver<P> {
 
     fn wait_for_space(&mut self, now: Now) {
         self.handle_submissions(now, Some(Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER }));
-        self.protocol.run_state_sync(now);
+        self.protocol.run_snapshot_transfer(now);
         self.execute_outputs(now);
         self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
         self.transport.flush(time::Instant::now());
-        if now.instant >= self.state.snapshot_deadline {
-            self.publish_snapshot(now);
+        if now.instant >= self.state.node_status_deadline {
+            self.publish_node_status(now);
         }
         self.transport.wait(self.clock.to_system_instant(now.instant + FULL_DISK_POLL_INTERVAL));
     }
@@ -230,8 +230,8 @@ impl<P: Protocol> Driver<P> {
             self.handle_submissions(now, Some(Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER }));
         }
         self.transport.flush(time::Instant::now());
-        if now.instant >= self.state.snapshot_deadline {
-            self.publish_snapshot(now);
+        if now.instant >= self.state.node_status_deadline {
+            self.publish_node_status(now);
         }
         if self.state.is_space_exhausted {
             return std::thread::sleep(FULL_DISK_POLL_INTERVAL);
@@ -250,7 +250,7 @@ impl<P: Protocol> Driver<P> {
             }
             StorageEvent::SpaceLow(is_space_low) => {
                 self.state.is_space_low = is_space_low;
-                self.state.snapshot_deadline = now.instant;
+                self.state.node_status_deadline = now.instant;
                 self.protocol.handle_input(now, Input::SpaceLow(is_space_low));
             }
             StorageEvent::SpaceExhausted(is_exhausted) => {
@@ -351,7 +351,7 @@ impl<P: Protocol> Driver<P> {
                 let block_interval_ms = epochs.get_newest().epoch.parameters.block_interval_ms;
                 self.transport.set_block_interval(Duration::from_millis(block_interval_ms));
                 self.epochs = epochs;
-                self.publish_snapshot(now);
+                self.publish_node_status(now);
             }
             Output::ReadBarrier { token, height } => {
                 self.api.push_event(NodeEvent::ReadBarrier { token, height })
@@ -374,8 +374,8 @@ impl<P: Protocol> Driver<P> {
             address: member.peer_address.clone(),
         });
         self.transport.set_dial_notice(self.protocol.create_dial_notice());
-        let (prompt, addresses) = create_recovery_prompt(&self.epochs);
-        self.transport.set_prompt(prompt, &addresses);
+        let (recovery_notification, addresses) = create_recovery_notification(&self.epochs);
+        self.transport.set_recovery_notification(recovery_notification, &addresses);
         self.transport.set_peers(&configs.collect::<Vec<_>>());
         for member in &peers {
             self.transport
@@ -398,13 +398,13 @@ impl<P: Protocol> Driver<P> {
         }
     }
 
-    fn publish_snapshot(&mut self, now: Now) {
+    fn publish_node_status(&mut self, now: Now) {
         let get_link = |peer: &Member| Some((peer.replica, self.transport.get_peer_stats(peer.replica)?));
         let status = self.protocol.get_status(now);
         if status.height != self.state.delivered.0 {
             self.state.delivered = (status.height, self.state.progressed_at);
         }
-        let mut snapshot = NodeSnapshot {
+        let mut node_status = NodeStatus {
             read_lease_expiry: self.clock.to_boot_time(status.read_lease_expiry),
             status,
             delivered_at: self.clock.to_timestamp(self.state.delivered.1),
@@ -421,18 +421,18 @@ impl<P: Protocol> Driver<P> {
             self.latencies.record_latency(Stage::ToLeader, latency);
         }
         self.protocol
-            .handle_input(now, Input::ServiceOutage(snapshot.service.is_service_current == Some(false)));
-        snapshot.health = self.state.health.assess_health(now, &snapshot);
+            .handle_input(now, Input::ServiceOutage(node_status.service.is_service_current == Some(false)));
+        node_status.health = self.state.health.assess_health(now, &node_status);
         if let Some(waiting_share) = self.state.health.load_meter.get_new_waiting_share(now.instant) {
             self.protocol.handle_input(now, Input::CpuWait(waiting_share));
         }
         self.transport.set_dial_notice(self.protocol.create_dial_notice());
-        self.transport.adapt_tick(Duration::from_millis(snapshot.status.block_interval_ms));
-        self.state.status_log.log_changes(now, &snapshot);
+        self.transport.adapt_tick(Duration::from_millis(node_status.status.block_interval_ms));
+        self.state.status_log.log_changes(now, &node_status);
         let interval =
-            if snapshot.status.is_draining { DRAINING_SNAPSHOT_INTERVAL } else { SNAPSHOT_INTERVAL };
-        self.api.set_snapshot(snapshot);
-        self.state.snapshot_deadline = now.instant + interval;
+            if node_status.status.is_draining { DRAINING_NODE_STATUS_INTERVAL } else { NODE_STATUS_INTERVAL };
+        self.api.set_node_status(node_status);
+        self.state.node_status_deadline = now.instant + interval;
     }
 }
 

@@ -20,7 +20,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::NodeSnapshot;
+use crate::NodeStatus;
 
 /// Beyond it, submissions fail with [`SubmitError::QueueFull`].
 pub const MAX_QUEUED_SUBMISSION_BYTES: usize = 8 << 20;
@@ -99,7 +99,7 @@ struct Shared {
     submissions: Mutex<Queue<Submission>>,
     events: Mutex<Queue<(Instant, NodeEvent)>>,
     event_notify: Notify,
-    snapshot: Mutex<Arc<NodeSnapshot>>,
+    node_status: Mutex<Arc<NodeStatus>>,
     waker: Option<Waker>,
     /// Beyond it, the event loop waits for the API before it takes more input.
     max_event_bytes: usize,
@@ -138,7 +138,7 @@ pub struct DriverHandle(Arc<Shared>);
 
 /// Creates the queues. `waker` interrupts the event loop; without one, the owner of the [`DriverHandle`] polls.
 pub fn create_handles(
-    snapshot: NodeSnapshot,
+    node_status: NodeStatus,
     waker: Option<Waker>,
     max_event_bytes: usize,
 ) -> (NodeHandle, EventReceiver, DriverHandle) {
@@ -147,7 +147,7 @@ pub fn create_handles(
         submissions: Queue::new(),
         events: Queue::new(),
         event_notify: Notify::new(),
-        snapshot: Mutex::new(Arc::new(snapshot)),
+        node_status: Mutex::new(Arc::new(node_status)),
         waker,
         max_event_bytes,
     });
@@ -171,7 +171,7 @@ impl NodeHandle {
     }
 
     /// Asks for a block that extends everything that the group has saved until now, and returns the request's token.
-    /// Requests take no room in the submission queue.
+    /// Requests take no capacity in the submission queue.
     pub fn request_barrier(&self) -> u64 {
         let mut requests = lock(&self.0.barrier_requests);
         requests.newest_token += 1;
@@ -181,8 +181,8 @@ impl NodeHandle {
         requests.newest_token
     }
 
-    pub fn get_snapshot(&self) -> Arc<NodeSnapshot> {
-        lock(&self.0.snapshot).clone()
+    pub fn get_node_status(&self) -> Arc<NodeStatus> {
+        lock(&self.0.node_status).clone()
     }
 
     fn push_submission(&self, submission: Submission, size_bytes: usize) -> Result<(), SubmitError> {
@@ -270,8 +270,8 @@ impl DriverHandle {
         lock(&self.0.events).size_bytes > self.0.max_event_bytes
     }
 
-    pub fn set_snapshot(&self, snapshot: NodeSnapshot) {
-        *lock(&self.0.snapshot) = Arc::new(snapshot);
+    pub fn set_node_status(&self, node_status: NodeStatus) {
+        *lock(&self.0.node_status) = Arc::new(node_status);
     }
 }
 

@@ -12,7 +12,7 @@ use stockade_replica::{Admission, KeyState, Role, UnreadyCause};
 use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
 use crate::{
-    NodeSnapshot,
+    NodeStatus,
     event_loop_load::{EventLoopLoad, LoadMeter},
 };
 
@@ -160,17 +160,18 @@ fn list_members(members: impl Iterator<Item = ReplicaId>) -> String {
 }
 
 /// Returns `None` if every member's votes arrive.
-fn describe_missing_votes(snapshot: &NodeSnapshot) -> Option<String> {
-    let missing = || snapshot.status.peers.iter().filter(|peer| !peer.is_voting()).map(|peer| peer.replica);
+fn describe_missing_votes(node_status: &NodeStatus) -> Option<String> {
+    let missing =
+        || node_status.status.peers.iter().filter(|peer| !peer.is_voting()).map(|peer| peer.replica);
     missing().next()?;
     let (voter_count, Thresholds { member_count, quorum, .. }) =
-        (snapshot.status.list_voters().count(), snapshot.epochs.get_newest().thresholds);
+        (node_status.status.list_voters().count(), node_status.epochs.get_newest().thresholds);
     let mut text = format!(
         "no votes from {} ({voter_count} of {member_count} vote, a quorum is {quorum})",
         list_members(missing())
     );
     let list_incompatible = || {
-        snapshot
+        node_status
             .links
             .iter()
             .filter(|(_, link)| link.incompatible_wire_version.is_some())
@@ -183,8 +184,8 @@ fn describe_missing_votes(snapshot: &NodeSnapshot) -> Option<String> {
 }
 
 /// Returns `None` if the voters receive each other's votes.
-fn describe_missing_links(snapshot: &NodeSnapshot) -> Option<String> {
-    let (status, quorum) = (&snapshot.status, snapshot.epochs.get_newest().thresholds.quorum);
+fn describe_missing_links(node_status: &NodeStatus) -> Option<String> {
+    let (status, quorum) = (&node_status.status, node_status.epochs.get_newest().thresholds.quorum);
     let partly_linked = status.build_vote_graph().select_partly_linked(status.list_voters().collect());
     (!partly_linked.is_empty()).then(|| {
         let (members, spare_vote_count) =
@@ -193,11 +194,11 @@ fn describe_missing_links(snapshot: &NodeSnapshot) -> Option<String> {
     })
 }
 
-fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
-    let mut warnings = Vec::from_iter(describe_missing_votes(snapshot));
-    warnings.extend(describe_missing_links(snapshot));
-    warnings.extend(snapshot.governance.list_rejoin_refusals().iter().map(ToString::to_string));
-    let members = snapshot.governance.get_member_states();
+fn list_warnings(node_status: &NodeStatus) -> Vec<String> {
+    let mut warnings = Vec::from_iter(describe_missing_votes(node_status));
+    warnings.extend(describe_missing_links(node_status));
+    warnings.extend(node_status.governance.list_rejoin_refusals().iter().map(ToString::to_string));
+    let members = node_status.governance.get_member_states();
     for (state, name) in [(MemberState::Demoted, "demoted"), (MemberState::Disconnected, "disconnected")] {
         let sanctioned =
             || members.iter().filter(|member| member.state == state).map(|member| member.replica);
@@ -205,7 +206,7 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
             sanctioned().next().map(|_| format!("the group has {name} {}", list_members(sanctioned()))),
         );
     }
-    let limited = snapshot.governance.get_limited();
+    let limited = node_status.governance.get_limited();
     if !limited.is_empty() {
         warnings.push(format!(
             "services have reported inadmissible messages of {}, whose lanes get a minimal share",
@@ -214,7 +215,7 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
     }
     // One such member can still dial all others, as from behind a NAT.
     let list_unreachable =
-        || snapshot.links.iter().filter(|(_, link)| link.is_address_unreachable).map(|(peer, _)| *peer);
+        || node_status.links.iter().filter(|(_, link)| link.is_address_unreachable).map(|(peer, _)| *peer);
     if list_unreachable().count() > 1 {
         warnings.push(format!(
             "{} do not answer at their advertised peer addresses, so after a restart they can link only at earlier ones; \
@@ -222,16 +223,16 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
             list_members(list_unreachable())
         ));
     }
-    if let Some(height) = snapshot.service.disputed_snapshot_height {
+    if let Some(height) = node_status.service.disputed_snapshot_height {
         warnings.push(format!(
             "other members' services have another state at height {height}, so nothing is pruned"
         ));
     }
-    if snapshot.status.clock_offset_ms.unsigned_abs() > MAX_SILENT_CLOCK_OFFSET_MS {
-        warnings.push(describe_clock_offset(snapshot.status.clock_offset_ms));
+    if node_status.status.clock_offset_ms.unsigned_abs() > MAX_SILENT_CLOCK_OFFSET_MS {
+        warnings.push(describe_clock_offset(node_status.status.clock_offset_ms));
     }
-    if snapshot.damaged_block_count > 0 {
-        warnings.push(format!("{} stored blocks are damaged", snapshot.damaged_block_count));
+    if node_status.damaged_block_count > 0 {
+        warnings.push(format!("{} stored blocks are damaged", node_status.damaged_block_count));
     }
     warnings
 }
@@ -241,11 +242,11 @@ fn describe_clock_offset(offset_ms: i64) -> String {
     format!("the replica's clock is {} s {direction} the group's", offset_ms.unsigned_abs() / 1000)
 }
 
-fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cause, String) {
-    let (status, quorum) = (&snapshot.status, snapshot.epochs.get_newest().thresholds.quorum);
+fn describe_protocol_cause(cause: UnreadyCause, node_status: &NodeStatus) -> (Cause, String) {
+    let (status, quorum) = (&node_status.status, node_status.epochs.get_newest().thresholds.quorum);
     // A replica that has just started becomes a voter only once a quorum has answered it.
     let is_alone = status.peers.iter().filter(|peer| !peer.is_silent()).count() + 1 < quorum;
-    match (cause, &snapshot.service.sync_error) {
+    match (cause, &node_status.service.sync_error) {
         (UnreadyCause::Draining, _) => (Cause::Draining, "the replica is draining".into()),
         _ if status.key_state == KeyState::Removed => (
             Cause::NotVoter,
@@ -255,7 +256,7 @@ fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cau
         (_, error)
             if status.key_state == KeyState::Unlisted
                 || (status.role == Role::Observer
-                    && !snapshot.epochs.get_newest().members.contains(status.replica)) =>
+                    && !node_status.epochs.get_newest().members.contains(status.replica)) =>
         {
             let progress = match error {
                 _ if status.peers.iter().all(|peer| peer.is_silent()) => {
@@ -273,7 +274,7 @@ fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cau
         ),
         (cause, _) if cause == UnreadyCause::NoQuorum || is_alone => {
             let detail =
-                describe_missing_votes(snapshot).unwrap_or("the members' answers are outdated".into());
+                describe_missing_votes(node_status).unwrap_or("the members' answers are outdated".into());
             (Cause::NoQuorum, format!("the replica has no quorum; {detail}"))
         }
         (_, Some(error)) => (Cause::CatchingUp, error.clone()),
@@ -305,10 +306,10 @@ impl HealthMonitor {
         (self.previous.get_cause() == Some(Cause::WrongClock)).then_some(Admission::Unavailable)
     }
 
-    fn find_cause(&self, now: Now, snapshot: &NodeSnapshot) -> Option<(Cause, String)> {
-        let (status, block_gap) = (&snapshot.status, now.instant - self.progress.1);
+    fn find_cause(&self, now: Now, node_status: &NodeStatus) -> Option<(Cause, String)> {
+        let (status, block_gap) = (&node_status.status, now.instant - self.progress.1);
         let is_group_stalled = block_gap > MAX_BLOCK_GAP;
-        Some(if snapshot.is_space_low {
+        Some(if node_status.is_space_low {
             (Cause::DiskFull, "the disk is full or max_disk_bytes is reached".into())
         } else if let Some(started_at) = self.sync_started_at.filter(|_| self.is_sync_stalled(now)) {
             let duration_s = (now.instant - started_at).as_secs();
@@ -316,19 +317,21 @@ impl HealthMonitor {
         } else if status.clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS && !status.is_draining {
             (Cause::WrongClock, describe_clock_offset(status.clock_offset_ms))
         } else if let Some(cause) = status.unready_cause.filter(|_| !is_group_stalled) {
-            describe_protocol_cause(cause, snapshot)
-        } else if let Some(error) = &snapshot.service.service_error {
+            describe_protocol_cause(cause, node_status)
+        } else if let Some(error) = &node_status.service.service_error {
             (Cause::ServiceUnavailable, error.clone())
         } else if is_group_stalled {
             let summary = format!("no block for {} s under leader {}", block_gap.as_secs(), status.leader);
-            let details = [Some(summary), status.suspicion.clone(), describe_missing_votes(snapshot)];
+            let details = [Some(summary), status.suspicion.clone(), describe_missing_votes(node_status)];
             (Cause::NoProgress, details.into_iter().flatten().collect::<Vec<_>>().join("; "))
         } else if status.is_group_space_low {
             let message = "more than a third of the members report that their disks are nearly full, so no member admits messages";
             (Cause::DiskFull, message.into())
         } else if status.is_deduplication_full {
-            let (live_count, limit) =
-                (status.live_message_count, snapshot.epochs.get_newest().epoch.parameters.max_live_messages);
+            let (live_count, limit) = (
+                status.live_message_count,
+                node_status.epochs.get_newest().epoch.parameters.max_live_messages,
+            );
             let message = format!(
                 "the deduplication table holds {live_count} unexpired messages, and this replica has used its share of \
                  max_live_messages = {limit}"
@@ -340,20 +343,21 @@ impl HealthMonitor {
     }
 
     /// Call it on the event loop's thread. It ignores `snapshot.health`.
-    pub fn assess_health(&mut self, now: Now, snapshot: &NodeSnapshot) -> Health {
-        let status = &snapshot.status;
+    pub fn assess_health(&mut self, now: Now, node_status: &NodeStatus) -> Health {
+        let status = &node_status.status;
         // A replica that has all known blocks becomes ready only with the next one, so it also detects a stall.
         let expects_block = status.unready_cause.is_none_or(|cause| {
             cause == UnreadyCause::CatchingUp
                 && status.height >= status.group_height
-                && snapshot.service.sync_error.is_none()
+                && node_status.service.sync_error.is_none()
         });
         if self.progress.0 != status.height || !expects_block {
             self.progress = (status.height, now.instant);
         }
-        let (event_loop, mut warnings) = (self.load_meter.measure_load(now.instant), list_warnings(snapshot));
+        let (event_loop, mut warnings) =
+            (self.load_meter.measure_load(now.instant), list_warnings(node_status));
         warnings.extend(event_loop.filter(|load| load.is_saturated()).map(|load| load.to_string()));
-        let mut health = match self.find_cause(now, snapshot) {
+        let mut health = match self.find_cause(now, node_status) {
             Some((cause, message)) => {
                 let previous = self.previous.problem.as_ref().filter(|previous| previous.cause == cause);
                 let since_unix_ms = previous.map_or(now.unix_ms, |previous| previous.since_unix_ms);

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use nix::time::{ClockId, clock_gettime};
-use stockade_replica::{BlockContent, BlockRequest, SyncRequest, build_history_response};
+use stockade_replica::{BlockContent, BlockRequest, CatchUpRequest, build_history_response};
 use stockade_transport::{Limits, Transport};
 use stockade_types::{Channel, HistoryReader, Instant, ReplicaId};
 
@@ -38,7 +38,7 @@ struct Read {
     peer: ReplicaId,
     link_number: u64,
     request_id: u64,
-    request: SyncRequest,
+    request: CatchUpRequest,
     max_frame_bytes: usize,
 }
 
@@ -53,7 +53,7 @@ pub(crate) struct HistoryResponse {
 #[derive(Default)]
 struct PeerState {
     link_number: u64,
-    requests: VecDeque<(u64, SyncRequest)>,
+    requests: VecDeque<(u64, CatchUpRequest)>,
     is_reading: bool,
     next_read: Instant,
 }
@@ -101,10 +101,10 @@ impl HistoryServer {
         Ok(Self { queues: THREADS.into_iter().enumerate().map(start_thread).collect::<io::Result<_>>()? })
     }
 
-    pub fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: SyncRequest) {
+    pub fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: CatchUpRequest) {
         let thread_index = usize::from(matches!(
             request,
-            SyncRequest::Blocks(BlockRequest { content: BlockContent::Listing { .. }, .. })
+            CatchUpRequest::Blocks(BlockRequest { content: BlockContent::Listing { .. }, .. })
         ));
         self.queues[thread_index].queue_request(peer, request_id, request);
     }
@@ -143,7 +143,7 @@ impl ReadQueue {
         Self { pause_factor, peers: BTreeMap::new(), reads, refill_bytes, polled_at: Instant::default() }
     }
 
-    fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: SyncRequest) {
+    fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: CatchUpRequest) {
         let requests = &mut self.peers.entry(peer).or_default().requests;
         if requests.len() < MAX_QUEUED_REQUESTS {
             requests.push_back((request_id, request));
@@ -193,9 +193,9 @@ impl ReadQueue {
 mod tests {
     use super::*;
 
-    fn create_request(content: BlockContent) -> SyncRequest {
+    fn create_request(content: BlockContent) -> CatchUpRequest {
         let purpose = stockade_replica::Purpose::Backfill;
-        SyncRequest::Blocks(BlockRequest { purpose, first_height: 1, last_height: 1, content })
+        CatchUpRequest::Blocks(BlockRequest { purpose, first_height: 1, last_height: 1, content })
     }
 
     #[test]

@@ -72,9 +72,9 @@ mod identity;
 mod latency;
 mod memory;
 mod node;
+mod node_status;
 mod service;
 mod setup;
-mod snapshot;
 mod status_log;
 
 pub use admin::{AdminRequest, call_admin_socket};
@@ -88,6 +88,7 @@ pub use health::{Cause, Problem};
 pub use identity::{IdentityError, generate_seed, load_identity, read_key_file, read_stored_membership};
 pub use memory::MemoryBudget;
 pub use node::{run_node, run_service, run_wrapped_service};
+pub(crate) use node_status::NodeStatus;
 pub use service::{
     Application, ArtifactError, ArtifactEvent, ArtifactKind, ArtifactPriority, ArtifactSubscription,
     ArtifactVerdict, BlockOutcome, Bytes, Digest, HeldResults, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES,
@@ -98,7 +99,6 @@ pub use setup::{
     GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, create_file, initialize_data_directory,
     initialize_replica, write_group_file, write_key_file,
 };
-pub(crate) use snapshot::NodeSnapshot;
 
 /// The release and the commit of this build, such as `0.1.0 (5bb0153)`.
 pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("STOCKADE_REVISION"), ")");

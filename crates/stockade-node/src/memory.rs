@@ -39,7 +39,7 @@ pub struct MemoryBudget {
     /// Submissions, delivered blocks, storage writes, catch-up and service calls.
     pub queue_bytes: u64,
     pub api_bytes: u64,
-    /// The limit that all links share, if `max_memory_bytes` has no room for a full send queue on each.
+    /// The limit that all links share, if `max_memory_bytes` has no space for a full send queue on each.
     #[serde(skip)]
     pub(crate) total_queue_bytes: Option<usize>,
 }
@@ -81,7 +81,7 @@ impl MemoryBudget {
         budget
     }
 
-    /// Returns the size of each member's artifacts for which `max_memory_bytes` has room beside the budget.
+    /// Returns the size of each member's artifacts for which `max_memory_bytes` has space beside the budget.
     pub(crate) fn get_spare_artifact_bytes(config: &NodeConfig, membership: &Membership) -> u64 {
         let budget_bytes = Self::from_parts(config, membership, true).get_total_bytes();
         config.max_memory_bytes.saturating_sub(budget_bytes)
@@ -136,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn links_share_a_limit_if_max_memory_bytes_has_no_room_for_all_send_queues() {
+    fn links_share_a_limit_if_max_memory_bytes_has_no_space_for_all_send_queues() {
         let parameters = Parameters { lane_window_bytes: 64 << 20, ..Parameters::for_new_group() };
         let membership = TestGroup::with_parameters(40, parameters).membership;
         let address = "127.0.0.1:1".parse().unwrap();

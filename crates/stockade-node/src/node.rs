@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use crate::{
-    ConfigError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot, TlsConfig,
+    ConfigError, MemoryBudget, NodeConfig, NodeHandle, NodeStatus, TlsConfig,
     admin::{AdminResources, AdminSocket, drain_before_stop},
     api::{ApiResources, TlsContext, serve_api},
     descriptors::limit_connections,
@@ -130,16 +130,16 @@ fn run_replica<P: Protocol>(
         seed: generate_seed(),
         is_first_start: crate::setup::record_first_start(&config.data_directory),
     };
-    let clock = Clock { origin: crate::snapshot::get_boot_time() };
+    let clock = Clock { origin: crate::node_status::get_boot_time() };
     let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, &mut replay);
     replay.check_reads()?;
     let protocol = wrap_replica(replica?, &replica_config);
 
     let status = protocol.get_status(clock.get_now());
-    let snapshot = NodeSnapshot::new(status, epochs.clone(), protocol.get_governance().clone());
-    let height = snapshot.status.height;
+    let node_status = NodeStatus::new(status, epochs.clone(), protocol.get_governance().clone());
+    let height = node_status.status.height;
     let (node, events, api) =
-        create_handles(snapshot, Some(waker), get_max_event_bytes(&epochs.get_newest().epoch.parameters));
+        create_handles(node_status, Some(waker), get_max_event_bytes(&epochs.get_newest().epoch.parameters));
     started_node.get_or_init(|| node.clone());
     admin_socket.spawn_server(
         &runtime,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use stockade_replica::ReplicaStatus;
 use stockade_types::{Instant, Now};
 
-use crate::{Cause, NodeSnapshot};
+use crate::{Cause, NodeStatus};
 
 const COMPARE_INTERVAL: Duration = Duration::from_secs(1);
 /// For conditions that persist or can alternate: catch-up, links, suspicion and back pressure.
@@ -28,23 +28,23 @@ pub(crate) struct StatusLog {
 }
 
 impl StatusLog {
-    pub fn log_changes(&mut self, now: Now, snapshot: &NodeSnapshot) {
+    pub fn log_changes(&mut self, now: Now, node_status: &NodeStatus) {
         if now.instant < self.next_comparison {
             return;
         }
         self.next_comparison = now.instant + COMPARE_INTERVAL;
-        let status = &snapshot.status;
+        let status = &node_status.status;
         let &ReplicaStatus { role, epoch, view, leader, height, .. } = status;
         let previous = self.compared.replace(status.clone());
         if previous.as_ref().is_none_or(|previous| previous.role != role) {
             tracing::info!(?role, height, "role changed");
         }
         if previous.is_none_or(|previous| (previous.epoch, previous.view) != (epoch, view)) {
-            let member_count = snapshot.epochs.get_newest().members.len();
+            let member_count = node_status.epochs.get_newest().members.len();
             tracing::info!(epoch, view, %leader, member_count, height, "entered view");
         }
-        if std::mem::replace(&mut self.cause, snapshot.health.get_cause()) != self.cause {
-            match &snapshot.health.problem {
+        if std::mem::replace(&mut self.cause, node_status.health.get_cause()) != self.cause {
+            match &node_status.health.problem {
                 Some(problem) => {
                     tracing::warn!(cause = problem.cause.get_name(), "not ready: {}", problem.message)
                 }

@@ -20,7 +20,7 @@ use crate::{
 /// What [`apply_plan`] did to a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ApplyOutcome {
-    /// The log ends with the plan's closing block, and the disk votes in the new epoch unless its member is convicted.
+    /// The log ends with the plan's closing block, and the disk votes in the new epoch unless its member is proven faulty.
     Recovered,
     /// The log ends with that block, but the member must rejoin: it signed the plan on another disk, or its group file
     /// already has the new epoch, so its key may have voted in that epoch.
@@ -217,7 +217,7 @@ pub fn apply_plan(
 
     let disk = LockedDisk::open(&member.storage)?;
     application.append_blocks(&disk)?;
-    // A convicted member keeps its incarnation, so only a rejoin can give it a new signing state.
+    // A proven-faulty member keeps its incarnation, so only a rejoin can give it a new signing state.
     let is_new_incarnation = entry.incarnation == epoch;
     let new_state = SigningState { epoch, ..SigningState::default() };
     disk.sync_state((is_new_incarnation && !must_rejoin).then_some(new_state))?;

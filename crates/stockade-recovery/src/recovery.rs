@@ -221,10 +221,10 @@ impl Recovery {
     }
 
     /// Returns the members whose records count.
-    fn get_unconvicted_members(&self) -> MemberSet {
+    fn get_members_without_proven_fault(&self) -> MemberSet {
         let sanctions = self.state.governance.list_sanctions().into_iter();
-        let convictions = sanctions.filter(|sanction| sanction.class.is_convicting());
-        self.state.epochs.get_newest().members - convictions.map(|sanction| sanction.replica).collect()
+        let proven_faults = sanctions.filter(|sanction| sanction.class.is_convicting());
+        self.state.epochs.get_newest().members - proven_faults.map(|sanction| sanction.replica).collect()
     }
 
     fn get_approval_timestamp_ms(&self) -> u64 {
@@ -237,9 +237,9 @@ impl Recovery {
 
     fn create_proposal(&self, proposer: ReplicaId) -> ChangeProposal {
         let epoch = &self.state.epochs.get_newest().epoch;
-        // Reinstating also lifts a conviction, which only an explicit change may do.
+        // Reinstating also lifts a proven fault, which only an explicit change may do.
         let reinstatements =
-            self.get_unconvicted_members().iter().map(|replica| Change::Reinstate { replica });
+            self.get_members_without_proven_fault().iter().map(|replica| Change::Reinstate { replica });
         // Without it, the order would be rotated to the leader of `RECOVERY_VIEW`.
         let leader_order = Change::SetLeaderOrder { leader_order: epoch.leader_order.clone() };
         let changes = reinstatements.chain([leader_order]).chain(self.plan.content.changes.clone()).collect();
@@ -281,7 +281,7 @@ impl Recovery {
         self.get_round_signatures().iter().all(|other| other.signer != signer)
             && match &self.step {
                 Step::Approval(_) => {
-                    self.get_unconvicted_members().contains(signer)
+                    self.get_members_without_proven_fault().contains(signer)
                         && membership.verify_statement(
                             signer,
                             &self.create_approval_statement(signer),

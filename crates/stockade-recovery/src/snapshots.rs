@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use stockade_sync::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest, SnapshotStanding};
+use stockade_sync::{SNAPSHOT_CHUNK_BYTES, SnapshotCertification, SnapshotManifest};
 use stockade_types::{Checkpoint, EpochChain, MAX_MEMBERS, MemberSet};
 
 use crate::{RecoveryError, document::replace_file, error::IoContext};
@@ -103,13 +103,13 @@ pub struct IntactSnapshot {
 }
 
 impl IntactSnapshot {
-    pub fn read_standing(&self) -> Option<SnapshotStanding> {
-        SnapshotStanding::decode(&fs::read(self.manifest_path.with_extension("standing")).ok()?)
+    pub fn read_certification(&self) -> Option<SnapshotCertification> {
+        SnapshotCertification::decode(&fs::read(self.manifest_path.with_extension("standing")).ok()?)
     }
 
     /// Returns whether `f + 1` members of the snapshot's epoch or a later one have signed it.
     pub fn is_certified(&self, epochs: &EpochChain) -> bool {
-        let Some(SnapshotStanding { offer, .. }) = self.read_standing() else { return false };
+        let Some(SnapshotCertification { offer, .. }) = self.read_certification() else { return false };
         let (id, signatures) = (self.manifest.compute_id(), offer.signatures.iter().take(MAX_MEMBERS));
         (self.manifest.epoch..=u64::MAX).map_while(|epoch| epochs.get_membership(epoch)).any(|membership| {
             let valid = signatures
@@ -120,9 +120,9 @@ impl IntactSnapshot {
     }
 
     /// Returns whether the file with the snapshot's signatures exists but is unusable.
-    pub fn has_damaged_standing(&self) -> bool {
+    pub fn has_damaged_certification(&self) -> bool {
         match fs::read(self.manifest_path.with_extension("standing")) {
-            Ok(content) => SnapshotStanding::decode(&content).is_none(),
+            Ok(content) => SnapshotCertification::decode(&content).is_none(),
             Err(error) => error.kind() != io::ErrorKind::NotFound,
         }
     }

@@ -1,7 +1,7 @@
 //! Selects the backups that supply the checkpoint and the snapshots of a merged backup.
 //!
 //! Invariant: a verified checkpoint is preferred to any other, and a snapshot that a correct member has taken to one that
-//! only its own backup vouches for. An edited checkpoint agrees with a snapshot that was edited to match, so both come
+//! only its own backup attests. An edited checkpoint agrees with a snapshot that was edited to match, so both come
 //! from one backup.
 //! Memory: one report per backup.
 

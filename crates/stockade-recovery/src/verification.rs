@@ -246,7 +246,7 @@ impl Backup {
             manifest_path: snapshot.manifest_path.clone(),
             is_certified,
             allows_pruning: is_certified
-                && snapshot.read_standing().is_some_and(|standing| standing.is_confirmed()),
+                && snapshot.read_certification().is_some_and(|certification| certification.is_confirmed()),
             has_service_state: snapshot.manifest.service_bytes.is_some(),
         }
     }
@@ -259,7 +259,7 @@ impl Backup {
         let stored_snapshots = verify_snapshots(&self.directory)?;
         let (mut snapshot_heights, mut damaged_snapshot_heights) = (Vec::new(), Vec::new());
         for (height, snapshot) in &stored_snapshots {
-            match snapshot.as_ref().is_none_or(IntactSnapshot::has_damaged_standing) {
+            match snapshot.as_ref().is_none_or(IntactSnapshot::has_damaged_certification) {
                 true => damaged_snapshot_heights.push(*height),
                 false => snapshot_heights.push(*height),
             }

@@ -4,7 +4,7 @@ use std::{cell::Cell, sync::Arc};
 
 use stockade_accountability::Governance;
 use stockade_consensus::{Context, GroupClock, Orderer, Peers, Timing};
-use stockade_sync::{HistoryPosition, SyncContext};
+use stockade_sync::{CatchUpContext, HistoryPosition};
 use stockade_types::{
     EpochChain, Instant, Member, MemberSet, Membership, Now, PublicKey, ReplicaId, SecretKey,
 };
@@ -37,7 +37,7 @@ pub(crate) struct Group {
     pub linked_keys: Vec<(ReplicaId, PublicKey)>,
     /// The members that did something that no correct member does, and those against which a proof is held.
     pub violators: MemberSet,
-    pub convicted: MemberSet,
+    pub proven_faulty: MemberSet,
     pub space_limit: SpaceLimit,
     pub peers: Peers,
     pub timing: Timing,
@@ -71,7 +71,7 @@ impl Group {
             former_members: MemberSet::EMPTY,
             linked_keys: Vec::new(),
             violators: MemberSet::EMPTY,
-            convicted: MemberSet::EMPTY,
+            proven_faulty: MemberSet::EMPTY,
             space_limit: Default::default(),
             peers: Default::default(),
             timing: Default::default(),
@@ -82,7 +82,7 @@ impl Group {
     pub fn to_context(&self) -> Context<'_> {
         let faulty_members = self.governance.get_disconnected()
             | self.violators
-            | self.convicted
+            | self.proven_faulty
             | self.space_limit.exceeding_members;
         Context {
             now: self.now,
@@ -91,7 +91,7 @@ impl Group {
             is_draining: self.is_draining,
             membership: &self.membership,
             pending_epoch: self.governance.get_pending_epoch(),
-            unfit_members: self.governance.get_demoted() | faulty_members,
+            ineligible_members: self.governance.get_demoted() | faulty_members,
             demoted_members: self.governance.get_demoted() - faulty_members,
             limited_members: self.governance.get_limited() | self.space_limit.limited_members,
             peers: &self.peers,
@@ -101,9 +101,9 @@ impl Group {
         }
     }
 
-    pub fn to_sync_context<'a>(&'a self, orderer: &'a Orderer) -> SyncContext<'a> {
+    pub fn to_catch_up_context<'a>(&'a self, orderer: &'a Orderer) -> CatchUpContext<'a> {
         let state = orderer.get_ledger().get_state();
-        SyncContext {
+        CatchUpContext {
             now: self.now.instant,
             key: &self.key,
             position: HistoryPosition {

@@ -47,13 +47,13 @@
 
 mod cadence;
 mod checkpoint;
-mod conduct;
 mod durability;
 mod file_copy;
 mod group;
 mod join_sender;
 mod lag;
 mod memory;
+mod misbehavior;
 mod overdue;
 mod own_lanes;
 mod proposal_latency;
@@ -82,10 +82,11 @@ pub use replica::Replica;
 pub use status::{KeyState, PeerStatus, ReplicaStatus, Role, UnreadyCause};
 pub use stockade_sync::{
     ArtifactContent, ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict,
-    BlockContent, BlockRequest, DiskQuery, HistoryPosition, HistorySync, Inventory, MAX_REPLICA_STATE_BYTES,
-    MAX_SNAPSHOT_BYTES, Purpose, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput,
-    SlotId, SnapshotId, SnapshotManifest, SnapshotOffer, SnapshotPolicy, SnapshotSettings, SnapshotSource,
-    SnapshotStanding, StateSample, StorageInput, StoredHistory, SyncBlocker, SyncFrame, SyncRequest,
-    SyncStatus, build_history_response, compute_chunk_digest, create_recovery_prompt,
+    BlockContent, BlockRequest, CatchUpBlocker, CatchUpFrame, CatchUpRequest, CatchUpStatus, DiskQuery,
+    HistoryFetcher, HistoryPosition, Inventory, MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, Purpose,
+    SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput, SlotId,
+    SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotOffer, SnapshotPolicy, SnapshotSettings,
+    SnapshotSource, StateSample, StorageInput, StoredHistory, build_history_response, compute_chunk_digest,
+    create_recovery_notification,
 };
 pub use vote_graph::VoteGraph;

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use stockade_consensus::{
-    BulkWait, Context, LaneFacts, LaneWriter, Orderer, SealedMessage, is_large_message,
+    BulkWait, Context, LaneObservation, LaneWriter, Orderer, SealedMessage, is_large_message,
 };
 use stockade_gossip::LaneSender;
 use stockade_types::{
@@ -85,7 +85,7 @@ pub(crate) struct OwnLanes {
     /// The bulk lane's proposed sequence, and the wait of its next message.
     bulk_wait: Option<(u64, BulkWait)>,
     /// Since when contention for the budget has not excused that wait.
-    bulk_unexcused_since: Option<Instant>,
+    bulk_overdue_since: Option<Instant>,
     /// A sealed message uses capacity even if another lane saves it first. So while clients retry large messages at other
     /// replicas, one is sealed only if at most `max_unproposed_bulk_bytes` wait for a proposal.
     late_sealing_until: Instant,
@@ -251,13 +251,13 @@ impl OwnLanes {
         }
     }
 
-    pub fn get_facts(&self, context: &Context, orderer: &Orderer) -> LaneFacts {
+    pub fn get_observation(&self, context: &Context, orderer: &Orderer) -> LaneObservation {
         let [unordered_bytes, _] = self.get_unordered_bytes(context, orderer);
-        LaneFacts {
+        LaneObservation {
             has_unordered_batches: unordered_bytes > 0,
-            omitted_since: self.bulk_unexcused_since.map(|since| since + BULK_OMISSION_DELAY),
+            omitted_since: self.bulk_overdue_since.map(|since| since + BULK_OMISSION_DELAY),
             largest_block_demand: self.peak_demand.0.max(unordered_bytes / COMMIT_INTERVALS),
-            ..LaneFacts::default()
+            ..LaneObservation::default()
         }
     }
 
@@ -319,7 +319,7 @@ impl OwnLanes {
             ahead_ms <= get_max_ahead_ms(&epoch.parameters) && writer.count_unordered_messages() < max_count
         };
         if self.is_space_low
-            || !writer.has_room_for_message(&message, final_tip, parameters)
+            || !writer.has_capacity_for_message(&message, final_tip, parameters)
             || !self.queue_delays[usize::from(is_large)].try_admit(
                 context.now.instant,
                 get_message_charge(&message),
@@ -340,7 +340,7 @@ impl OwnLanes {
         let Some(writer) = &self.writer else { return false };
         let is_large = is_large_message(&message);
         let final_tip = get_final_tips(context, orderer)[usize::from(is_large)];
-        let has_room = writer.has_room_for_message(&message, final_tip, context.get_parameters())
+        let has_capacity = writer.has_capacity_for_message(&message, final_tip, context.get_parameters())
             && (is_large
                 || self.queue_delays[0].try_admit(
                     context.now.instant,
@@ -348,11 +348,11 @@ impl OwnLanes {
                     writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
                     get_unmeasured_limit(context),
                 ))
-            && orderer.get_ledger().has_delivery_room(context.id, &context.membership.epoch);
-        if has_room {
+            && orderer.get_ledger().has_delivery_capacity(context.id, &context.membership.epoch);
+        if has_capacity {
             self.queue_message(context, orderer, message);
         }
-        has_room
+        has_capacity
     }
 
     fn queue_message(&mut self, context: &Context, orderer: &Orderer, message: Message) {
@@ -404,14 +404,14 @@ impl OwnLanes {
         let mut batches: Vec<_> = std::iter::from_fn(seal_fragments).flatten().collect();
         // Only a record can end a gap, and every member's main lane may have one.
         while has_main_gap
-            && writer.has_room_for_batch(bulk_tip, context.get_parameters())
+            && writer.has_capacity_for_batch(bulk_tip, context.get_parameters())
             && let Some(record) = poll_record()
         {
             batches.push(writer.seal_bulk_record(record));
         }
         let is_group_active =
             self.delivered_at.is_some_and(|delivered_at| now - delivered_at < 2 * PROBE_INTERVAL);
-        while writer.has_room_for_batch(main_tip, context.get_parameters()) {
+        while writer.has_capacity_for_batch(main_tip, context.get_parameters()) {
             let sequence = writer.get_tips()[0].sequence + 1;
             let is_message_due = writer.has_pending_messages() && context.poll_deadline(self.seal_due_at);
             let is_probe_due = barrier_sequence.is_some_and(|barrier| {
@@ -514,7 +514,7 @@ impl OwnLanes {
         self.resend_batches();
         self.turn = (0, now);
         self.indirect_sequences = 0..0;
-        (self.queue_delays, self.bulk_wait, self.bulk_unexcused_since) = Default::default();
+        (self.queue_delays, self.bulk_wait, self.bulk_overdue_since) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
     }
@@ -573,7 +573,7 @@ impl OwnLanes {
                 .map_or(0, |batch| batch.header.offset);
             self.turn = (synced_offset.min(tip.offset + MAX_BATCH_BODY_BYTES as u64), now);
         }
-        // A lane that advances is being served, unless it falls far behind while blocks have room. While they have none,
+        // A lane that advances is being served, unless it falls far behind while blocks have capacity. While they have none,
         // showing batches to all members would add to the load.
         let is_overdue = |&(_, published_at): &(u64, Instant)| {
             let (age, idle_time) = (now - published_at, now - self.advanced.1);
@@ -675,7 +675,7 @@ impl OwnLanes {
         let is_waiting = self.senders[1].get_batch(sequence + 1).is_some()
             && !context.limited_members.contains(context.id);
         if self.bulk_wait.take_if(|wait| !is_waiting || wait.0 != sequence).is_some() {
-            self.bulk_unexcused_since = None;
+            self.bulk_overdue_since = None;
         }
         if is_waiting {
             let (_, wait) = self.bulk_wait.get_or_insert_with(|| {
@@ -684,7 +684,7 @@ impl OwnLanes {
             });
             let is_within_bound =
                 wait.record_block(context.get_parameters(), |lane| orderer.get_proposed_tip(lane).offset);
-            self.bulk_unexcused_since = (self.bulk_unexcused_since.or(Some(context.now.instant)))
+            self.bulk_overdue_since = (self.bulk_overdue_since.or(Some(context.now.instant)))
                 .filter(|_| !(is_contended && is_within_bound));
         }
     }

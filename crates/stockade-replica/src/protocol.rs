@@ -12,7 +12,7 @@ use stockade_types::{
     ReplicaId, SecretKey, SigningState,
 };
 
-use crate::{ReplicaStatus, ServiceInput, ServiceOutput, SyncRequest};
+use crate::{CatchUpRequest, ReplicaStatus, ServiceInput, ServiceOutput};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -96,7 +96,7 @@ pub enum Output {
     ServeHistory {
         peer: ReplicaId,
         request_id: u64,
-        request: SyncRequest,
+        request: CatchUpRequest,
     },
     /// Verified items of the history, which the driver merges with the stored ones.
     StoreItems(Vec<stockade_types::HistoryItem>),
@@ -186,7 +186,7 @@ pub trait Protocol {
 
     /// Replaces [`Self::make_progress`] while the disk is full. The replica neither votes nor stores fetched blocks,
     /// but it confirms and restores snapshots, which frees space. By default a protocol only waits.
-    fn run_state_sync(&mut self, _now: Now) {}
+    fn run_snapshot_transfer(&mut self, _now: Now) {}
 
     fn poll_output(&mut self) -> Option<Output>;
 

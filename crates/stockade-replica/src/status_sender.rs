@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_consensus::{Context, Phase, Position, VOTES_PER_PHASE, Vote};
+use stockade_consensus::{Context, PeerState, Phase, VOTES_PER_PHASE, Vote};
 use stockade_types::{Batch, BatchStatement, Channel, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
 use crate::{
@@ -31,7 +31,7 @@ struct Link {
 
 /// What a status says besides the votes and batch statements.
 pub(crate) struct StatusContent {
-    pub position: Position,
+    pub position: PeerState,
     pub forwarded_count: u16,
     /// An echo grants a read lease.
     pub may_echo: bool,
@@ -52,7 +52,7 @@ pub(crate) struct StatusSender {
     /// Indexed by replica id.
     links: Vec<Link>,
     /// The part of the position whose change is sent at once.
-    opinion: Option<Position>,
+    opinion: Option<PeerState>,
 }
 
 /// Returns the time since this replica's clock showed `echo_ms`. Rounding can put an echo slightly ahead.
@@ -126,7 +126,7 @@ impl StatusSender {
         is_due
     }
 
-    /// Sends the statuses that are due, and returns whether one had news. `acknowledge_batches` gives the leader's
+    /// Sends the statuses that are due, and returns whether one had updates. `acknowledge_batches` gives the leader's
     /// acknowledgement for a peer.
     pub fn send_statuses(
         &mut self,
@@ -137,10 +137,10 @@ impl StatusSender {
         mut acknowledge_batches: impl FnMut(ReplicaId) -> [u64; 2],
     ) -> bool {
         let (now, position) = (context.now.instant, content.position);
-        let Position {
+        let PeerState {
             epoch, view, is_voter, is_draining, next_view, suspected_until, suspicion_kind, ..
         } = position;
-        let opinion = Position {
+        let opinion = PeerState {
             epoch,
             view,
             is_voter,
@@ -148,14 +148,14 @@ impl StatusSender {
             next_view,
             suspected_until,
             suspicion_kind,
-            ..Position::default()
+            ..PeerState::default()
         };
         self.version += u64::from(self.opinion.replace(opinion) != Some(opinion));
         let heartbeat = if content.is_leader { context.get_leader_heartbeat() } else { HEARTBEAT_INTERVAL };
         let heartbeat = content
             .block_interval
             .map_or(heartbeat, |interval| heartbeat.min(interval + 2 * get_tolerance(interval)));
-        let mut has_news = false;
+        let mut has_updates = false;
         for peer in peers.iter().filter(|&peer| context.peers[peer].is_linked) {
             let link = &mut self.links[peer.to_index()];
             let [last_version, earlier_version] = link.sent_versions;
@@ -169,7 +169,7 @@ impl StatusSender {
                     || (vote.height > peer_height && (version > earlier_version || !is_new))
             };
             let votes = || self.votes.iter().flatten().filter(is_due);
-            // A prepare vote shares its packets with a slice, which leaves no room for a statement.
+            // A prepare vote shares its packets with a slice, which leaves no space for a statement.
             let has_slice =
                 votes().any(|(version, vote)| vote.phase == Phase::Prepare && *version > last_version);
             let unfinalized = |index: usize| {
@@ -199,8 +199,8 @@ impl StatusSender {
             let channel = if is_new { Channel::Duplicated } else { Channel::Datagram };
             gossip.send_control(now, peer, channel, &Control::Status(status));
             context.poll_deadline(now + heartbeat);
-            has_news |= is_new;
+            has_updates |= is_new;
         }
-        has_news
+        has_updates
     }
 }

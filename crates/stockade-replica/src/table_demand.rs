@@ -1,6 +1,6 @@
 //! Measures whether the replica's share of the deduplication table can sustain the load that is offered to it.
 //!
-//! Rationale: admission withholds room from a burst so that the steady load has some afterwards, so that load may use it.
+//! Rationale: admission withholds capacity from a burst so that the steady load has some afterwards, so that load may use it.
 //! This is a leaky bucket: a share of `share_count` entries sustains one message per `lifetime / share_count`.
 
 use std::time::Duration;

@@ -81,11 +81,11 @@ pub(crate) const MAX_STALL_EXCESS: u64 = 8;
 /// A member is reported after this many intervals in a row in which most symbols that it claims did not arrive.
 pub(crate) const MAX_SKIPPED_INTERVALS: u32 = 3;
 /// Votes are compared with a final block this many blocks later, when late votes have arrived too.
-pub(crate) const DISSENT_DELAY_BLOCKS: usize = 8;
+pub(crate) const CONFLICTING_VOTE_DELAY_BLOCKS: usize = 8;
 
 /// A restart replays at most this many blocks beyond those that the deduplication table needs.
 pub(crate) const CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
 /// A bounded step keeps the event loop responsive during a long catch-up.
-pub(crate) const MAX_SYNCED_BLOCKS_PER_STEP: usize = 64;
+pub(crate) const MAX_FETCHED_BLOCKS_PER_STEP: usize = 64;
 /// Decoded bodies that are kept for a view or epoch that the replica is about to enter, or for their proposal.
 pub(crate) const MAX_EARLY_BODIES: usize = 4;

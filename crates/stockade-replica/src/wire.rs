@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub use stockade_consensus::{BatchRange, BlockArtifact, BlockBody, Position, SignedProposal, SuspicionKind};
+pub use stockade_consensus::{
+    BatchRange, BlockArtifact, BlockBody, PeerState, SignedProposal, SuspicionKind,
+};
 use stockade_consensus::{NewView, Report, VOTES_PER_PHASE, Vote};
 pub use stockade_gossip::MalformedFrame;
-use stockade_sync::{SyncFrame, SyncRequest};
+use stockade_sync::{CatchUpFrame, CatchUpRequest};
 use stockade_types::{
     BatchStatement, Certificate, CommitStatement, Digest, PrepareStatement, ReplicaId, Signature,
 };
@@ -30,7 +32,7 @@ pub const MAX_STATUS_VOTES: usize = 2 * VOTES_PER_PHASE;
 /// The cumulative state that a replica sends to each peer in datagrams. Its votes advertise the blocks that it holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
-    pub position: Position,
+    pub position: PeerState,
     /// The low bits of the sender's monotonic clock, and the newest such value that it has received on this link,
     /// plus the time since.
     pub stamp_ms: u32,
@@ -49,7 +51,7 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Artifact {
     Block(BlockArtifact),
-    Sync(SyncRequest),
+    CatchUp(CatchUpRequest),
 }
 
 /// The newest statements that a replica holds from one member.
@@ -84,13 +86,13 @@ pub enum Control {
     /// A governance record for the receiver's lane, from a member that cannot use its own.
     Record(Bytes),
     /// A member's vote for a block that did not become final, for comparison with the receiver's copy.
-    Dissent {
+    ConflictingVote {
         epoch: u64,
         view: u64,
         signer: ReplicaId,
         vote: Vote,
     },
-    Sync(SyncFrame),
+    CatchUp(CatchUpFrame),
     /// The certificate of the block that closed the sender's previous epoch.
     Closing(Arc<Certificate>),
 }
@@ -106,8 +108,8 @@ mod tests {
         Frame::Control { credit: Default::default(), body: Control::Status(status) }.encode().len()
     }
 
-    fn create_position(height: u64, view: u64, missing_voters: u128) -> Position {
-        Position {
+    fn create_position(height: u64, view: u64, missing_voters: u128) -> PeerState {
+        PeerState {
             epoch: view,
             view,
             height,
@@ -115,7 +117,7 @@ mod tests {
             next_view: view,
             suspected_until: view,
             missing_voters: missing_voters.into(),
-            ..Position::default()
+            ..PeerState::default()
         }
     }
 
@@ -127,7 +129,7 @@ mod tests {
 
     /// A status shares its packets with a slice. At 142 bytes it did not, which cost 28% more packets with 40 members.
     #[test]
-    fn status_of_an_old_group_leaves_room_for_a_symbol() {
+    fn status_of_an_old_group_leaves_capacity_for_a_symbol() {
         let status =
             Status { position: create_position(1 << 40, 1 << 20, u128::MAX >> 28), ..Status::default() };
         assert!(get_frame_bytes(status) <= 125);
@@ -136,14 +138,14 @@ mod tests {
     #[test]
     fn position_keeps_its_largest_values() {
         let position = create_position(u64::MAX, u64::MAX, u128::MAX);
-        assert_eq!(borsh::from_slice::<Position>(&stockade_types::encode(&position)).unwrap(), position);
+        assert_eq!(borsh::from_slice::<PeerState>(&stockade_types::encode(&position)).unwrap(), position);
     }
 
     #[test]
     fn largest_status_fits_a_datagram() {
         let (digest, signature) = (Digest::ZERO, Signature([0; 64]));
         let status = Status {
-            position: Position {
+            position: PeerState {
                 last_recovery: Some(RecoveryId { timestamp_ms: 0, epoch: 0 }),
                 ..create_position(u64::MAX, u64::MAX, u128::MAX)
             },

@@ -24,7 +24,7 @@ pub enum DiskFault {
     /// Corrupts the records of up to `block_count` consecutive blocks, or else one batch of each, until they are repaired.
     /// `position` selects the first block, from 0.0 for the oldest to 1.0 for the newest that a start does not replay.
     CorruptBlocks { position: f64, block_count: usize, is_record: bool },
-    /// Leaves room for this many more blocks, until the heal.
+    /// Leaves space for this many more blocks, until the heal.
     LimitSpace { free_block_count: u64 },
 }
 

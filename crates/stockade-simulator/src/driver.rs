@@ -197,7 +197,7 @@ impl Simulation {
         }
         let is_disk_full = self.update_space(host) == Space::Exhausted;
         match is_disk_full {
-            true => self.get_protocol_mut(host).run_state_sync(now),
+            true => self.get_protocol_mut(host).run_snapshot_transfer(now),
             false => self.get_protocol_mut(host).make_progress(now),
         }
         while let Some(output) = self.get_protocol_mut(host).poll_output() {

@@ -141,7 +141,7 @@ impl Network {
         let Envelope { sender, receiver, channel, frame } = envelope;
         let path = &self.paths[sender][receiver];
         let Some(link) = path.link else { return };
-        // The server reads history only when the stream has room, so it drops no response.
+        // The server reads history only when the stream has space, so it drops no response.
         if (channel != Channel::Sync && path.streams[channel as usize].queued_bytes >= STREAM_QUEUE_BYTES)
             || self.dropped_frames.iter().any(|&(host, kind)| host == receiver && kind.matches_frame(&frame))
         {

@@ -19,7 +19,7 @@ use stockade_types::{
 
 use crate::{
     Config, Disk, Envelope, Fault, HostId, Invariant, Violation,
-    checkers::{Checkers, check_convictions},
+    checkers::{Checkers, check_proven_faults},
     clients::Clients,
     driver::{Counters, Host, START_UNIX_MS},
     event::{Event, EventQueue},
@@ -168,7 +168,7 @@ impl Simulation {
                 disk.damage.advance_scrub(disk.get_height());
                 self.prune_history(host)?;
                 if let Some(status) = self.get_status(host).filter(|_| self.hosts[host].is_honest) {
-                    check_convictions(&self.hosts, host, self.get_epochs(), &status)?;
+                    check_proven_faults(&self.hosts, host, self.get_epochs(), &status)?;
                 }
             }
         }

@@ -13,8 +13,8 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{
-    Input, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceOutput, SnapshotId, SnapshotManifest,
-    SnapshotPolicy, SnapshotSettings, SnapshotSource, SnapshotStanding, StorageInput, StoredHistory,
+    Input, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceOutput, SnapshotCertification, SnapshotId,
+    SnapshotManifest, SnapshotPolicy, SnapshotSettings, SnapshotSource, StorageInput, StoredHistory,
     compute_chunk_digest, write_replica_state,
 };
 use stockade_types::{Digest, HistoryReader, encode};
@@ -32,10 +32,10 @@ struct Snapshot {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct SnapshotStore {
     complete: BTreeMap<SnapshotId, Snapshot>,
-    standings: BTreeMap<SnapshotId, SnapshotStanding>,
+    certifications: BTreeMap<SnapshotId, SnapshotCertification>,
     download: Option<Snapshot>,
     inherited_interval: Option<NonZeroU64>,
-    /// A download needs room for one more snapshot within this count.
+    /// A download needs space for one more snapshot within this count.
     max_count: Option<usize>,
 }
 
@@ -103,9 +103,9 @@ impl Simulation {
 
     fn report_snapshot(&mut self, host: HostId, id: SnapshotId) {
         let snapshots = &self.hosts[host].disk.snapshots;
-        let (size_bytes, standing) =
-            (snapshots.complete[&id].manifest.get_total_bytes(), snapshots.standings.get(&id).cloned());
-        self.push_storage_input(host, StorageInput::SnapshotStored { id, size_bytes, standing });
+        let (size_bytes, certification) =
+            (snapshots.complete[&id].manifest.get_total_bytes(), snapshots.certifications.get(&id).cloned());
+        self.push_storage_input(host, StorageInput::SnapshotStored { id, size_bytes, certification });
     }
 
     pub(crate) fn execute_service_output(
@@ -118,10 +118,10 @@ impl Simulation {
             ServiceOutput::CreateSnapshot(source) => self.create_snapshot(host, &source)?,
             ServiceOutput::DeleteSnapshot(id) => {
                 snapshots.complete.remove(&id);
-                snapshots.standings.remove(&id);
+                snapshots.certifications.remove(&id);
             }
-            ServiceOutput::StoreStanding(standing) => {
-                _ = snapshots.standings.insert(standing.offer.id, standing)
+            ServiceOutput::StoreCertification(certification) => {
+                _ = snapshots.certifications.insert(certification.offer.id, certification)
             }
             ServiceOutput::StoreInheritedInterval(interval_blocks) => {
                 snapshots.inherited_interval = interval_blocks

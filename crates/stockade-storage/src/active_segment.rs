@@ -22,7 +22,7 @@ pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 static ZEROS: [u8; 256 << 10] = [0; _];
 /// Zero-filling doubles the written bytes, so it pauses while syncs exceed this size.
 const MAX_ZERO_FILLED_SYNC_BYTES: u64 = 64 << 10;
-/// Room for the last write's padding and for the completion marker.
+/// Space for the last write's padding and for the completion marker.
 const TRAILER_BYTES: usize = 2 * SECTOR_BYTES;
 
 pub struct ActiveSegment {
@@ -43,7 +43,7 @@ pub struct ActiveSegment {
 }
 
 impl ActiveSegment {
-    /// Durably creates a segment that starts with two copies of `manifest` and has room for `record_bytes`, and
+    /// Durably creates a segment that starts with two copies of `manifest` and has space for `record_bytes`, and
     /// for a body of that size.
     pub fn create(
         disk: Arc<Disk>,
@@ -93,12 +93,12 @@ impl ActiveSegment {
         self.base + self.written_length
     }
 
-    pub fn has_room(&self, body_bytes: usize) -> bool {
+    pub fn has_space(&self, body_bytes: usize) -> bool {
         let needed_bytes = self.buffer.len() + RECORD_HEADER_BYTES + body_bytes + TRAILER_BYTES;
         self.written_length + needed_bytes as u64 <= self.capacity_bytes && self.next_sequence < u32::MAX / 2
     }
 
-    /// The caller has checked [`Self::has_room`].
+    /// The caller has checked [`Self::has_space`].
     pub fn append_record(&mut self, kind: RecordKind, parts: &[&[u8]]) -> Result<Location, StorageError> {
         let position = self.get_written_position() + self.buffer.len() as u64;
         let location = record::encode_record(&self.disk, &mut self.buffer, position, kind, parts);
@@ -109,7 +109,7 @@ impl ActiveSegment {
     }
 
     /// Separates the previous record from the next one by `size_bytes` and up to a sector more. The caller has
-    /// checked [`Self::has_room`] for that sum.
+    /// checked [`Self::has_space`] for that sum.
     pub fn append_padding(&mut self, size_bytes: usize) {
         self.buffer.resize((self.buffer.len() + size_bytes).next_multiple_of(SECTOR_BYTES), 0xFF);
     }

@@ -101,9 +101,9 @@ impl Appender {
         Ok(())
     }
 
-    /// Returns the active segment, after starting a new one if it has no room for `body_bytes`.
-    fn reserve_room(&mut self, body_bytes: usize) -> Result<&mut ActiveSegment, StorageError> {
-        if !self.active.as_ref().is_some_and(|active| active.has_room(body_bytes)) {
+    /// Returns the active segment, after starting a new one if it has no space for `body_bytes`.
+    fn reserve_space(&mut self, body_bytes: usize) -> Result<&mut ActiveSegment, StorageError> {
+        if !self.active.as_ref().is_some_and(|active| active.has_space(body_bytes)) {
             self.switch_segment(body_bytes)?;
         }
         Ok(self.active.as_mut().expect("switch_segment sets the active segment"))
@@ -115,7 +115,7 @@ impl Appender {
             let limit_bytes = MAX_RECORD_BODY_BYTES;
             return Err(StorageError::TooLarge { kind: "log record", size_bytes, limit_bytes });
         }
-        self.reserve_room(size_bytes)?.append_record(kind, parts)
+        self.reserve_space(size_bytes)?.append_record(kind, parts)
     }
 
     pub fn append_record(&mut self, record: LogRecord) -> Result<(), StorageError> {
@@ -228,7 +228,7 @@ impl Appender {
         // The padding keeps the two copies in different pages.
         if let Some(proof) = stored.block.next_epoch.as_ref().and_then(|_| stored.block.to_epoch_proof()) {
             self.append_body(RecordKind::EpochProof, &[&encode(&proof)])?;
-            self.reserve_room(PAGE_BYTES + SECTOR_BYTES)?.append_padding(PAGE_BYTES);
+            self.reserve_space(PAGE_BYTES + SECTOR_BYTES)?.append_padding(PAGE_BYTES);
         }
         let location = self.append_body(RecordKind::Final, &[&encode(&stored)])?;
         if let Some(segment) = self.blocks.segments.get_newest_segment()
@@ -272,7 +272,7 @@ impl Appender {
         let (end_position, state) = (active.get_written_position(), active.get_signing_state());
         self.blocks.segments.set_end_position(end_position);
         eviction::evict_proposals(&self.blocks, &mut self.manifest, get_prepared(state));
-        // A `prepared` of release 171778e may need batches that no stored proposal names, so they stay until it changes.
+        // In format version 1 a `prepared` may need batches that no stored proposal names, so they stay until it changes.
         if let Some(state) = state.filter(|_| get_prepared(state) != previous_prepared)
             && end_position >= self.next_eviction_position
         {

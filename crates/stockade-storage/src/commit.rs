@@ -173,7 +173,7 @@ pub fn recover_commit(disk: &Disk, file: &AttachedFile, base: u64) -> Option<Com
     }
 }
 
-/// Damage to a completed sync can look like unwritten records, and a second prepare for its height would then convict
+/// Damage to a completed sync can look like unwritten records, and a second prepare for its height would then prove a fault of
 /// the replica. Unlike a certificate or a lane tip, a prepare promises no stored record, so `previous` can take it over.
 fn keep_last_prepare(previous: &mut Option<SigningState>, torn: Option<&SigningState>) {
     if let Some(state) = previous

@@ -195,7 +195,7 @@ fn clear_empty_log(config: &StorageConfig) -> Result<(), StorageError> {
 
 pub fn list_segments(directory: &Path) -> Result<Vec<Segment>, StorageError> {
     let entries = match fs::read_dir(directory) {
-        // Release 171778e has no earlier log.
+        // A directory of format version 1 may have no earlier log.
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result
             .and_then(|entries| entries.collect::<io::Result<Vec<_>>>())

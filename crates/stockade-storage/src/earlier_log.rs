@@ -180,7 +180,7 @@ impl EarlierLog {
         self.unpublished_blocks.iter().any(|block| block.stored.block.header.height == height)
     }
 
-    /// Starts a segment for heights below `end_height`, with room for `record_bytes`.
+    /// Starts a segment for heights below `end_height`, with space for `record_bytes`.
     fn switch_segment(&mut self, end_height: u64, record_bytes: u64) -> Result<(), StorageError> {
         self.sync_records()?;
         let segments = &self.blocks.earlier_segments;
@@ -211,7 +211,7 @@ impl EarlierLog {
     ) -> Result<Location, StorageError> {
         let size_bytes = parts.iter().map(|part| part.len()).sum();
         if !(self.active.as_ref())
-            .is_some_and(|(segment, active)| height < segment.previous_height && active.has_room(size_bytes))
+            .is_some_and(|(segment, active)| height < segment.previous_height && active.has_space(size_bytes))
         {
             let end_height = self.choose_end_height(height, main_gaps);
             self.switch_segment(end_height, self.segment_bytes.max(size_bytes as u64))?;

@@ -52,7 +52,7 @@ pub fn encode_record(
     parts: &[&[u8]],
 ) -> Location {
     let start = buffer.len();
-    // With room for the padding, a large record does not double the buffer.
+    // With space for the padding, a large record does not double the buffer.
     buffer.reserve(RECORD_HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>() + SECTOR_BYTES);
     buffer.extend_from_slice(&[0; RECORD_HEADER_BYTES]);
     parts.iter().for_each(|part| buffer.extend_from_slice(part));

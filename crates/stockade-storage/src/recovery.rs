@@ -35,7 +35,7 @@ use crate::{
 const MAX_REVERTED_BATCH_BYTES: u64 = 32 << 20;
 /// A record has over 250 bytes, so a copy that has lost 90% of its segments' bytes still opens.
 const MIN_BYTES_PER_BLOCK: u64 = 16;
-/// The blocks that a copy may hold beyond those for which its segments have room.
+/// The blocks that a copy may hold beyond those for which its segments have space.
 const MAX_LOST_BLOCKS: u64 = 1 << 20;
 
 /// The final blocks that a starting replica replays, read one at a time. The iteration ends at a block that cannot

@@ -14,7 +14,7 @@ use stockade_types::{
 
 use crate::tuning::epochs::{EPOCH_PROOF_DELAY, EPOCH_PROOFS_PER_S, EXPECTED_PROOF_BYTES};
 use crate::{
-    PeerInventory, SyncContext, SyncRequest, recovery_claims::RecoveryClaims,
+    CatchUpContext, CatchUpRequest, PeerInventory, recovery_claims::RecoveryClaims,
     recovery_notices::RecoveryNotices,
 };
 
@@ -50,7 +50,7 @@ impl EpochFetcher {
     }
 
     /// See [`RecoveryClaims::is_history_abandoned`] for `is_log_contradicted`.
-    pub fn is_history_abandoned(&self, context: &SyncContext, is_log_contradicted: bool) -> bool {
+    pub fn is_history_abandoned(&self, context: &CatchUpContext, is_log_contradicted: bool) -> bool {
         self.recoveries.is_history_abandoned(context, is_log_contradicted)
             || self.notices.is_history_abandoned(context)
     }
@@ -60,7 +60,7 @@ impl EpochFetcher {
         &self,
         epochs: &mut EpochChain,
         proof: Arc<EpochProof>,
-        context: &SyncContext,
+        context: &CatchUpContext,
     ) -> Result<(), EpochChainError> {
         epochs.append_proof(proof)?;
         self.unreplayed_headers.iter().try_for_each(|header| epochs.check_header(header))?;
@@ -73,7 +73,7 @@ impl EpochFetcher {
     }
 
     /// Returns the proofs of `other` that follow the known ones, up to the first that contradicts them or the log.
-    pub fn list_new_proofs(&self, context: &SyncContext, other: &EpochChain) -> Vec<Arc<EpochProof>> {
+    pub fn list_new_proofs(&self, context: &CatchUpContext, other: &EpochChain) -> Vec<Arc<EpochProof>> {
         let mut epochs = context.position.epochs.clone();
         let proofs = other.get_proofs().iter().skip(epochs.get_proofs().len()).cloned();
         let is_accepted = |proof: &Arc<EpochProof>| {
@@ -87,7 +87,7 @@ impl EpochFetcher {
     }
 
     /// Returns `None` if the epoch is unknown or `peer`'s quota is spent.
-    pub fn serve_proof(&mut self, context: &SyncContext, peer: ReplicaId, epoch: u64) -> Option<Bytes> {
+    pub fn serve_proof(&mut self, context: &CatchUpContext, peer: ReplicaId, epoch: u64) -> Option<Bytes> {
         let proof = context.position.epochs.get_proofs().get(usize::try_from(epoch.checked_sub(1)?).ok()?)?;
         self.serving_quotas[peer.to_index()].try_consume(context.now, 1).then(|| encode(proof).into())
     }
@@ -95,7 +95,7 @@ impl EpochFetcher {
     /// Also returns the proof if it is new.
     pub fn handle_response(
         &mut self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         peer: ReplicaId,
         epoch: u64,
         body: &[u8],
@@ -119,10 +119,10 @@ impl EpochFetcher {
     /// See [`crate::replay::Replay::get_behind_since`] for `behind_since`.
     pub fn collect_need(
         &self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         peers: &PeerInventory,
         behind_since: Option<Instant>,
-    ) -> Option<(SyncRequest, FetchSpec)> {
+    ) -> Option<(CatchUpRequest, FetchSpec)> {
         let is_behind = behind_since.is_some_and(|since| context.now - since >= EPOCH_PROOF_DELAY);
         let epoch = context.position.epochs.get_newest().epoch.number + 1;
         let is_holder = |&peer: &ReplicaId| is_behind && peers.get_head(peer).epoch >= epoch;
@@ -134,6 +134,6 @@ impl EpochFetcher {
             urgency: Urgency::Blocking,
             expected_bytes: EXPECTED_PROOF_BYTES,
         };
-        (!holders.is_empty()).then_some((SyncRequest::EpochProof { epoch }, spec))
+        (!holders.is_empty()).then_some((CatchUpRequest::EpochProof { epoch }, spec))
     }
 }

@@ -24,21 +24,21 @@ mod tuning;
 
 pub use catch_up::CatchUp;
 pub use history::{
-    BlockContent, BlockRequest, DiskQuery, DiskReport, HistoryPosition, HistorySync,
-    MAX_HEADERS_PER_RESPONSE, Purpose, StoredHistory, SyncedBlock, build_history_response,
+    BlockContent, BlockRequest, DiskQuery, DiskReport, FetchedBlock, HistoryFetcher, HistoryPosition,
+    MAX_HEADERS_PER_RESPONSE, Purpose, StoredHistory, build_history_response,
 };
 pub use inventory::{
     Inventory, MAX_STATED_RANGES, PeerInventory, SnapshotOffer, SnapshotPolicy, SnapshotUse,
 };
-pub use protocol::{SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse};
-pub use recovery_notices::create_recovery_prompt;
+pub use protocol::{CatchUpContext, CatchUpEvent, CatchUpFrame, CatchUpRequest, CatchUpResponse};
+pub use recovery_notices::create_recovery_notification;
 pub use service::{
     ArtifactContent, ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict,
     GroupSpace, MAX_ARTIFACT_BYTES, MAX_ARTIFACT_BYTES_PER_MEMBER, MAX_ARTIFACT_BYTES_PER_S,
     MAX_ARTIFACT_KINDS, MAX_ARTIFACT_SLOTS, MAX_HELD_SNAPSHOTS, MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES,
     MIN_ARTIFACT_CHARGE_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput,
-    SlotId, SnapshotId, SnapshotManifest, SnapshotSource, SnapshotStanding, SpaceReport, StateSample,
+    SlotId, SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotSource, SpaceReport, StateSample,
     compute_chunk_digest,
 };
-pub use status::{SyncBlocker, SyncStatus};
+pub use status::{CatchUpBlocker, CatchUpStatus};
 pub use storage_input::{SnapshotSettings, StorageInput};

@@ -13,7 +13,7 @@
 use stockade_types::{Instant, MemberSet};
 
 use crate::tuning::plan::{DOWNLOAD_RETRY_DELAY, MAX_CAUGHT_UP_LAG_BLOCKS, STALL_TIMEOUT};
-use crate::{PeerInventory, SnapshotId, SyncBlocker, replay_rate::ReplayRate};
+use crate::{CatchUpBlocker, PeerInventory, SnapshotId, replay_rate::ReplayRate};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -66,13 +66,13 @@ impl Mode {
         if let Self::Download { id, .. } = self { Some(id) } else { None }
     }
 
-    pub fn get_blocker(self) -> Option<SyncBlocker> {
+    pub fn get_blocker(self) -> Option<CatchUpBlocker> {
         match self {
             Self::Live | Self::Replay { .. } => None,
-            Self::Download { id, .. } => Some(SyncBlocker::Download(id.height)),
-            Self::Blocked(BlockedReason::NoSnapshot { height }) => Some(SyncBlocker::NoSnapshot(height)),
+            Self::Download { id, .. } => Some(CatchUpBlocker::Download(id.height)),
+            Self::Blocked(BlockedReason::NoSnapshot { height }) => Some(CatchUpBlocker::NoSnapshot(height)),
             Self::Blocked(BlockedReason::DownloadFailed { height, .. }) => {
-                Some(SyncBlocker::DownloadFailed(height))
+                Some(CatchUpBlocker::DownloadFailed(height))
             }
         }
     }

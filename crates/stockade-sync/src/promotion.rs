@@ -6,7 +6,7 @@
 
 use stockade_types::{MemberSet, is_bug_planted};
 
-use crate::{PeerInventory, SyncBlocker, history::Reconciler};
+use crate::{CatchUpBlocker, PeerInventory, history::Reconciler};
 
 #[derive(Debug, Default)]
 pub(crate) struct Promotion {
@@ -19,12 +19,12 @@ pub(crate) struct Promotion {
 }
 
 impl Promotion {
-    pub fn find_blocker(&self, peers: &PeerInventory, reconciler: &Reconciler) -> Option<SyncBlocker> {
+    pub fn find_blocker(&self, peers: &PeerInventory, reconciler: &Reconciler) -> Option<CatchUpBlocker> {
         let awaited_members = self.departing_members - self.lost_members;
         if awaited_members.is_empty() || is_bug_planted("promotion_drops_sole_copy") {
             return None;
         }
-        let scrub = self.is_scrub_pending.then_some(SyncBlocker::Scrub);
+        let scrub = self.is_scrub_pending.then_some(CatchUpBlocker::Scrub);
         let missing_ranges = reconciler.get_missing_ranges();
         let Some(missing_height) = missing_ranges.get_first_height() else { return scrub };
         let unlinked_member = (awaited_members - peers.get_stating_peers()).iter().next();
@@ -35,11 +35,11 @@ impl Promotion {
         });
         let find_unverifiable_block = |member| {
             let height = reconciler.get_unverifiable_ranges(member).get_last_height()?;
-            Some(SyncBlocker::Unverifiable { member, height })
+            Some(CatchUpBlocker::Unverifiable { member, height })
         };
-        (unlinked_member.map(SyncBlocker::UnlinkedDepartingMember))
+        (unlinked_member.map(CatchUpBlocker::UnlinkedDepartingMember))
             .or(scrub)
             .or_else(|| awaited_members.iter().find_map(find_unverifiable_block))
-            .or(may_supply.then_some(SyncBlocker::Repair(missing_height)))
+            .or(may_supply.then_some(CatchUpBlocker::Repair(missing_height)))
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 
 /// The replica's state, which may advance between any two calls.
 #[derive(Clone, Copy, Debug)]
-pub struct SyncContext<'a> {
+pub struct CatchUpContext<'a> {
     pub now: Instant,
     pub key: &'a SecretKey,
     /// The delivered block, and the newest known epoch chain.
@@ -34,7 +34,7 @@ pub struct SyncContext<'a> {
 
 /// Sent on the control stream, under frame credit.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum SyncFrame {
+pub enum CatchUpFrame {
     Inventory(Inventory),
     /// The artifact kinds that the sender fetches. It restates all of its adverts after this frame, and so does the
     /// receiver.
@@ -47,7 +47,7 @@ pub enum SyncFrame {
 
 /// The key of a need, and the body of the request for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum SyncRequest {
+pub enum CatchUpRequest {
     History(HistoryRequest),
     /// The [`EpochProof`] of `epoch`, for a replica that cannot fetch the closing block.
     EpochProof {
@@ -62,14 +62,14 @@ pub enum SyncRequest {
     Blocks(BlockRequest),
 }
 
-impl SyncRequest {
+impl CatchUpRequest {
     /// Returns whether the holder answers from its disk, at a rate that its own configuration limits.
     pub fn is_paced(self) -> bool {
         matches!(self, Self::History(_) | Self::Blocks(_))
     }
 }
 
-impl From<HistoryRequest> for SyncRequest {
+impl From<HistoryRequest> for CatchUpRequest {
     fn from(request: HistoryRequest) -> Self {
         Self::History(request)
     }
@@ -77,7 +77,7 @@ impl From<HistoryRequest> for SyncRequest {
 
 /// How the replica answers a peer's request.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum SyncResponse {
+pub enum CatchUpResponse {
     /// The driver reads the response from storage, with [`crate::build_history_response`].
     Stored,
     /// `body` is `None` if the replica lacks the data or the peer's quota is spent.
@@ -85,7 +85,7 @@ pub enum SyncResponse {
 }
 
 #[derive(Clone, Debug)]
-pub enum SyncEvent {
+pub enum CatchUpEvent {
     /// For the driver.
     Service(ServiceOutput),
     /// For the driver. The items are verified.

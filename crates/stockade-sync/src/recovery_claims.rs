@@ -7,7 +7,7 @@
 
 use stockade_types::{MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId};
 
-use crate::SyncContext;
+use crate::CatchUpContext;
 
 #[derive(Debug)]
 pub(crate) struct RecoveryClaims {
@@ -37,7 +37,7 @@ impl RecoveryClaims {
     }
 
     /// Returns the peers that know a later recovery: first those whose epoch proofs may lead to it, then the others.
-    fn partition_later_peers(&self, context: &SyncContext) -> (MemberSet, MemberSet) {
+    fn partition_later_peers(&self, context: &CatchUpContext) -> (MemberSet, MemberSet) {
         let newest = context.position.epochs.get_newest();
         let peers = (context.peers & newest.members).iter();
         let later_peers: MemberSet =
@@ -50,13 +50,13 @@ impl RecoveryClaims {
     }
 
     /// Returns the peers to ask for the next epoch's proof, on the way to a recovery that the replica lacks.
-    pub fn select_proof_holders(&self, context: &SyncContext) -> MemberSet {
+    pub fn select_proof_holders(&self, context: &CatchUpContext) -> MemberSet {
         self.partition_later_peers(context).0
     }
 
     /// `is_log_contradicted` tells that the log does not lead to the known epochs. That shows only after the replica has
     /// accepted their proofs, if a recovery kept a prepared block where this log has another.
-    pub fn is_history_abandoned(&self, context: &SyncContext, is_log_contradicted: bool) -> bool {
+    pub fn is_history_abandoned(&self, context: &CatchUpContext, is_log_contradicted: bool) -> bool {
         let newest = context.position.epochs.get_newest();
         let has_same_recovery = |&peer: &ReplicaId| {
             newest.last_recovery.is_some() && self.get_claim(peer) == newest.last_recovery
@@ -117,7 +117,7 @@ pub(crate) mod tests {
                 claims.record_contradiction(peer);
             }
         }
-        let context = SyncContext {
+        let context = CatchUpContext {
             now: Instant(0),
             key: &keys[0],
             position: HistoryPosition { height: 0, digest: Digest::ZERO, lane_tips: &[], epochs: &epochs },

@@ -2,7 +2,7 @@
 //!
 //! The members do not link with a key that a recovery has dropped. A replica therefore names its newest block with each
 //! dial, and a member whose epochs contradict that block replies with its signature. The recovery may have moved the members,
-//! so they also prompt the dropped replicas for that query.
+//! so they also send the dropped replicas a recovery notification, which triggers that query.
 //! Invariant: the log counts as abandoned only if `f + 1` members of the newest known epoch, and so a correct one, have
 //! signed for that very block and for the newest known recovery. A replayed signature is thus true or invalid.
 //! Memory: two statements and their signers.
@@ -14,7 +14,7 @@ use stockade_types::{
     Digest, EpochChain, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Statement, encode,
 };
 
-use crate::{SyncContext, removal::RemovedStatement};
+use crate::{CatchUpContext, removal::RemovedStatement};
 
 /// The signer knows a recovery later than `known_recovery`, on whose history the block is not. It is signed under the
 /// group id, since the two histories share no other signing id.
@@ -35,7 +35,7 @@ impl Statement for AbandonedStatement {
 
 impl AbandonedStatement {
     /// Describes the newest delivered block, or returns `None` for an empty log.
-    fn from_log_end(context: &SyncContext) -> Option<Self> {
+    fn from_log_end(context: &CatchUpContext) -> Option<Self> {
         let (position, delivered) = (&context.position, context.delivered_epochs);
         let epoch =
             delivered.get_proofs().partition_point(|proof| proof.closing_header.height < position.height)
@@ -63,7 +63,7 @@ impl AbandonedStatement {
 enum Notice {
     Query(AbandonedStatement, RemovedStatement),
     Reply { signer: ReplicaId, signature: Signature },
-    Prompt { group_id: Digest },
+    RecoveryNotification { group_id: Digest },
     Removal { signer: ReplicaId, signature: Signature },
 }
 
@@ -78,7 +78,7 @@ fn encode_notice(notice: &Notice) -> Vec<u8> {
 
 /// Returns the notice that asks a replica for its query, and the distinct peer addresses at which the recoveries of
 /// `epochs` have left a key that the members do not dial. Only the newest [`MAX_MEMBERS`] are returned.
-pub fn create_recovery_prompt(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
+pub fn create_recovery_notification(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
     let proofs = epochs.get_proofs().iter().rev().filter(|proof| proof.closing_header.is_of_recovery());
     let dropped_members = proofs.flat_map(|proof| {
         let closed = epochs.get_membership(proof.closing_header.epoch);
@@ -88,11 +88,11 @@ pub fn create_recovery_prompt(epochs: &EpochChain) -> (Vec<u8>, Vec<&str>) {
             })
         })
     });
-    let prompt = Notice::Prompt { group_id: epochs.get_group_id() };
+    let recovery_notification = Notice::RecoveryNotification { group_id: epochs.get_group_id() };
     let mut seen_addresses = BTreeSet::new();
     let addresses = dropped_members.map(|member| member.peer_address.as_str());
     (
-        encode_notice(&prompt),
+        encode_notice(&recovery_notification),
         addresses.filter(|&address| seen_addresses.insert(address)).take(MAX_MEMBERS).collect(),
     )
 }
@@ -140,7 +140,7 @@ pub(crate) struct RecoveryNotices {
 
 impl RecoveryNotices {
     /// Returns `None` for an empty log and for a learner, neither of which serves a message.
-    pub fn create_query(context: &SyncContext, replica: ReplicaId) -> Option<Vec<u8>> {
+    pub fn create_query(context: &CatchUpContext, replica: ReplicaId) -> Option<Vec<u8>> {
         let statement = AbandonedStatement::from_log_end(context)?;
         let is_listed = context.position.epochs.has_member_key(replica, context.key.get_public_key());
         is_listed
@@ -150,7 +150,7 @@ impl RecoveryNotices {
     /// Returns the reply to the unauthenticated `notice`. It creates or verifies at most one signature.
     pub fn handle_notice(
         &mut self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         replica: ReplicaId,
         mut notice: &[u8],
     ) -> Option<Vec<u8>> {
@@ -169,7 +169,7 @@ impl RecoveryNotices {
                 self.removal_signers.add_signature(context.position.epochs, &statement, signer, signature);
                 None
             }
-            Notice::Prompt { group_id } => Self::create_query(context, replica)
+            Notice::RecoveryNotification { group_id } => Self::create_query(context, replica)
                 .filter(|_| group_id == context.position.epochs.get_group_id()),
             Notice::Reply { signer, signature } => {
                 let statement = AbandonedStatement::from_log_end(context)?;
@@ -184,13 +184,13 @@ impl RecoveryNotices {
         }
     }
 
-    pub fn is_history_abandoned(&self, context: &SyncContext) -> bool {
+    pub fn is_history_abandoned(&self, context: &CatchUpContext) -> bool {
         let is_signed =
             |statement| self.abandonment_signers.has_correct_signer(context.position.epochs, &statement);
         AbandonedStatement::from_log_end(context).is_some_and(is_signed)
     }
 
-    pub fn is_key_removed(&self, context: &SyncContext) -> bool {
+    pub fn is_key_removed(&self, context: &CatchUpContext) -> bool {
         self.removal_signers
             .has_correct_signer(context.position.epochs, &RemovedStatement::from_newest_epoch(context))
     }
@@ -212,9 +212,9 @@ mod tests {
     const KEPT_DIGEST: Digest = Digest::ZERO;
     const LOST_DIGEST: Digest = Digest([1; 32]);
 
-    fn create_context<'a>(group: &'a TestGroup, index: usize, log_end: LogEnd<'a>) -> SyncContext<'a> {
+    fn create_context<'a>(group: &'a TestGroup, index: usize, log_end: LogEnd<'a>) -> CatchUpContext<'a> {
         let (epochs, height, digest) = log_end;
-        SyncContext {
+        CatchUpContext {
             now: stockade_types::Instant(0),
             key: &group.keys[index],
             position: HistoryPosition { height, digest, lane_tips: &[], epochs },
@@ -287,18 +287,18 @@ mod tests {
     }
 
     #[test]
-    fn prompt_of_the_own_group_gets_a_query_that_is_no_larger() {
+    fn notification_of_the_own_group_gets_a_query_that_is_no_larger() {
         let (group, recovered) = (TestGroup::new(7), create_recovered_epochs(100));
         let (context, replica) =
             (create_context(&group, 0, (&recovered, 9, LOST_DIGEST)), ReplicaId::from_index(0));
-        let (mut prompt, addresses) = create_recovery_prompt(&recovered);
+        let (mut recovery_notification, addresses) = create_recovery_notification(&recovered);
         assert_eq!(addresses, [""; 0], "the recovery has dropped no member");
-        let query = RecoveryNotices::default().handle_notice(&context, replica, &prompt);
+        let query = RecoveryNotices::default().handle_notice(&context, replica, &recovery_notification);
         assert_eq!(query, RecoveryNotices::create_query(&context, replica));
-        assert_eq!(query.unwrap().len(), prompt.len());
+        assert_eq!(query.unwrap().len(), recovery_notification.len());
         // The group id follows the tag.
-        prompt[1] ^= 1;
-        assert_eq!(RecoveryNotices::default().handle_notice(&context, replica, &prompt), None);
+        recovery_notification[1] ^= 1;
+        assert_eq!(RecoveryNotices::default().handle_notice(&context, replica, &recovery_notification), None);
     }
 
     #[test]

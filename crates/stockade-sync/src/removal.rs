@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Digest, EpochChain, PublicKey, Statement};
 
-use crate::SyncContext;
+use crate::CatchUpContext;
 
 /// The signer's newest epoch is a successor of the epoch with `epoch_digest`, and lacks `public_key`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,7 +20,7 @@ impl Statement for RemovedStatement {
 }
 
 impl RemovedStatement {
-    pub fn from_newest_epoch(context: &SyncContext) -> Self {
+    pub fn from_newest_epoch(context: &CatchUpContext) -> Self {
         let (newest, public_key) = (context.position.epochs.get_newest(), context.key.get_public_key());
         Self { epoch: newest.epoch.number, epoch_digest: newest.epoch_digest, public_key }
     }

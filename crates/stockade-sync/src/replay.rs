@@ -1,13 +1,13 @@
 //! Decides when the blocks after the delivered one are requested from the peers' logs, and from whom.
 //!
 //! Invariant: a height that a peer merely claims starts a request for a certificate and nothing else.
-//! Memory: that of one [`HistorySync`], which is dropped while nothing is requested.
+//! Memory: that of one [`HistoryFetcher`], which is dropped while nothing is requested.
 
 use stockade_gossip::FetchSpec;
 use stockade_types::{HistoryRequest, Instant, MemberSet};
 
 use crate::tuning::replay::{BEHIND_MARGIN, HISTORY_LINGER};
-use crate::{HistorySync, PeerInventory, SyncContext};
+use crate::{CatchUpContext, HistoryFetcher, PeerInventory};
 
 #[derive(Debug, Default)]
 pub(crate) struct Replay {
@@ -18,11 +18,11 @@ pub(crate) struct Replay {
     behind_since: Option<(u64, Instant)>,
     /// Until when history is, or was last, requested.
     deadline: Instant,
-    pub history: Option<HistorySync>,
+    pub history: Option<HistoryFetcher>,
 }
 
 impl Replay {
-    pub fn update_claims(&mut self, context: &SyncContext, peers: &PeerInventory) {
+    pub fn update_claims(&mut self, context: &CatchUpContext, peers: &PeerInventory) {
         let mut heights: Vec<_> = peers.list_heights(context.peers).map(|(_, height)| height).collect();
         heights.sort_unstable_by_key(|&height| std::cmp::Reverse(height));
         let max_faulty = context.position.epochs.get_newest().thresholds.max_faulty;
@@ -35,7 +35,7 @@ impl Replay {
     }
 
     pub fn get_certified_height(&self) -> u64 {
-        self.history.as_ref().map_or(0, HistorySync::get_certified_height)
+        self.history.as_ref().map_or(0, HistoryFetcher::get_certified_height)
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -50,7 +50,7 @@ impl Replay {
     /// If `is_live`, history is requested only once the next block is overdue.
     pub fn collect_needs(
         &mut self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         peers: &PeerInventory,
         is_live: bool,
         excluded_peers: MemberSet,

@@ -8,7 +8,7 @@ use crate::SnapshotId;
 
 /// Why a replica lacks blocks that it cannot fetch by an ordinary catch-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SyncBlocker {
+pub enum CatchUpBlocker {
     #[error(
         "peers have pruned or lost the block after height {0}, and none offers a certified snapshot above it"
     )]
@@ -45,9 +45,9 @@ pub enum SyncBlocker {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SyncStatus {
-    pub blocker: Option<SyncBlocker>,
-    /// While the blocker is [`SyncBlocker::Backfill`], the missing blocks that a peer claims, and otherwise 0.
+pub struct CatchUpStatus {
+    pub blocker: Option<CatchUpBlocker>,
+    /// While the blocker is [`CatchUpBlocker::Backfill`], the missing blocks that a peer claims, and otherwise 0.
     pub missing_retained_block_count: u64,
     /// The linked peers that claim every block of this replica that another peer lacks. `None` if it has retention.
     pub archive_peers: Option<MemberSet>,

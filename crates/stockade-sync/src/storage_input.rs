@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use stockade_types::{Digest, MemberSet};
 
-use crate::{DiskReport, SnapshotId, SnapshotPolicy, SnapshotStanding, StoredHistory};
+use crate::{DiskReport, SnapshotCertification, SnapshotId, SnapshotPolicy, StoredHistory};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SnapshotSettings {
@@ -22,14 +22,14 @@ pub enum StorageInput {
     History(StoredHistory),
     /// Sent at start and periodically. `is_pending` until the driver has read every block that it stored at the start.
     Scrub { is_pending: bool },
-    /// Answers every [`crate::SyncEvent::QueryDisk`].
+    /// Answers every [`crate::CatchUpEvent::QueryDisk`].
     Report(DiskReport),
     /// Whether at least twice the reserve is free, as is assumed at a start. Otherwise no snapshot is kept for a peer.
     SpareSpace(bool),
     /// The height of the snapshot that the driver has begun to write, or `None` once it has stored or abandoned it.
     SnapshotInProgress(Option<u64>),
-    /// The snapshot is durable and can be served. At a start, it has its last [`crate::ServiceOutput::StoreStanding`].
-    SnapshotStored { id: SnapshotId, size_bytes: u64, standing: Option<SnapshotStanding> },
+    /// The snapshot is durable and can be served. At a start, it has its last [`crate::ServiceOutput::StoreCertification`].
+    SnapshotStored { id: SnapshotId, size_bytes: u64, certification: Option<SnapshotCertification> },
     /// Answers [`crate::ServiceOutput::OpenDownload`] with the chunks that are not on disk yet.
     DownloadOpened { digest: Digest, missing_chunks: Vec<u32> },
     /// Answers every [`crate::ServiceOutput::StoreChunk`], also a failed one.
@@ -46,7 +46,7 @@ impl StorageInput {
         Self::SnapshotStored {
             id: manifest.compute_id(),
             size_bytes: manifest.get_total_bytes(),
-            standing: None,
+            certification: None,
         }
     }
 }

@@ -79,7 +79,7 @@ pub mod headers {
 
     pub const WINDOW_BYTES: usize = 4 << 20;
     pub const MAX_WINDOW_LENGTH: usize = 2048;
-    /// Blocks by which a correct peer's newest certificate commonly trails the vouched height.
+    /// Blocks by which a correct peer's newest certificate commonly trails the claimed group height.
     pub const HEAD_TOLERANCE_BLOCKS: u64 = 8;
     /// A missing range becomes blocking when this many later headers have overtaken it.
     pub const BLOCKING_HEADER_COUNT: usize = 8 * HEADERS_PER_RANGE as usize;

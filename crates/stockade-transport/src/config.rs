@@ -78,7 +78,7 @@ pub struct Limits {
     /// [`Channel::Repair`] and [`Channel::Sync`] data to all members together.
     pub sync_bytes_per_s: u64,
     /// Limits the part of `sync_bytes_per_s` that is not sent in place of omitted slices.
-    pub sync_budget_bytes_per_s: u64,
+    pub catch_up_budget_bytes_per_s: u64,
     /// Largest frame on [`Channel::Repair`], [`Channel::Bulk`] and [`Channel::Sync`].
     pub max_frame_bytes: usize,
     /// Frames that wait for one member, on its streams together and on its unreliable channels together. The
@@ -95,7 +95,7 @@ pub struct Limits {
     pub max_udp_payload_bytes: u16,
     /// Under load, sockets are polled once per `tick` instead of once per packet.
     pub tick: Duration,
-    /// Repair, bulk and sync streams slow down when the round trip exceeds its minimum by more than this;
+    /// Repair, bulk and catch-up streams slow down when the round trip exceeds its minimum by more than this;
     /// control and batch streams at four times this.
     pub max_queue_delay: Duration,
     /// A link ends when the peer acknowledges nothing for this long.
@@ -114,7 +114,7 @@ impl Default for Limits {
             throttled_packets_per_s: 200,
             uplink_bytes_per_s: 125_000_000,
             sync_bytes_per_s: 30_000_000,
-            sync_budget_bytes_per_s: u64::MAX,
+            catch_up_budget_bytes_per_s: u64::MAX,
             max_frame_bytes: 3 << 20,
             queue_bytes: 1 << 20,
             total_queue_bytes: None,
@@ -145,7 +145,7 @@ impl Limits {
             ("throttled_packets_per_s", self.throttled_packets_per_s.into(), 10, unbounded),
             ("uplink_bytes_per_s", self.uplink_bytes_per_s.into(), 100_000, unbounded),
             ("sync_bytes_per_s", self.sync_bytes_per_s.into(), 10_000, unbounded),
-            ("sync_budget_bytes_per_s", self.sync_budget_bytes_per_s.into(), 10_000, unbounded),
+            ("catch_up_budget_bytes_per_s", self.catch_up_budget_bytes_per_s.into(), 10_000, unbounded),
             ("max_frame_bytes", self.max_frame_bytes as u128, MAX_URGENT_FRAME_BYTES as u128, GIB),
             ("queue_bytes", self.queue_bytes as u128, 64 << 10, GIB),
             ("window_bytes", self.window_bytes as u128, 2 * MAX_URGENT_FRAME_BYTES as u128, GIB),

@@ -63,6 +63,6 @@ pub struct PeerStats {
     pub rtt: Duration,
     /// Current path MTU, as UDP payload.
     pub udp_payload_bytes: u16,
-    /// Current pacing rate of the repair, bulk and sync streams.
+    /// Current pacing rate of the repair, bulk and catch-up streams.
     pub pacing_bytes_per_s: u64,
 }

@@ -47,6 +47,7 @@
 //! ```
 
 mod arrivals;
+mod catch_up_budget;
 mod cipher;
 mod config;
 mod context;
@@ -76,7 +77,6 @@ mod shard;
 mod socket;
 mod stream;
 mod stream_input;
-mod sync_budget;
 mod tls;
 mod token_bucket;
 mod transport;

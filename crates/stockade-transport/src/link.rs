@@ -162,7 +162,7 @@ impl Link {
     }
 
     /// `spare_bytes` is what is left of `total_queue_bytes`.
-    pub fn has_room_for(
+    pub fn has_space_for(
         &self,
         channel: Channel,
         frame_bytes: usize,

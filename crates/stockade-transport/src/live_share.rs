@@ -2,7 +2,7 @@
 //!
 //! Invariant: a link's urgent bytes and its history outside the budgets together stay within the urgent bytes of a
 //! typical link, so a member gains no bandwidth by pretending to lag.
-//! Rationale: the sync budget and the background pacers yield to the group's load, and all lagging members share them.
+//! Rationale: the catch-up budget and the background pacers yield to the group's load, and all lagging members share them.
 //! The slices of `n - f` members carry more than the payload, so this share alone keeps pace with any load, and the
 //! budget only has to close the gap. Measurements: `journal/catch-up-rate.md`.
 

@@ -1,9 +1,9 @@
 //! Notices: single packets outside any link, for a replica whose key the members no longer accept.
 //!
 //! A notice accompanies each dial to a member without a link, and its receiver may reply with another. The transport
-//! authenticates neither. A prompt is a notice that is repeated to addresses which are not dialed.
+//! authenticates neither. A recovery notification is a notice that is repeated to addresses which are not dialed.
 //! Invariant: a notice causes at most one reply, which is no larger, and each socket has its own quota of notices.
-//! Memory: the notices that those quotas admit in one read pass, and [`MAX_MEMBERS`] prompted addresses.
+//! Memory: the notices that those quotas admit in one read pass, and [`MAX_MEMBERS`] notified addresses.
 
 use std::{
     collections::VecDeque,
@@ -26,19 +26,19 @@ const MAX_BODY_BYTES: usize = 256;
 /// A member dials at most twice per second, and replies to as many dials.
 const PEER_NOTICES_PER_S: u64 = 4;
 const LISTEN_NOTICES_PER_S: u64 = 100;
-/// The interval doubles after each prompt, because a prompted address is normally unused.
-const MIN_PROMPT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_PROMPT_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval doubles after each notification, because a notified address is normally unused.
+const MIN_NOTIFICATION_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_NOTIFICATION_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct NoticeExchange {
     dial_body: Option<Vec<u8>>,
     /// Indexed by the poller's token of a socket. The last one is that of the listen socket.
     quotas: Vec<TokenBucket>,
     received: VecDeque<(Route, Vec<u8>)>,
-    prompt_body: Vec<u8>,
-    prompted_addresses: Vec<Resolver>,
-    prompt_interval: Duration,
-    next_prompt_at: Instant,
+    notification_body: Vec<u8>,
+    notified_addresses: Vec<Resolver>,
+    notification_interval: Duration,
+    next_notification_at: Instant,
 }
 
 impl NoticeExchange {
@@ -49,31 +49,31 @@ impl NoticeExchange {
             dial_body: None,
             quotas,
             received: VecDeque::new(),
-            prompt_body: Vec::new(),
-            prompted_addresses: Vec::new(),
-            prompt_interval: MIN_PROMPT_INTERVAL,
-            next_prompt_at: now,
+            notification_body: Vec::new(),
+            notified_addresses: Vec::new(),
+            notification_interval: MIN_NOTIFICATION_INTERVAL,
+            next_notification_at: now,
         }
     }
 
-    pub fn set_prompt(&mut self, body: Vec<u8>, addresses: &[&str], now: Instant) {
+    pub fn set_recovery_notification(&mut self, body: Vec<u8>, addresses: &[&str], now: Instant) {
         let addresses = addresses.iter().copied().take(MAX_MEMBERS);
-        self.prompt_body = body;
-        if !self.prompted_addresses.iter().map(Resolver::get_address).eq(addresses.clone()) {
-            self.prompted_addresses = addresses.map(|address| Resolver::new(address.into())).collect();
-            (self.prompt_interval, self.next_prompt_at) = (MIN_PROMPT_INTERVAL, now);
+        self.notification_body = body;
+        if !self.notified_addresses.iter().map(Resolver::get_address).eq(addresses.clone()) {
+            self.notified_addresses = addresses.map(|address| Resolver::new(address.into())).collect();
+            (self.notification_interval, self.next_notification_at) = (MIN_NOTIFICATION_INTERVAL, now);
         }
     }
 
-    pub fn send_due_prompts(&mut self, socket: &Socket, local_address: SocketAddr, now: Instant) {
-        if now < self.next_prompt_at {
+    pub fn send_due_notifications(&mut self, socket: &Socket, local_address: SocketAddr, now: Instant) {
+        if now < self.next_notification_at {
             return;
         }
-        self.next_prompt_at = now + self.prompt_interval;
-        self.prompt_interval = MAX_PROMPT_INTERVAL.min(self.prompt_interval * 2);
-        for resolver in &mut self.prompted_addresses {
+        self.next_notification_at = now + self.notification_interval;
+        self.notification_interval = MAX_NOTIFICATION_INTERVAL.min(self.notification_interval * 2);
+        for resolver in &mut self.notified_addresses {
             if let Ok(Some(remote)) = resolver.select_address(local_address) {
-                send_notice(socket, Route { local_ip: None, remote }, &self.prompt_body);
+                send_notice(socket, Route { local_ip: None, remote }, &self.notification_body);
             }
         }
     }

@@ -97,7 +97,7 @@ impl Pacer {
         controller.is_limiting |= controller.bucket.get_tokens(now) < controller.bucket.get_burst() / 4.0;
     }
 
-    /// Counts urgent bytes that do not wait for this pacer, so that the background rate leaves room for them.
+    /// Counts urgent bytes that do not wait for this pacer, so that the background rate leaves space for them.
     pub fn record_unpaced_bytes(&mut self, size_bytes: usize) {
         self.urgent.round_bytes += size_bytes;
     }

@@ -227,7 +227,7 @@ impl RecordQueue {
         }
     }
 
-    /// Moves one send's records into `packets`, leaving room for each packet's header and tag.
+    /// Moves one send's records into `packets`, leaving space for each packet's header and tag.
     ///
     /// Without `includes_records`, it takes only duplicated frames. `observe_record` sees every record written.
     pub fn pack_send(

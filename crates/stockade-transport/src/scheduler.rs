@@ -14,12 +14,12 @@ use stockade_types::Channel;
 
 use crate::{
     Limits,
+    catch_up_budget::CatchUpBudget,
     context::Context,
     live_share::select_typical_bytes,
     pacing::{MIN_ROUND, Pacer, Round},
     peer::Peer,
     stream::{self, STREAM_CHANNELS, STREAM_COUNT},
-    sync_budget::SyncBudget,
 };
 
 const QUANTUM_BYTES: usize = 32 * 1024;
@@ -34,7 +34,7 @@ pub(crate) struct Scheduler {
     round_start: Instant,
     /// Of the last rounds, newest first. Together they cover the rounds of the links, which are not aligned.
     queue_delays: [Duration; 3],
-    pub sync_budget: SyncBudget,
+    pub catch_up_budget: CatchUpBudget,
     /// For each stream, the virtual time at which its last grant started.
     virtual_bytes: [u64; STREAM_COUNT],
     /// The member whose datagrams are served first.
@@ -49,7 +49,7 @@ impl Scheduler {
             pacer: Pacer::new(MIN_UPLINK_BYTES_PER_S, limits.uplink_bytes_per_s, limits, now),
             round_start: now,
             queue_delays: Default::default(),
-            sync_budget: SyncBudget::new(limits, now),
+            catch_up_budget: CatchUpBudget::new(limits, now),
             virtual_bytes: [0; STREAM_COUNT],
             next_datagram_index: 0,
             backlogged_indexes: Vec::new(),
@@ -127,9 +127,9 @@ impl Scheduler {
         let reserved_bytes = if is_urgent { 0.0 } else { context.uplink.get_burst() / 2.0 };
         let uplink_bytes = context.uplink.get_tokens(now) - granted_bytes as f64 - reserved_bytes;
         let mut budget_bytes = self.pacer.get_available_bytes(is_urgent, now).min(uplink_bytes);
-        let uses_sync_budget = matches!(channel, Channel::Repair | Channel::Sync);
-        if uses_sync_budget {
-            budget_bytes = budget_bytes.min(self.sync_budget.get_available_bytes(now));
+        let uses_catch_up_budget = matches!(channel, Channel::Repair | Channel::Sync);
+        if uses_catch_up_budget {
+            budget_bytes = budget_bytes.min(self.catch_up_budget.get_available_bytes(now));
         }
         // Members can request repairs without end, so repair leaves a quarter to the channels below it.
         let has_lower_priority_data = |index: &usize| {
@@ -144,8 +144,8 @@ impl Scheduler {
         }
         let size_bytes = self.write_channel(stream_index, budget_bytes as usize, peers, &context.limits, now);
         self.pacer.charge_bytes(size_bytes, is_urgent, now);
-        if uses_sync_budget {
-            self.sync_budget.charge_bytes(size_bytes);
+        if uses_catch_up_budget {
+            self.catch_up_budget.charge_bytes(size_bytes);
         }
         size_bytes
     }
@@ -166,7 +166,7 @@ impl Scheduler {
                 .is_some_and(|link| link.live_share.credit_bytes as f64 >= MIN_GRANT_BYTES)
         };
         let credited_count = self.backlogged_indexes.iter().filter(has_credit).count();
-        let max_share_bytes = self.sync_budget.get_live_share_bytes(now) / credited_count.max(1) as f64;
+        let max_share_bytes = self.catch_up_budget.get_live_share_bytes(now) / credited_count.max(1) as f64;
         for &index in &self.backlogged_indexes {
             let Peer { link: Some(link), account, .. } = &mut peers[index] else { continue };
             let spare_bytes =
@@ -176,7 +176,7 @@ impl Scheduler {
                 let size_bytes =
                     link.write_live_share(stream_index, share_bytes as usize, account, &context.limits, now);
                 self.pacer.record_unpaced_bytes(size_bytes);
-                self.sync_budget.charge_live_share(size_bytes);
+                self.catch_up_budget.charge_live_share(size_bytes);
             }
         }
     }

@@ -239,7 +239,7 @@ impl Transport {
         let Peer { link, account, .. } = &mut self.peers[index];
         let link = link.as_mut().filter(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)
-                && link.has_room_for(channel, frame.len(), spare_bytes, limits)
+                && link.has_space_for(channel, frame.len(), spare_bytes, limits)
         });
         account.stats.queue_drops += u64::from(link.is_none());
         link.map(|link| link.queue_frame(peer, channel, frame, &mut self.encoder)).is_some()
@@ -266,8 +266,8 @@ impl Transport {
     }
 
     /// Sends `notice`, of at most 256 bytes, to each of `addresses` now, and then at intervals that grow to 30 s.
-    pub fn set_prompt(&mut self, notice: Vec<u8>, addresses: &[&str]) {
-        self.notices.set_prompt(notice, addresses, Instant::now());
+    pub fn set_recovery_notification(&mut self, notice: Vec<u8>, addresses: &[&str]) {
+        self.notices.set_recovery_notification(notice, addresses, Instant::now());
     }
 
     /// Passes each notice of the last [`wait`](Self::wait) to `create_reply`. Anyone may have sent it, so a reply that is
@@ -284,7 +284,7 @@ impl Transport {
             self.connect_link_sockets(now);
         }
         self.start_dials(now);
-        self.notices.send_due_prompts(&self.context.listen_socket, self.local_address, now);
+        self.notices.send_due_notifications(&self.context.listen_socket, self.local_address, now);
         // The filter must admit the replies to this flush.
         let filter_expiry = self.update_listen_filter(now);
         let has_queued_frames = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
@@ -308,7 +308,7 @@ impl Transport {
         let mut ready_tokens = std::mem::take(&mut self.ready_tokens);
         let is_immediate = self.last_pass_bytes >= AMORTIZED_PASS_BYTES;
         let now = Instant::now();
-        self.scheduler.sync_budget.record_iteration(now - self.iteration_due_at, self.peers.len(), now);
+        self.scheduler.catch_up_budget.record_iteration(now - self.iteration_due_at, self.peers.len(), now);
         self.iteration_due_at =
             self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
         let (polled_at, now) = (self.iteration_due_at, Instant::now());

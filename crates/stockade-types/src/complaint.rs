@@ -30,7 +30,7 @@ pub const MAX_RECORD_SKEW_MS: u64 = 10_000;
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Class {
-    /// Anyone can verify it. One [`crate::Proof`] disconnects the culprit.
+    /// Anyone can verify it. One [`crate::Proof`] disconnects the signer.
     Provable,
     /// No correct member does it, but only the receiver sees it. `c` complaints disconnect the accused.
     Blamable,

@@ -71,7 +71,7 @@ pub struct FinalBlock {
 
 impl FinalBlock {
     /// Returns whether the record came from a single holder. Its header and messages are proven. Where a lane's batches
-    /// start, and which copy of a message was delivered, are not: derive no state from it, and vouch for it to no peer.
+    /// start, and which copy of a message was delivered, are not: derive no state from it, and attest it to no peer.
     ///
     /// The mark is a last entry in `records` that equals the block's digest, which no batch of the block can contain.
     /// Every copy of the record therefore keeps it.

@@ -67,7 +67,7 @@ impl Proof {
         (view < RECOVERY_VIEW).then_some(()).ok_or(EvidenceError::RecoveryView(view))
     }
 
-    /// Checks that the culprit, as a member of [`Self::get_epoch`], signed two conflicting statements.
+    /// Checks that the signer, as a member of [`Self::get_epoch`], signed two conflicting statements.
     pub fn verify(&self, epochs: &EpochChain) -> Result<(), EvidenceError> {
         let (signer, epoch) = (self.get_culprit(), self.get_epoch());
         let membership = epochs.require_membership(epoch)?;

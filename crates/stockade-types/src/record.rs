@@ -238,7 +238,7 @@ impl ChangeProposal {
         })
     }
 
-    /// Returns the replicas that sync before the proposal is adopted. Their `incarnation` is 0.
+    /// Returns the replicas that catch up before the proposal is adopted. Their `incarnation` is 0.
     pub fn list_learners(&self) -> impl Iterator<Item = Member> {
         self.changes.iter().filter_map(|change| match change {
             Change::AddLearner { replica, public_key, peer_address, api_address } => Some(Member {

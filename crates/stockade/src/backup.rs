@@ -169,7 +169,7 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
         )
     });
     let certificates = (report.unsyncable_block_count > 0).then(|| {
-        format!("the certificates of {} blocks (no replica can sync them)", report.unsyncable_block_count)
+        format!("the certificates of {} blocks (no replica can fetch them)", report.unsyncable_block_count)
     });
     Some(
         ranges

@@ -23,7 +23,7 @@ pub fn find_start_membership(
             Ok(Arc::new(Membership::new(known.group_id, epoch)?))
         }
         Ok(_) => Ok(known.clone()),
-        // The replica is stopped, or is of an earlier release.
+        // The replica is stopped, or does not know the request.
         Err(_) => Ok(read_stored_membership(config, known)),
     }
 }

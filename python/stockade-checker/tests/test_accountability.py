@@ -55,7 +55,7 @@ def test_accepts_expulsion_with_evidence(disconnect_member, run_checker, case_na
         ("two of three complaints", 6, [6], "without evidence"),
         ("statistical complaints of an earlier epoch", 6, [6], "without evidence"),
         ("conflicting prepares", 6, [3, 6], "it concerns replica 3"),
-        ("blamable complaints", 6, [3], "convicts honest replica 6"),
+        ("blamable complaints", 6, [3], "proves a fault of honest replica 6"),
     ],
 )
 def test_rejects_unjustified_expulsion(disconnect_member, assert_violation, case_name, replica, hostile, expected_text):

@@ -108,7 +108,7 @@ def test_expiry_counts_from_a_block_time_that_is_a_year_ahead_of_the_clock(clien
     assert client.read_messages(client.submit_message(b"next").index, 1)[0].payload == b"next"
 
 
-def test_reports_busy_only_if_no_member_has_room(create_mocked_client):
+def test_reports_busy_only_if_no_member_has_capacity(create_mocked_client):
     handlers = create_refusing_handler(pb.ERROR_CODE_BUSY)
     create_mocked_client(handlers, replicas=(0, 1, 2), retries_busy=False).submit_message(b"saved")
     with pytest.raises(BusyError, match=r"replicas \[0, 1, 2, 3\] are busy"):

@@ -188,11 +188,11 @@ impl Log {
         self.append_records(&self.create_complaints(accusers, accused, reason));
     }
 
-    pub fn create_vote_proof(&self, culprit: usize) -> Record {
-        self.create_vote_proof_in_view(culprit, 0)
+    pub fn create_vote_proof(&self, signer: usize) -> Record {
+        self.create_vote_proof_in_view(signer, 0)
     }
 
-    pub fn create_vote_proof_in_view(&self, culprit: usize, view: u64) -> Record {
+    pub fn create_vote_proof_in_view(&self, signer: usize, view: u64) -> Record {
         let [first, second] = [1, 2].map(|digest_byte| {
             let block = BlockRef {
                 epoch: self.get_epoch().number,
@@ -201,14 +201,13 @@ impl Log {
                 digest: Digest([digest_byte; 32]),
             };
             let statement = PrepareStatement { block };
-            (statement, self.get_key(culprit).sign_statement(self.epochs.get_group_id(), &statement))
+            (statement, self.get_key(signer).sign_statement(self.epochs.get_group_id(), &statement))
         });
-        Record::Proof(Proof::Prepare { signer: to_replica(culprit), first, second })
+        Record::Proof(Proof::Prepare { signer: to_replica(signer), first, second })
     }
 
-    pub fn create_batch_proof(&self, culprit: usize) -> Record {
-        let (lane, incarnation) =
-            (LaneId::bulk_of(to_replica(culprit)), self.get_member(culprit).incarnation);
+    pub fn create_batch_proof(&self, signer: usize) -> Record {
+        let (lane, incarnation) = (LaneId::bulk_of(to_replica(signer)), self.get_member(signer).incarnation);
         let [first, second] = [1, 2].map(|digest_byte| {
             let statement = BatchStatement {
                 lane,
@@ -217,13 +216,13 @@ impl Log {
                 sequence: 1,
                 digest: Digest([digest_byte; 32]),
             };
-            (statement, self.get_key(culprit).sign_statement(self.epochs.get_group_id(), &statement))
+            (statement, self.get_key(signer).sign_statement(self.epochs.get_group_id(), &statement))
         });
         Record::Proof(Proof::Batch { first, second })
     }
 
-    pub fn append_proof(&mut self, culprit: usize) {
-        self.append_records(&[self.create_vote_proof(culprit)]);
+    pub fn append_proof(&mut self, signer: usize) {
+        self.append_records(&[self.create_vote_proof(signer)]);
     }
 
     pub fn create_rejoin(&self, index: usize) -> Record {

@@ -206,7 +206,7 @@ fn learners_join_only_while_all_run_and_each_with_its_nonce() {
 }
 
 #[test]
-fn restored_learner_does_not_inherit_the_conviction_of_its_id() {
+fn restored_learner_does_not_inherit_the_proven_fault_of_its_id() {
     let mut log = Log::new(5);
     log.append_proof(4);
     log.advance_time(3_000);
@@ -336,7 +336,7 @@ fn reports_an_exhausted_rejoin_quota_until_the_reinstatement() {
 /// An honest start from an old copy of the disk signs the same pair.
 #[test]
 #[should_panic(expected = "a lane that is forked under two start ids leaves no proof")]
-fn lane_that_is_forked_under_two_start_ids_convicts_its_owner() {
+fn lane_that_is_forked_under_two_start_ids_proves_its_owner_faulty() {
     let mut log = Log::new(4);
     let [first, second] = [1, 2].map(|start_id| {
         let (lane, digest) = (LaneId::main_of(to_replica(3)), Digest([start_id as u8; 32]));

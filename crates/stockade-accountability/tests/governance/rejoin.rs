@@ -36,7 +36,7 @@ fn request_of_an_earlier_epoch_cannot_be_replayed() {
 }
 
 #[test]
-fn frozen_epoch_is_unchanged_by_later_records_and_a_rejoin_lifts_no_conviction() {
+fn frozen_epoch_is_unchanged_by_later_records_and_a_rejoin_clears_no_proven_fault() {
     let mut log = Log::with_version_1_rules(7);
     log.append_rejoin(1);
     log.time_ms += 500;
@@ -101,8 +101,8 @@ fn repeated_rejoins_of_one_member_back_off() {
 #[test]
 fn colluders_that_equivocate_in_turn_are_removed_in_few_epochs() {
     let mut log = Log::with_version_1_rules(40);
-    for culprit in 0..13 {
-        log.append_proof(culprit);
+    for signer in 0..13 {
+        log.append_proof(signer);
         log.advance_time(3_000);
     }
     log.advance_time(30_000);

@@ -112,11 +112,11 @@ fn spreads_simultaneous_complaints_out() {
 #[test]
 fn removals_in_turn_do_not_wait_for_the_rate_limit() {
     let (mut log, mut reporter) = (Log::new(13), Reporter::default());
-    for culprit in 9..13 {
-        log.append_proof(culprit);
+    for signer in 9..13 {
+        log.append_proof(signer);
         log.append_encodings(&drain_records(&mut reporter, &log, 0));
         log.advance_time(2_000);
-        assert_eq!(log.get_state(culprit), MemberState::Removed, "culprit={culprit}");
+        assert_eq!(log.get_state(signer), MemberState::Removed, "signer={signer}");
     }
     // Without a removal to delay, a request cannot lift the limit on rejoins.
     assert!(log.check_record(&Record::RemovalRequest { epoch: log.get_epoch().number }).is_err());

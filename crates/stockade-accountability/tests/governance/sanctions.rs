@@ -7,7 +7,7 @@ use stockade_types::*;
 use crate::harness::{Log, to_replica};
 
 #[test]
-fn one_proof_disconnects_and_then_removes_the_culprit() {
+fn one_proof_disconnects_and_then_removes_the_signer() {
     let mut log = Log::new(7);
     log.append_records(&[log.create_vote_proof(2), log.create_batch_proof(5)]);
     assert_eq!([log.get_state(2), log.get_state(5)], [Disconnected; 2]);
@@ -19,7 +19,7 @@ fn one_proof_disconnects_and_then_removes_the_culprit() {
 }
 
 #[test]
-fn votes_of_two_recoveries_convict_only_in_a_log_of_the_earlier_rules() {
+fn votes_of_two_recoveries_prove_a_fault_only_in_a_log_of_the_earlier_rules() {
     for (mut log, expected) in [(Log::new(7), Active), (Log::with_version_1_rules(7), Disconnected)] {
         log.append_records(&[log.create_vote_proof_in_view(2, RECOVERY_VIEW)]);
         assert_eq!(log.get_state(2), expected);
@@ -79,8 +79,8 @@ fn complaints_of_members_that_operators_remove_are_erased() {
 #[test]
 fn automatic_removals_stay_within_the_budget_until_operators_approve_a_membership() {
     let mut log = Log::new(7);
-    for culprit in 0..3 {
-        log.append_proof(culprit);
+    for signer in 0..3 {
+        log.append_proof(signer);
         log.advance_time(40_000);
     }
     assert_eq!([0, 1, 2].map(|index| log.get_state(index)), [Removed, Removed, Disconnected]);
@@ -214,7 +214,7 @@ fn record_spam_exhausts_only_the_budget_of_its_own_lane() {
     let mut records = vec![(to_replica(0), Bytes::from(encode(&Record::Complaint(forged)))); 64];
     records.extend(
         [(0, 5), (1, 6)]
-            .map(|(lane, culprit)| (to_replica(lane), encode(&log.create_vote_proof(culprit)).into())),
+            .map(|(lane, signer)| (to_replica(lane), encode(&log.create_vote_proof(signer)).into())),
     );
     log.append_encodings(&records);
     assert_eq!([log.get_state(5), log.get_state(6)], [Active, Disconnected]);
@@ -303,7 +303,7 @@ fn check_forged_records(mut log: Log) {
 }
 
 #[test]
-fn complaints_of_a_convicted_member_do_not_count() {
+fn complaints_of_a_proven_faulty_member_do_not_count() {
     let mut log = Log::new(7);
     log.append_complaints(0..2, 6, Reason::WrongDigest);
     log.append_proof(0);
@@ -339,7 +339,7 @@ fn report_does_not_repeat_a_long_epoch_chain_in_every_document() {
         log.append_rejoin(39);
         log.advance_time(3_600_000);
     }
-    let proofs: Vec<_> = (0..13).map(|culprit| log.create_vote_proof(culprit)).collect();
+    let proofs: Vec<_> = (0..13).map(|signer| log.create_vote_proof(signer)).collect();
     log.append_records(&proofs);
     let report = log.governance.build_evidence_report(&log.epochs);
     let documents = || report.sanctions.iter().map(|sanction| &sanction.document);
@@ -351,7 +351,7 @@ fn report_does_not_repeat_a_long_epoch_chain_in_every_document() {
 #[test]
 fn passes_under_version_1_rules() {
     crate::harness::run_with_version_1_rules(&[
-        one_proof_disconnects_and_then_removes_the_culprit,
+        one_proof_disconnects_and_then_removes_the_signer,
         blamable_complaints_need_more_than_a_third_of_distinct_members,
         expired_postdated_and_forged_complaints_do_not_count,
         honest_member_stays_when_removing_its_accusers_lowers_the_threshold,
@@ -364,7 +364,7 @@ fn passes_under_version_1_rules() {
         demoted_and_disconnected_members_are_at_most_f,
         record_spam_exhausts_only_the_budget_of_its_own_lane,
         empty_blocks_and_redundant_or_malformed_records_do_not_copy_the_state,
-        complaints_of_a_convicted_member_do_not_count,
+        complaints_of_a_proven_faulty_member_do_not_count,
         colluders_cannot_prolong_a_demotion_by_completing_the_threshold_late,
         complaint_about_a_demoted_member_is_redundant_until_the_last_10_s,
     ]);

@@ -13,7 +13,7 @@ use crate::{
 const BUSY: Behavior = Behavior::Refuse(ErrorCode::Busy);
 
 #[tokio::test(start_paused = true)]
-async fn message_is_busy_only_if_no_member_has_room() {
+async fn message_is_busy_only_if_no_member_has_capacity() {
     let group = MockGroup::start(&[BUSY; 3]);
     let create_client = || group.create_client(ClientConfig::default());
     for _ in 0..20 {

@@ -2,7 +2,7 @@
 //!
 //! Rationale: the leader is judged by accumulated excess delay, because a mean hides the rare stalls that decide p99.
 //! The *turnaround*, from an own batch to the proposal that names it and from a proposal to its body, is the leader's
-//! own conduct. The time to *delivery*, from a batch until this replica holds and has prepared its block, also depends on
+//! own behavior. The time to *delivery*, from a batch until this replica holds and has prepared its block, also depends on
 //! the leader's distance. Nothing after that counts, because no leader can cure a slow voter.
 //! Memory: one sample per unproposed batch of the own main lane, and one per block that is not delivered.
 
@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{BATCH_CHARGE_BYTES, Instant, LaneId};
 
-use super::{LaneFacts, service::ServiceMeter};
+use super::{LaneObservation, service::ServiceMeter};
 use crate::{
     Context, Orderer,
     budget::get_min_budget_rate,
@@ -135,7 +135,7 @@ impl LeaderDelays {
         &mut self,
         context: &Context,
         orderer: &Orderer,
-        facts: &LaneFacts,
+        observation: &LaneObservation,
         slack: Duration,
         has_view_progress: bool,
     ) {
@@ -148,8 +148,13 @@ impl LeaderDelays {
         self.observe_load(context, orderer);
         self.allowed = self.compute_allowed_delays(context, orderer, slack);
         let round_trip = context.get_round_trip(orderer.get_leader(context.membership));
-        self.service.update_backlog(context, orderer, round_trip + self.allowed.proposal, facts.is_current);
-        if self.may_own_lane_wait(context, orderer, facts) {
+        self.service.update_backlog(
+            context,
+            orderer,
+            round_trip + self.allowed.proposal,
+            observation.is_current,
+        );
+        if self.may_own_lane_wait(context, orderer, observation) {
             self.turnaround.samples.iter_mut().for_each(|sample| sample.1 = now);
         }
         let sequence = orderer.get_proposed_tip(LaneId::main_of(context.id)).sequence;
@@ -188,7 +193,7 @@ impl LeaderDelays {
     }
 
     /// While the budget is contended, only a lane within an equal share or its assured rate never waits.
-    fn may_own_lane_wait(&self, context: &Context, orderer: &Orderer, facts: &LaneFacts) -> bool {
+    fn may_own_lane_wait(&self, context: &Context, orderer: &Orderer, observation: &LaneObservation) -> bool {
         let share_rate = (self.get_contended_rate(context))
             .map_or(get_min_budget_rate(context.get_parameters()) / 2, |rate| {
                 rate / context.membership.thresholds.member_count as u64
@@ -198,7 +203,7 @@ impl LeaderDelays {
         } else {
             orderer.get_assured_rate(LaneId::main_of(context.id))
         };
-        facts.largest_block_demand
+        observation.largest_block_demand
             > to_block_bytes(share_rate.max(assured_rate), context).max(2 * BATCH_CHARGE_BYTES)
             || orderer.is_pipeline_full(context)
     }

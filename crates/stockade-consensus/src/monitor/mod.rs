@@ -1,15 +1,15 @@
 //! Decides whether to suspect the leader. Suspicion is retractable and affects only liveness.
 //!
-//! There are four grounds: the leader is silent, makes no progress, is slow, or is unfit. A cause that is the leader's
-//! own conduct is an *accusation*, which all members join once `f + 1` make it. Slow delivery also depends on geography,
+//! There are four grounds: the leader is silent, makes no progress, is slow, or is ineligible. A cause that is the leader's
+//! own behavior is an *accusation*, which all members join once `f + 1` make it. Slow delivery also depends on geography,
 //! so no member joins that suspicion.
 //!
 //! Invariant: `f` members cannot get a leader replaced.
 //! Memory: one entry per member, and the samples of [`delays`].
 
 mod delays;
+mod leader_selector;
 mod service;
-mod succession;
 
 use std::{fmt, time::Duration};
 
@@ -17,7 +17,7 @@ use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, Repl
 
 use self::{
     delays::LeaderDelays,
-    succession::{Departure, Succession},
+    leader_selector::{Departure, LeaderSelector},
 };
 use crate::{
     Context, Orderer, SuspicionKind,
@@ -30,7 +30,7 @@ use crate::{
 pub enum Cause {
     AlmostSilent,
     Silent,
-    Unfit,
+    Ineligible,
     Draining,
     InvalidBlock,
     NoProgress,
@@ -47,7 +47,7 @@ impl fmt::Display for Cause {
         formatter.write_str(match self {
             Self::AlmostSilent => "the leader's silence is close to the timeout",
             Self::Silent => "the leader is silent or is not a voter",
-            Self::Unfit => "the leader is demoted or has misbehaved",
+            Self::Ineligible => "the leader is demoted or has misbehaved",
             Self::Draining => "the leader is draining",
             Self::InvalidBlock => "the leader proposed an invalid block",
             Self::NoProgress => "no block was certified within the timeout",
@@ -86,7 +86,7 @@ impl Suspicion {
 
 /// What the replica knows about lanes and about itself that bears on the leader.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct LaneFacts {
+pub struct LaneObservation {
     /// The replica is a voter that has caught up, in the newest epoch.
     pub is_current: bool,
     pub has_unordered_batches: bool,
@@ -95,7 +95,7 @@ pub struct LaneFacts {
     /// Since when the leader has omitted another member's batch that this replica handed to it, or an own large message.
     pub omitted_since: Option<Instant>,
     /// The members against which this replica holds a proof.
-    pub convicted: MemberSet,
+    pub proven_faulty: MemberSet,
 }
 
 #[derive(Debug)]
@@ -103,7 +103,7 @@ pub struct LeaderMonitor {
     suspicion: Suspicion,
     view_change_cause: Option<Cause>,
     delays: LeaderDelays,
-    succession: Succession,
+    leader_selector: LeaderSelector,
     grace_until: Instant,
     /// When the cause may change, if that should not wait for the next tick.
     review_at: Option<Instant>,
@@ -129,7 +129,7 @@ impl LeaderMonitor {
             suspicion: Suspicion::default(),
             view_change_cause: None,
             delays: LeaderDelays::default(),
-            succession: Succession::default(),
+            leader_selector: LeaderSelector::default(),
             grace_until: now,
             review_at: None,
             watched_at: now,
@@ -176,14 +176,14 @@ impl LeaderMonitor {
     pub fn record_view_end(&mut self, context: &Context, view: u64) {
         let leader = context.membership.get_leader(view);
         self.failed_view_count +=
-            u32::from(self.succession.record_replaced_leader(context, leader, self.has_timed_out));
+            u32::from(self.leader_selector.record_replaced_leader(context, leader, self.has_timed_out));
         self.view_change_cause = self.suspicion.cause;
     }
 
     /// Only a commit certificate counts as progress.
     pub fn record_progress(&mut self, now: Instant) {
         if self.suspicion.cause.is_none() {
-            self.succession.record_service((now - self.progress_at).min(IDLE_BLOCK_INTERVAL));
+            self.leader_selector.record_service((now - self.progress_at).min(IDLE_BLOCK_INTERVAL));
         }
         (self.progress_at, self.waiting_since, self.has_view_progress) = (now, None, true);
         if now >= self.failed_view_decay_at {
@@ -206,14 +206,14 @@ impl LeaderMonitor {
     }
 
     /// Call it after each block that was proposed or became final.
-    pub fn measure_delays(&mut self, context: &Context, orderer: &Orderer, facts: &LaneFacts) {
-        let slack = self.succession.get_slack(context);
-        self.delays.complete_samples(context, orderer, facts, slack, self.has_view_progress);
+    pub fn measure_delays(&mut self, context: &Context, orderer: &Orderer, observation: &LaneObservation) {
+        let slack = self.leader_selector.get_slack(context);
+        self.delays.complete_samples(context, orderer, observation, slack, self.has_view_progress);
     }
 
     pub fn reset_member(&mut self, member: ReplicaId) {
         self.accusing_times[member.to_index()] = Duration::ZERO;
-        self.succession.reset_member(member);
+        self.leader_selector.reset_member(member);
     }
 
     /// Returns when [`Self::watch_leader`] is due before the next tick.
@@ -221,11 +221,11 @@ impl LeaderMonitor {
         self.review_at
     }
 
-    /// Updates the suspicion. Call it on each tick, at [`Self::get_deadline`] and after a conviction.
-    pub fn watch_leader(&mut self, context: &Context, orderer: &Orderer, facts: &LaneFacts) {
+    /// Updates the suspicion. Call it on each tick, at [`Self::get_deadline`] and after a proven fault.
+    pub fn watch_leader(&mut self, context: &Context, orderer: &Orderer, observation: &LaneObservation) {
         let (now, view, leader) =
             (context.now.instant, orderer.get_view(), orderer.get_leader(context.membership));
-        self.succession.expire_entries(context);
+        self.leader_selector.expire_entries(context);
         self.review_at = None;
         // A leader has no timeout for itself, but it notices a pause that exceeds the others' timeout.
         let pause = now - std::mem::replace(&mut self.watched_at, now);
@@ -238,9 +238,9 @@ impl LeaderMonitor {
         let is_connected = context.is_voter
             && now >= self.grace_until
             && active_members.len() + 1 >= context.membership.thresholds.quorum;
-        let own_cause = if is_connected && facts.is_current {
-            self.measure_delays(context, orderer, facts);
-            self.find_own_cause(context, orderer, facts)
+        let own_cause = if is_connected && observation.is_current {
+            self.measure_delays(context, orderer, observation);
+            self.find_own_cause(context, orderer, observation)
         } else {
             // The replica is itself cut off or behind, so what it measured says nothing about the leader.
             (self.progress_at, self.waiting_since) = (now, None);
@@ -252,8 +252,9 @@ impl LeaderMonitor {
             }
             None
         };
-        let cause = own_cause
-            .or_else(|| is_connected.then(|| self.find_indirect_cause(context, orderer, facts)).flatten());
+        let cause = own_cause.or_else(|| {
+            is_connected.then(|| self.find_indirect_cause(context, orderer, observation)).flatten()
+        });
         let is_voting = context.peers[leader].is_linked && context.peers[leader].position.is_voter;
         self.has_timed_out |= cause.is_some_and(|cause| match cause {
             Cause::AlmostSilent | Cause::Silent => is_voting,
@@ -262,25 +263,28 @@ impl LeaderMonitor {
             | Cause::SlowDelivery
             | Cause::OmittedLane
             | Cause::UnclosedEpoch => true,
-            Cause::Unfit | Cause::Draining | Cause::InvalidBlock | Cause::StaleTimestamp | Cause::Joined => {
-                false
-            }
+            Cause::Ineligible
+            | Cause::Draining
+            | Cause::InvalidBlock
+            | Cause::StaleTimestamp
+            | Cause::Joined => false,
         });
         if cause != self.suspicion.cause {
             tracing::debug!(view, ?cause, "suspicion changed");
         }
         let until_view = cause.map_or(0, |cause| {
-            self.succession.find_next_view(context, orderer, self.classify_cause(context, leader, cause))
+            self.leader_selector.find_next_view(context, orderer, self.classify_cause(context, leader, cause))
         });
-        self.suspicion = Suspicion { cause, until_view, is_proved: facts.convicted.contains(leader) };
+        self.suspicion =
+            Suspicion { cause, until_view, is_proved: observation.proven_faulty.contains(leader) };
     }
 
     fn classify_cause(&self, context: &Context, leader: ReplicaId, cause: Cause) -> Departure {
         let (now, peer) = (context.now.instant, &context.peers[leader]);
         let is_voting = peer.is_linked && peer.position.is_voter;
         let has_shut_down = !(is_voting
-            || context.unfit_members.contains(leader)
-            || self.succession.has_recent_predecessor(now));
+            || context.ineligible_members.contains(leader)
+            || self.leader_selector.has_recent_predecessor(now));
         match cause {
             Cause::AlmostSilent | Cause::Silent if has_shut_down => Departure::ShutDown,
             _ => Departure::Failed,
@@ -299,7 +303,7 @@ impl LeaderMonitor {
     fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
         let timeout = self.scale_timeout(
             context,
-            get_silence_timeout(context) + self.succession.get_slack(context),
+            get_silence_timeout(context) + self.leader_selector.get_slack(context),
             MAX_TIMEOUT,
         ) - lead;
         let peer = &context.peers[leader];
@@ -312,10 +316,15 @@ impl LeaderMonitor {
         leader != context.id && !is_heard
     }
 
-    fn find_own_cause(&mut self, context: &Context, orderer: &Orderer, facts: &LaneFacts) -> Option<Cause> {
+    fn find_own_cause(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        observation: &LaneObservation,
+    ) -> Option<Cause> {
         let (now, leader, parameters) =
             (context.now.instant, orderer.get_leader(context.membership), context.get_parameters());
-        if orderer.has_unfinalized_blocks() || facts.has_unordered_batches {
+        if orderer.has_unfinalized_blocks() || observation.has_unordered_batches {
             self.waiting_since.get_or_insert(now);
         }
         self.closing_since = self.closing_since.or(Some(now)).filter(|_| context.pending_epoch.is_some());
@@ -329,8 +338,9 @@ impl LeaderMonitor {
         if self.has_view_progress {
             let heard_at =
                 context.peers[leader].get_last_activity().filter(|_| leader != context.id).unwrap_or(now);
-            let used_slack = self.delays.get_used_slack(context, orderer, self.succession.get_slack(context));
-            self.succession.record_used_slack(
+            let used_slack =
+                self.delays.get_used_slack(context, orderer, self.leader_selector.get_slack(context));
+            self.leader_selector.record_used_slack(
                 used_slack.max((now - heard_at).saturating_sub(get_silence_timeout(context))),
             );
         }
@@ -342,7 +352,7 @@ impl LeaderMonitor {
                 context.get_round_trip(leader).min(get_max_link_round_trip(context)) + allowed.proposal
             };
         // Only a proposal shows an omission, so a pause of the leader is none.
-        let is_lane_omitted = (facts.omitted_since.zip(orderer.get_last_proposal_time()))
+        let is_lane_omitted = (observation.omitted_since.zip(orderer.get_last_proposal_time()))
             .is_some_and(|(since, proposed_at)| proposed_at - since > omission_timeout);
         let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {
             proposal.view == orderer.get_view()
@@ -351,8 +361,8 @@ impl LeaderMonitor {
         });
         let grounds = [
             (Cause::Silent, self.check_silence(context, leader, Duration::ZERO)),
-            (Cause::Unfit, self.succession.select_unfit_members(context).contains(leader)),
-            (Cause::Draining, self.succession.find_handover_view(context, orderer).is_some()),
+            (Cause::Ineligible, self.leader_selector.select_ineligible_members(context).contains(leader)),
+            (Cause::Draining, self.leader_selector.find_handover_view(context, orderer).is_some()),
             (Cause::InvalidBlock, orderer.has_invalid_block()),
             (Cause::SlowTurnaround, self.delays.is_turnaround_slow(context, orderer)),
             (
@@ -375,7 +385,7 @@ impl LeaderMonitor {
         &mut self,
         context: &Context,
         orderer: &Orderer,
-        facts: &LaneFacts,
+        observation: &LaneObservation,
     ) -> Option<Cause> {
         let accusers = self.select_persistent_accusers(context, orderer.get_view());
         if accusers.len() >= context.membership.thresholds.one_honest {
@@ -383,7 +393,8 @@ impl LeaderMonitor {
         } else {
             let (leader, lead) =
                 (orderer.get_leader(context.membership), context.timing.round_trip.min(SILENCE_TIMEOUT) / 2);
-            (facts.is_current && self.check_silence(context, leader, lead)).then_some(Cause::AlmostSilent)
+            (observation.is_current && self.check_silence(context, leader, lead))
+                .then_some(Cause::AlmostSilent)
         }
     }
 

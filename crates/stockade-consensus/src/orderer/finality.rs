@@ -30,7 +30,7 @@ impl Orderer {
     /// If `is_epoch_closed`, a hash chain to the closing header proves the block. Retired keys may then have made
     /// `certificate`, so its view is ignored, and nothing is delivered unless it has the computed summary. `record` is
     /// the verified delivery result of a block whose `batches` are incomplete.
-    pub fn finalize_synced_block(
+    pub fn finalize_fetched_block(
         &mut self,
         context: &Context,
         header: &BlockHeader,
@@ -172,7 +172,7 @@ mod tests {
 
     /// The pipeline lacks the body of block 1, so it has resolved the empty body of block 2 without executing it.
     #[test]
-    fn finalizes_a_synced_block_whose_body_was_resolved_behind_a_missing_one() {
+    fn finalizes_a_fetched_block_whose_body_was_resolved_behind_a_missing_one() {
         let group = TestGroup::new(4);
         let (membership, now) = (&group.membership, Now { instant: Instant(0), unix_ms: 0 });
         let context = Context {
@@ -182,7 +182,7 @@ mod tests {
             is_draining: false,
             membership,
             pending_epoch: None,
-            unfit_members: MemberSet::EMPTY,
+            ineligible_members: MemberSet::EMPTY,
             demoted_members: MemberSet::EMPTY,
             limited_members: MemberSet::EMPTY,
             peers: &Default::default(),
@@ -217,7 +217,7 @@ mod tests {
         assert!(orderer.pipeline.blocks.iter().map(|block| block.body.is_ok()).eq([false, true]));
 
         for (header, batches) in blocks {
-            let delivered = orderer.finalize_synced_block(&context, &header, None, &batches, None, false);
+            let delivered = orderer.finalize_fetched_block(&context, &header, None, &batches, None, false);
             assert_eq!(delivered.map(|delivered| delivered.block.header.height), Some(header.height));
         }
     }

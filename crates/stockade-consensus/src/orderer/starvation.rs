@@ -113,12 +113,12 @@ impl Orderer {
         {
             return;
         }
-        let (mut parent, mut room_bytes) = (None, super::voting::get_max_decoded_bytes(context));
+        let (mut parent, mut free_bytes) = (None, super::voting::get_max_decoded_bytes(context));
         let verify_batch = |encoding: &Bytes| {
             let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
             (parent == Some(batch.digest) || body.proposal.header.cut.contains(&batch.to_tip()))
                 .then_some(())?;
-            (parent, room_bytes) = (Some(batch.header.parent), room_bytes.checked_sub(batch.charge_bytes)?);
+            (parent, free_bytes) = (Some(batch.header.parent), free_bytes.checked_sub(batch.charge_bytes)?);
             Some(Arc::new(batch))
         };
         self.bodies.insert_batches(block, body.batches.iter().rev().map_while(verify_batch).collect());
@@ -144,7 +144,7 @@ mod tests {
             is_draining: false,
             membership: &group.membership,
             pending_epoch: None,
-            unfit_members: MemberSet::EMPTY,
+            ineligible_members: MemberSet::EMPTY,
             demoted_members: MemberSet::EMPTY,
             limited_members: MemberSet::EMPTY,
             peers: &Default::default(),

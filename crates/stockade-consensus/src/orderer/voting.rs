@@ -78,8 +78,8 @@ impl Orderer {
         let SignedProposal { proposal, tip_signatures } = signed;
         // Most members lead some skipped view. Only the previous view's proposals can still be in flight.
         let is_from_leader = peer == context.membership.get_leader(proposal.view);
-        // A member that has sent an invalid signature is unfit, and gets no further check.
-        if !(is_from_leader || (self.is_starved() && !context.unfit_members.contains(peer)))
+        // A member that has sent an invalid signature is ineligible, and gets no further check.
+        if !(is_from_leader || (self.is_starved() && !context.ineligible_members.contains(peer)))
             || ![self.get_view(), self.previous_view_votes.get_view()].contains(&proposal.view)
             || !self.is_height_in_window(proposal.header.height)
         {
@@ -112,11 +112,11 @@ impl Orderer {
         if !(is_accepted || is_final) || batches.is_empty() || self.bodies.has_decoded_copy(block) {
             return;
         }
-        let mut room_bytes = get_max_decoded_bytes(context);
+        let mut free_bytes = get_max_decoded_bytes(context);
         let decode_batch = |encoding: &Bytes| {
             // A copy keeps a stored batch from holding the whole body in memory.
             let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
-            room_bytes = room_bytes.checked_sub(batch.charge_bytes)?;
+            free_bytes = free_bytes.checked_sub(batch.charge_bytes)?;
             Some(Arc::new(batch))
         };
         let mut batches: Vec<_> = batches.iter().map_while(decode_batch).collect();

@@ -57,7 +57,7 @@ fn get_batch_count(collector: &mut LaneCollector, lane: LaneId) -> u64 {
 }
 
 #[test]
-fn full_windows_of_f_members_leave_room_for_large_messages_and_an_equal_share() {
+fn full_windows_of_f_members_leave_space_for_large_messages_and_an_equal_share() {
     let (group, mut collector) = (create_group(), LaneCollector::default());
     let hostile_lanes: Vec<_> =
         (9..13).flat_map(|index| [get_lane(index, false), get_lane(index, true)]).collect();

@@ -80,7 +80,7 @@ fn blocked_service_makes_only_its_replica_busy_and_gets_every_block_once() {
 }
 
 #[test]
-fn waiting_queries_leave_room_for_submissions() {
+fn waiting_queries_leave_capacity_for_submissions() {
     let group = Arc::new(Group::create(4, |_| {}));
     let _nodes: Vec<_> =
         (0..4).map(|replica| group.start_node(replica, Arc::<Recorder>::default())).collect();

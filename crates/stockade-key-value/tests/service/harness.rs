@@ -210,8 +210,8 @@ impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
         self.replica.make_progress(now);
     }
 
-    fn run_state_sync(&mut self, now: Now) {
-        self.replica.run_state_sync(now);
+    fn run_snapshot_transfer(&mut self, now: Now) {
+        self.replica.run_snapshot_transfer(now);
     }
 
     fn poll_output(&mut self) -> Option<Output> {

@@ -6,13 +6,13 @@ use std::{
 };
 
 use stockade_key_value::KeyValueStore;
-use stockade_replica::{Output, SNAPSHOT_CHUNK_BYTES, ServiceOutput, SyncRequest, wire::Frame};
+use stockade_replica::{CatchUpRequest, Output, SNAPSHOT_CHUNK_BYTES, ServiceOutput, wire::Frame};
 use stockade_types::{Channel, HistoryRequest};
 
 use crate::harness::{Group, enable_retention, wait_until};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Conduct {
+enum HolderBehavior {
     Correct,
     Withhold,
     Corrupt,
@@ -39,11 +39,11 @@ impl ChunkRequests {
     }
 }
 
-/// The last member syncs. It selects holders by measured cost, so `conducts` apply to the first holders that it asks
-/// for a chunk. Returns the duration of its download, and how many chunk requests each conduct handled.
-fn run_state_sync(
+/// The last member catches up. It selects holders by measured cost, so `behaviors` apply to the first holders that it asks
+/// for a chunk. Returns the duration of its download, and how many chunk requests each behavior handled.
+fn measure_download(
     replica_count: usize,
-    conducts: &[Conduct],
+    behaviors: &[HolderBehavior],
     size_mib: usize,
     interval_blocks: u64,
 ) -> (Duration, Vec<u64>) {
@@ -53,20 +53,20 @@ fn run_state_sync(
     });
     let (late, requests) = (replica_count - 1, Arc::new(ChunkRequests::default()));
     let start_holder = |replica| {
-        let (conducts, requests) = (conducts.to_vec(), requests.clone());
+        let (behaviors, requests) = (behaviors.to_vec(), requests.clone());
         group.start_filtered_node(replica, Arc::new(KeyValueStore::default()), move |output| match output {
             Output::ServeHistory {
                 peer,
                 request_id,
-                request: SyncRequest::History(HistoryRequest::SnapshotPart { chunk_index: Some(_), .. }),
-            } => match conducts.get(requests.record_request(replica)) {
-                Some(Conduct::Withhold) => None,
-                Some(Conduct::Corrupt) => {
+                request: CatchUpRequest::History(HistoryRequest::SnapshotPart { chunk_index: Some(_), .. }),
+            } => match behaviors.get(requests.record_request(replica)) {
+                Some(HolderBehavior::Withhold) => None,
+                Some(HolderBehavior::Corrupt) => {
                     let body = Some(vec![7; SNAPSHOT_CHUNK_BYTES].into());
                     let frame = Frame::Response { request_id, body }.encode();
                     Some(Output::Send { peer, channel: Channel::Sync, frame })
                 }
-                Some(Conduct::Correct) | None => Some(output),
+                Some(HolderBehavior::Correct) | None => Some(output),
             },
             output => Some(output),
         })
@@ -91,24 +91,24 @@ fn run_state_sync(
         (0..size_mib).all(|key| store.get_value(&key.to_string()).as_deref() == Some(&create_value(key)))
     );
     let instants: Vec<_> = instants.try_iter().collect();
-    let request_counts = (0..conducts.len()).map(|position| requests.get_count(position)).collect();
+    let request_counts = (0..behaviors.len()).map(|position| requests.get_count(position)).collect();
     (instants[instants.len() - 1] - instants[0], request_counts)
 }
 
 #[test]
 fn restores_a_snapshot_while_f_holders_withhold_and_corrupt_chunks() {
-    let (_, attack_counts) = run_state_sync(7, &[Conduct::Withhold, Conduct::Corrupt], 6, 32);
+    let (_, attack_counts) = measure_download(7, &[HolderBehavior::Withhold, HolderBehavior::Corrupt], 6, 32);
     assert!(attack_counts.iter().all(|count| *count > 0), "withheld and corrupted: {attack_counts:?}");
 }
 
 #[test]
 #[ignore = "a measurement; run it with --release --nocapture"]
 fn measures_the_download_rate() {
-    for conduct in [Conduct::Correct, Conduct::Withhold, Conduct::Corrupt].repeat(3) {
-        let (duration, request_counts) = run_state_sync(7, &[conduct; 2], 128, 512);
+    for behavior in [HolderBehavior::Correct, HolderBehavior::Withhold, HolderBehavior::Corrupt].repeat(3) {
+        let (duration, request_counts) = measure_download(7, &[behavior; 2], 128, 512);
         let rate = f64::from(128 << 20) / duration.as_secs_f64() / 1e6;
         println!(
-            "{conduct:?}: {duration:.2?}, {rate:.1} MB/s, {request_counts:?} chunk requests to those holders"
+            "{behavior:?}: {duration:.2?}, {rate:.1} MB/s, {request_counts:?} chunk requests to those holders"
         );
     }
 }

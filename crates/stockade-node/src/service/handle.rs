@@ -67,7 +67,7 @@ pub struct ServiceHandle {
 
 impl ServiceHandle {
     /// Replaces the artifact kinds. If they differ from the registered ones, every artifact is dropped. Kinds for
-    /// which `max_memory_bytes` has no room are refused, or make the start fail.
+    /// which `max_memory_bytes` has no space are refused, or make the start fail.
     pub fn register_artifact_kinds(&self, kinds: Vec<ArtifactKind>) -> Result<(), ArtifactError> {
         let (kinds, mut requests) = (ArtifactKinds::new(kinds)?, lock(&self.requests));
         requests.max_bytes_per_member.map_or(Ok(()), |max_bytes| kinds.check_memory(max_bytes))?;

@@ -4,8 +4,8 @@ use std::{convert::Infallible, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_replica::{
-    Input, Protocol, ServiceInput, ServiceOutput, SnapshotManifest, StorageInput, StoredHistory, SyncBlocker,
-    SyncStatus,
+    CatchUpBlocker, CatchUpStatus, Input, Protocol, ServiceInput, ServiceOutput, SnapshotManifest,
+    StorageInput, StoredHistory,
 };
 use stockade_storage::{Reader, Writer};
 use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now};
@@ -92,7 +92,7 @@ pub(crate) struct ServiceHost {
     store: Arc<SnapshotStore>,
     jobs: SnapshotJobs,
     retention: Option<Retention>,
-    sync: SyncStatus,
+    catch_up: CatchUpStatus,
     attachment: Option<Attachment>,
 }
 
@@ -126,7 +126,8 @@ impl ServiceHost {
         notifier.send_storage_input(StorageInput::Settings(settings));
         stored_snapshots.into_iter().for_each(|input| notifier.send_storage_input(input));
 
-        let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
+        let mut host =
+            Self { reader, store, jobs, retention, catch_up: CatchUpStatus::default(), attachment: None };
         notifier.send_storage_input(host.describe_scrub());
         notifier.send_storage_input(StorageInput::History(host.describe_history()));
         let stores = (&host.reader, &host.store, &host.jobs);
@@ -166,7 +167,7 @@ impl ServiceHost {
 
     /// Also tells the replica which blocks are stored, and which members the service has reported.
     pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
-        self.reader.set_scrub_awaited(self.sync.blocker == Some(SyncBlocker::Scrub));
+        self.reader.set_scrub_awaited(self.catch_up.blocker == Some(CatchUpBlocker::Scrub));
         // In this order, `history` has all damage that a finished scrub has found, before the replica learns of its end.
         let (scrub, history) = (self.describe_scrub(), self.describe_history());
         protocol.handle_input(now, Input::Storage(StorageInput::History(history.clone())));
@@ -175,19 +176,19 @@ impl ServiceHost {
         protocol.handle_input(now, Input::Storage(StorageInput::SpareSpace(has_spare_space)));
         let status = ServiceStatus {
             snapshot_heights: self.store.list_ids().iter().map(|id| id.height).collect(),
-            certified_snapshot_height: self.sync.certified_snapshots.iter().map(|id| id.height).max(),
-            effective_interval_blocks: self.sync.snapshot_interval_blocks.map(u64::from),
-            disputed_snapshot_height: self.sync.disputed_snapshot_height,
+            certified_snapshot_height: self.catch_up.certified_snapshots.iter().map(|id| id.height).max(),
+            effective_interval_blocks: self.catch_up.snapshot_interval_blocks.map(u64::from),
+            disputed_snapshot_height: self.catch_up.disputed_snapshot_height,
             first_height: history.first_height,
             expired_height: history.expired_height,
-            missing_retained_block_count: self.sync.missing_retained_block_count,
-            archive_peers: self.sync.archive_peers,
-            sync_error: self.sync.blocker.map(|blocker| blocker.to_string()),
+            missing_retained_block_count: self.catch_up.missing_retained_block_count,
+            archive_peers: self.catch_up.archive_peers,
+            sync_error: self.catch_up.blocker.map(|blocker| blocker.to_string()),
             ..ServiceStatus::default()
         };
         let Some(attachment) = &mut self.attachment else { return status };
         let manifests: Vec<_> =
-            self.sync.certified_snapshots.iter().filter_map(|&id| self.store.get_manifest(id)).collect();
+            self.catch_up.certified_snapshots.iter().filter_map(|&id| self.store.get_manifest(id)).collect();
         let height = find_first_needed_height(attachment.progress.get_applied_height(), &manifests, &history);
         protocol.handle_input(now, Input::Service(ServiceInput::FirstNeededHeight(height)));
         attachment.refresh_status(now, protocol, status)
@@ -234,7 +235,7 @@ impl ServiceHost {
                 attachment.iter().for_each(|attachment| attachment.results.allow_pruning(height));
                 writer.prune_below(height);
             }
-            (ServiceNotification::Attached, _) => protocol.run_state_sync(now),
+            (ServiceNotification::Attached, _) => protocol.run_snapshot_transfer(now),
             (ServiceNotification::Requests, Some(attachment)) => {
                 for input in attachment.handle.take_inputs() {
                     protocol.handle_input(now, Input::Service(input));
@@ -271,14 +272,18 @@ impl ServiceHost {
                 self.retention.iter().for_each(|retention| retention.allow_pruning(height))
             }
             (ServiceOutput::Status(status), attachment) => {
-                if let Some(height) = status.diverged_height.filter(|_| self.sync.diverged_height.is_none()) {
+                if let Some(height) =
+                    status.diverged_height.filter(|_| self.catch_up.diverged_height.is_none())
+                {
                     tracing::error!(
                         height,
                         "the service has diverged from f + 1 members, and answers nothing"
                     );
                 }
-                attachment.iter().for_each(|attachment| attachment.progress.set_sync_status(status.clone()));
-                self.sync = status;
+                attachment
+                    .iter()
+                    .for_each(|attachment| attachment.progress.set_catch_up_status(status.clone()));
+                self.catch_up = status;
             }
             (output, _) => self.jobs.execute_output(output),
         }

@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{SnapshotSource, SyncStatus};
+use stockade_replica::{CatchUpStatus, SnapshotSource};
 use stockade_types::ReplicaId;
 
 use super::{ServiceState, findings::Findings, lock, query_queue::QueryQueue, status::Outage};
@@ -37,7 +37,7 @@ pub(super) struct Health {
     /// The service has applied the block at this height with other results than the stored ones.
     pub mismatch_height: Option<u64>,
     pub runtime_version: Option<String>,
-    pub sync: SyncStatus,
+    pub catch_up: CatchUpStatus,
     /// A disputed snapshot of a state that the service has since discarded.
     pub obsolete_snapshot_height: Option<u64>,
 }
@@ -46,7 +46,7 @@ impl Health {
     /// Returns a height at which `f + 1` members had another state than the one from which the service's state derives.
     pub fn get_disputed_height(&self) -> Option<u64> {
         let is_relevant = |height: &u64| Some(*height) != self.obsolete_snapshot_height;
-        self.sync.diverged_height.or(self.sync.disputed_snapshot_height.filter(is_relevant))
+        self.catch_up.diverged_height.or(self.catch_up.disputed_snapshot_height.filter(is_relevant))
     }
 }
 
@@ -71,7 +71,7 @@ impl Progress {
     pub fn new(max_lag_blocks: u64, delivered_height: u64, findings: Findings) -> Self {
         let outage = Outage::new(ServiceState::Down, "the service has not reported its height yet".into());
         let Findings { diverged_height, refuted_height, mismatch_height, foreign_height } = findings;
-        let sync = SyncStatus { diverged_height, refuted_height, ..SyncStatus::default() };
+        let catch_up = CatchUpStatus { diverged_height, refuted_height, ..CatchUpStatus::default() };
         Self {
             max_lag_blocks,
             delivered_height: delivered_height.into(),
@@ -85,7 +85,7 @@ impl Progress {
                 outage: Some(outage),
                 foreign_height,
                 mismatch_height,
-                sync,
+                catch_up,
                 ..Health::default()
             }),
             queries: Mutex::default(),
@@ -113,7 +113,7 @@ impl Progress {
     pub fn get_findings(&self) -> Findings {
         let health = lock(&self.health);
         let Health { mismatch_height, foreign_height, .. } = *health;
-        let SyncStatus { diverged_height, refuted_height, .. } = health.sync;
+        let CatchUpStatus { diverged_height, refuted_height, .. } = health.catch_up;
         Findings { diverged_height, refuted_height, mismatch_height, foreign_height }
     }
 
@@ -148,8 +148,8 @@ impl Progress {
         self.applied_height.store(height, Ordering::Relaxed);
     }
 
-    pub fn set_sync_status(&self, status: SyncStatus) {
-        lock(&self.health).sync = status;
+    pub fn set_catch_up_status(&self, status: CatchUpStatus) {
+        lock(&self.health).catch_up = status;
     }
 
     pub fn add_checkpoint(&self, checkpoint: Arc<SnapshotSource>) {
@@ -175,7 +175,7 @@ impl Progress {
         let admission_failure = health.admission_failure.as_ref();
         let (state, message) = if let Some(outage) = &health.outage {
             return Some(outage.clone());
-        } else if let Some(height) = health.sync.diverged_height {
+        } else if let Some(height) = health.catch_up.diverged_height {
             let runtime = health.runtime_version.as_ref().map_or(";".to_owned(), |version| {
                 format!(
                     ", or a runtime other than {version}; if the members' runtimes differ, give all the same one and \

@@ -416,7 +416,7 @@ fn reports_a_backup_without_the_signing_state_and_recovers_its_blocks() {
 }
 
 #[test]
-fn reports_a_snapshot_whose_standing_is_damaged() {
+fn reports_a_snapshot_whose_certification_is_damaged() {
     let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
     let chain = fixture.build_expiring_chain(8);
     let backup = fixture.write_pruned_disk(0, &chain, 6);

@@ -9,7 +9,7 @@ use std::{
 use stockade_consensus::Ledger;
 use stockade_storage::StorageConfig;
 use stockade_sync::{
-    SNAPSHOT_FORMAT_VERSION, SnapshotManifest, SnapshotOffer, SnapshotStanding, compute_chunk_digest,
+    SNAPSHOT_FORMAT_VERSION, SnapshotCertification, SnapshotManifest, SnapshotOffer, compute_chunk_digest,
 };
 use stockade_types::{testing::TestGroup, *};
 use tempfile::TempDir;
@@ -231,15 +231,15 @@ impl Fixture {
 
     /// Stores the signatures of the first `signer_count` members for the snapshot of `manifest_path`.
     pub fn certify_snapshot(&self, manifest_path: &Path, signer_count: usize) {
-        self.write_standing(manifest_path, signer_count, 1);
+        self.write_certification(manifest_path, signer_count, 1);
     }
 
     /// Certifies the snapshot of `manifest_path`, and records that a quorum holds it.
     pub fn confirm_snapshot(&self, manifest_path: &Path) {
-        self.write_standing(manifest_path, 2, 3);
+        self.write_certification(manifest_path, 2, 3);
     }
 
-    fn write_standing(&self, manifest_path: &Path, signer_count: usize, standing_tag: u8) {
+    fn write_certification(&self, manifest_path: &Path, signer_count: usize, certification_tag: u8) {
         let id = SnapshotManifest::decode(&fs::read(manifest_path).unwrap()).unwrap().compute_id();
         let sign_snapshot = |index| {
             (
@@ -248,8 +248,9 @@ impl Fixture {
             )
         };
         let offer = SnapshotOffer { id, signatures: (0..signer_count).map(sign_snapshot).collect() };
-        let standing: SnapshotStanding = borsh::from_slice(&encode(&(offer, standing_tag))).unwrap();
-        fs::write(manifest_path.with_extension("standing"), standing.encode()).unwrap();
+        let certification: SnapshotCertification =
+            borsh::from_slice(&encode(&(offer, certification_tag))).unwrap();
+        fs::write(manifest_path.with_extension("standing"), certification.encode()).unwrap();
     }
 
     /// Like [`Self::write_disk`], for a log that lacks the blocks that its checkpoint at `height` does not need.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stockade_accountability::Governance;
 use stockade_consensus::{GroupClock, LeaderMonitor, Orderer, Peer};
-use stockade_sync::{CatchUp, ServiceOutput, SyncEvent, SyncRequest, SyncedBlock};
+use stockade_sync::{CatchUp, CatchUpEvent, CatchUpRequest, FetchedBlock, ServiceOutput};
 use stockade_types::{
     Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LogRecord, MAX_MEMBERS,
     Member, MemberSet, Now, RecoveredState, ReplicaId,
@@ -14,11 +14,11 @@ use super::Replica;
 use crate::{
     Output, ReplicaConfig, StartError,
     checkpoint::{ReplayedLog, create_checkpoint, create_snapshot_source, decode_checkpoint, replay_log},
-    conduct::Conduct,
     group::Group,
     join_sender::JoinSender,
     lag::SkippedMembers,
     memory::get_gossip_limits,
+    misbehavior::MisbehaviorDetector,
     overdue::OverdueBatches,
     readiness::Readiness,
     signing_guard::SigningGuard,
@@ -60,7 +60,7 @@ impl Replica {
             durability: Default::default(),
             gossip: Gossip::new(id, membership.members, get_gossip_limits(&membership), fetcher_seed)
                 .with_paced_artifacts(
-                    |artifact| matches!(artifact, Artifact::Sync(request) if request.is_paced()),
+                    |artifact| matches!(artifact, Artifact::CatchUp(request) if request.is_paced()),
                 ),
             statuses: StatusSender::new(),
             own_lanes: Default::default(),
@@ -89,7 +89,7 @@ impl Replica {
             has_service_outage: false,
             skipped_members: SkippedMembers::new(),
             statements: StatementTable::new(),
-            conduct: Conduct::new(),
+            misbehavior_detector: MisbehaviorDetector::new(),
             reporter: Default::default(),
             group: Group::new(id, key, now, known_epochs, epochs, governance, clock),
         };
@@ -155,17 +155,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn deliver_synced_blocks(&mut self) {
-        for _ in 0..MAX_SYNCED_BLOCKS_PER_STEP {
-            let Some(block) = self.catch_up.poll_block(&self.group.to_sync_context(&self.orderer)) else {
+    pub(super) fn deliver_fetched_blocks(&mut self) {
+        for _ in 0..MAX_FETCHED_BLOCKS_PER_STEP {
+            let Some(block) = self.catch_up.poll_block(&self.group.to_catch_up_context(&self.orderer)) else {
                 return;
             };
-            let (SyncedBlock { header, certificate, proof, batches, record }, parent) =
+            let (FetchedBlock { header, certificate, proof, batches, record }, parent) =
                 (block, self.orderer.get_ledger().get_head());
             self.outputs
                 .extend(proof.map(|proof| Output::StoreItems(vec![HistoryItem::Proof(Arc::new(proof))])));
             let is_epoch_closed = header.epoch < self.group.known_epochs.get_newest().epoch.number;
-            let delivered = self.orderer.finalize_synced_block(
+            let delivered = self.orderer.finalize_fetched_block(
                 &self.group.to_context(),
                 &header,
                 certificate,
@@ -174,7 +174,7 @@ impl Replica {
                 is_epoch_closed,
             );
             let Some(delivered) = delivered else {
-                self.catch_up.reject_certificate(&self.group.to_sync_context(&self.orderer));
+                self.catch_up.reject_certificate(&self.group.to_catch_up_context(&self.orderer));
                 break;
             };
             self.deliver_block(delivered, parent.timestamp_ms);
@@ -186,11 +186,16 @@ impl Replica {
     fn deliver_block(&mut self, delivered: DeliveredBlock, parent_timestamp_ms: u64) {
         // The block's batches are appended first.
         self.handle_order_events();
-        let (block, context, facts) =
-            (delivered.block.clone(), self.group.to_context(), self.get_lane_facts());
+        let (block, context, observation) =
+            (delivered.block.clone(), self.group.to_context(), self.get_lane_observation());
         block.certificate.iter().for_each(|certificate| self.statements.record_certificate(certificate));
-        self.conduct.publish_dissenting_votes(&self.group, &self.orderer, &mut self.gossip, &block);
-        self.monitor.measure_delays(&context, &self.orderer, &facts);
+        self.misbehavior_detector.publish_conflicting_votes(
+            &self.group,
+            &self.orderer,
+            &mut self.gossip,
+            &block,
+        );
+        self.monitor.measure_delays(&context, &self.orderer, &observation);
         self.own_lanes.record_final_block(&context, &self.orderer, !block.messages.is_empty());
 
         self.guard.record_final_block(&block);
@@ -245,41 +250,44 @@ impl Replica {
     }
 
     /// Runs the rules that free disk space and append no block: certification and the download of a snapshot.
-    pub(super) fn sync_snapshots(&mut self, now: Now) {
+    pub(super) fn transfer_snapshots(&mut self, now: Now) {
         self.group.now = now;
-        self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
-        self.handle_sync_events();
-        let needs = self.catch_up.collect_needs(&self.group.to_sync_context(&self.orderer));
-        self.handle_sync_events();
+        self.catch_up.run_tick(&self.group.to_catch_up_context(&self.orderer));
+        self.handle_catch_up_events();
+        let needs = self.catch_up.collect_needs(&self.group.to_catch_up_context(&self.orderer));
+        self.handle_catch_up_events();
         let needs = needs.into_iter().filter_map(|(request, spec)| match request {
-            SyncRequest::History(HistoryRequest::SnapshotPart { .. }) | SyncRequest::EpochProof { .. } => {
-                Some((Artifact::Sync(request), spec))
-            }
+            CatchUpRequest::History(HistoryRequest::SnapshotPart { .. })
+            | CatchUpRequest::EpochProof { .. } => Some((Artifact::CatchUp(request), spec)),
             _ => None,
         });
-        self.gossip.request_artifacts(now.instant, needs.collect(), self.group.to_context().unfit_members);
-        self.send_sync_frames();
+        self.gossip.request_artifacts(
+            now.instant,
+            needs.collect(),
+            self.group.to_context().ineligible_members,
+        );
+        self.send_catch_up_frames();
     }
 
-    pub(super) fn send_sync_frames(&mut self) {
+    pub(super) fn send_catch_up_frames(&mut self) {
         let now = self.group.now.instant;
         self.catch_up.send_frames(now, |peer, frame| {
-            self.gossip.send_control(now, peer, Channel::Control, &Control::Sync(frame))
+            self.gossip.send_control(now, peer, Channel::Control, &Control::CatchUp(frame))
         });
     }
 
-    pub(super) fn handle_sync_events(&mut self) {
+    pub(super) fn handle_catch_up_events(&mut self) {
         while let Some(event) = self.catch_up.poll_event() {
             match event {
-                SyncEvent::Service(output) => self.outputs.push_back(Output::Service(output)),
-                SyncEvent::StoreItems(items) => self.outputs.push_back(Output::StoreItems(items)),
-                SyncEvent::QueryDisk(query) => self.outputs.push_back(Output::QueryDisk(query)),
-                SyncEvent::EpochProof(proof) => {
+                CatchUpEvent::Service(output) => self.outputs.push_back(Output::Service(output)),
+                CatchUpEvent::StoreItems(items) => self.outputs.push_back(Output::StoreItems(items)),
+                CatchUpEvent::QueryDisk(query) => self.outputs.push_back(Output::QueryDisk(query)),
+                CatchUpEvent::EpochProof(proof) => {
                     self.group.known_epochs.append_proof(proof).expect("the proof extends the known chain");
                     self.update_linked_members();
                 }
-                SyncEvent::HistoryAbandoned => self.outputs.push_back(Output::HistoryAbandoned),
-                SyncEvent::Restored { checkpoint, epoch } => self.restore_snapshot(checkpoint, epoch),
+                CatchUpEvent::HistoryAbandoned => self.outputs.push_back(Output::HistoryAbandoned),
+                CatchUpEvent::Restored { checkpoint, epoch } => self.restore_snapshot(checkpoint, epoch),
             }
         }
     }
@@ -314,11 +322,11 @@ impl Replica {
             if previous.epoch.get_member(replica).map(get_identity)
                 != membership.epoch.get_member(replica).map(get_identity)
             {
-                let (violators, convicted) = (self.group.violators, self.group.convicted);
+                let (violators, proven_faulty) = (self.group.violators, self.group.proven_faulty);
                 self.reset_member(replica);
                 // A member's own rejoin ends no liability.
                 if self.group.governance.is_liable_after_rejoin(replica, previous.epoch.number) {
-                    (self.group.violators, self.group.convicted) = (violators, convicted);
+                    (self.group.violators, self.group.proven_faulty) = (violators, proven_faulty);
                 }
             }
         }
@@ -333,7 +341,7 @@ impl Replica {
     /// Drops, in every component, what belongs to a member's previous key or incarnation.
     fn reset_member(&mut self, member: ReplicaId) {
         self.group.violators.remove(member);
-        self.group.convicted.remove(member);
+        self.group.proven_faulty.remove(member);
         // The link, and so what it has measured and heard, may already be the new incarnation's.
         let peer = &mut self.group.peers[member];
         *peer = Peer { recent_batches: Default::default(), commit_height: 0, ..*peer };
@@ -342,7 +350,7 @@ impl Replica {
         self.monitor.reset_member(member);
         self.catch_up.reset_member(member);
         self.statements.reset_member(member);
-        self.conduct.reset_member(member);
+        self.misbehavior_detector.reset_member(member);
     }
 
     pub(super) fn update_linked_members(&mut self) {

@@ -14,8 +14,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use stockade_accountability::{Governance, Reporter};
 use stockade_consensus::{
-    BlockBody, Cause, LIMITED_BYTES_PER_S, LaneFacts, LeaderMonitor, OrderEvent, Orderer, Position, Signed,
-    Vote, is_large_message,
+    BlockBody, Cause, LIMITED_BYTES_PER_S, LaneObservation, LeaderMonitor, OrderEvent, Orderer, PeerState,
+    Signed, Vote, is_large_message,
 };
 use stockade_gossip::{FetchSpec, LaneCollector, Transmit, Urgency};
 use stockade_sync::CatchUp;
@@ -26,11 +26,11 @@ use stockade_types::{
 
 use crate::{
     Admission, Input, Output, Protocol, RecordRejection, ReplicaStatus, Role, UnreadyCause,
-    conduct::Conduct,
     durability::{Durability, Effect, Synced},
     group::Group,
     join_sender::JoinSender,
     lag::SkippedMembers,
+    misbehavior::MisbehaviorDetector,
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
     proposal_latency::ProposalLatencies,
@@ -73,12 +73,12 @@ pub struct Replica {
     read_barrier: ReadBarrier,
     read_lease: ReadLease,
     vote_monitor: VoteMonitor,
-    /// See [`Position::missing_voters`]. Updated at each tick.
+    /// See [`PeerState::missing_voters`]. Updated at each tick.
     missing_voters: MemberSet,
     has_service_outage: bool,
     skipped_members: SkippedMembers,
     statements: StatementTable,
-    conduct: Conduct,
+    misbehavior_detector: MisbehaviorDetector,
     reporter: Reporter,
 }
 
@@ -88,7 +88,7 @@ impl Replica {
     }
 
     fn is_lagging(&self) -> bool {
-        self.catch_up.is_lagging(&self.group.to_sync_context(&self.orderer))
+        self.catch_up.is_lagging(&self.group.to_catch_up_context(&self.orderer))
     }
 
     fn is_lane_limited(&self) -> bool {
@@ -120,7 +120,7 @@ impl Replica {
                 tracing::warn!(%member, ?reason, "a member violated the protocol");
                 self.collector.reset_member(member);
             }
-            let is_due = self.conduct.record_violation(self.group.now.instant, member);
+            let is_due = self.misbehavior_detector.record_violation(self.group.now.instant, member);
             self.outputs.extend(is_due.then_some(Output::Throttle { peer: member }));
         }
         self.reporter.report_misbehavior(self.get_record_time(), member, reason);
@@ -134,9 +134,9 @@ impl Replica {
 
     fn file_proofs(&mut self, proofs: impl IntoIterator<Item = Proof>) {
         for proof in proofs {
-            if self.group.convicted.insert(proof.get_culprit()) {
+            if self.group.proven_faulty.insert(proof.get_culprit()) {
                 self.reporter.queue_record(self.group.id, Record::Proof(proof));
-                // A convicted leader is suspected at once.
+                // A proven-faulty leader is suspected at once.
                 self.ticked_at = Instant::default();
             }
         }
@@ -163,8 +163,8 @@ impl Replica {
         group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
         group.clock.record_block_time(now, self.orderer.get_base_timestamp_ms());
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
-        self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
-        self.handle_sync_events();
+        self.catch_up.run_tick(&self.group.to_catch_up_context(&self.orderer));
+        self.handle_catch_up_events();
         let (group_space, is_lagging) = (self.catch_up.get_group_space(), self.is_lagging());
         let Group { id, membership, space_limit, .. } = &mut self.group;
         space_limit.update_limits(now.instant, (*id, membership), &self.orderer, group_space, is_lagging);
@@ -181,7 +181,7 @@ impl Replica {
             && !self.readiness.may_be_skipped(now.instant)
             && self.monitor.get_suspicion().cause.is_none();
         for (member, reason) in
-            self.conduct.watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
+            self.misbehavior_detector.watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
         {
             self.report_member(member, reason);
         }
@@ -210,25 +210,33 @@ impl Replica {
                 .is_some_and(|epoch| epoch.leader_order.first() == Some(&self.group.id))
     }
 
-    fn get_lane_facts(&self) -> LaneFacts {
+    fn get_lane_observation(&self) -> LaneObservation {
         // A correct leader makes limited lanes wait, so their delays say nothing about it.
-        let facts = match self.is_lane_limited() {
-            true => LaneFacts::default(),
-            false => self.own_lanes.get_facts(&self.group.to_context(), &self.orderer),
+        let observation = match self.is_lane_limited() {
+            true => LaneObservation::default(),
+            false => self.own_lanes.get_observation(&self.group.to_context(), &self.orderer),
         };
-        LaneFacts { is_current: !self.is_lagging(), convicted: self.group.convicted, ..facts }
+        LaneObservation {
+            is_current: !self.is_lagging(),
+            proven_faulty: self.group.proven_faulty,
+            ..observation
+        }
     }
 
     fn watch_leader(&mut self) {
         if self.group.is_in_newest_epoch(&self.orderer) {
             let context = self.group.to_context();
             self.own_lanes.relay_backlog(&context, &self.orderer, &mut self.gossip);
-            let (relayed_at, facts) = (
+            let (relayed_at, observation) = (
                 self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
-                self.get_lane_facts(),
+                self.get_lane_observation(),
             );
-            let omitted_since = relayed_at.into_iter().chain(facts.omitted_since).min();
-            self.monitor.watch_leader(&context, &self.orderer, &LaneFacts { omitted_since, ..facts });
+            let omitted_since = relayed_at.into_iter().chain(observation.omitted_since).min();
+            self.monitor.watch_leader(
+                &context,
+                &self.orderer,
+                &LaneObservation { omitted_since, ..observation },
+            );
         }
     }
 
@@ -436,17 +444,21 @@ impl Replica {
                         proposal.view,
                         Vote::from_proposal(&proposal),
                     );
-                    let (context, facts) = (self.group.to_context(), self.get_lane_facts());
+                    let (context, observation) = (self.group.to_context(), self.get_lane_observation());
                     self.own_lanes.record_proposed_block(
                         &context,
                         &self.orderer,
                         &mut self.gossip,
                         self.monitor.get_fair_round(&context),
                     );
-                    self.monitor.measure_delays(&context, &self.orderer, &facts);
+                    self.monitor.measure_delays(&context, &self.orderer, &observation);
                     relay_proposal(&context, &self.orderer, &mut self.gossip, &proposal);
-                    let proofs =
-                        self.conduct.compare_tips(&self.group, &self.orderer, &mut self.gossip, &proposal);
+                    let proofs = self.misbehavior_detector.compare_tips(
+                        &self.group,
+                        &self.orderer,
+                        &mut self.gossip,
+                        &proposal,
+                    );
                     self.file_proofs(proofs);
                 }
                 OrderEvent::Certified { height } => {
@@ -524,8 +536,8 @@ impl Replica {
 
     fn request_artifacts(&mut self) {
         let (now, members) = (self.group.now.instant, self.group.peers.members);
-        let sync_needs = self.catch_up.collect_needs(&self.group.to_sync_context(&self.orderer));
-        self.handle_sync_events();
+        let catch_up_needs = self.catch_up.collect_needs(&self.group.to_catch_up_context(&self.orderer));
+        self.handle_catch_up_events();
         let is_live = !self.catch_up.is_catching_up() && self.group.is_in_newest_epoch(&self.orderer);
         let block_needs =
             if is_live { self.orderer.collect_needs(&self.group.to_context()) } else { Vec::new() };
@@ -541,11 +553,11 @@ impl Replica {
                 },
             )
         });
-        let needs =
-            block_needs.chain(sync_needs.into_iter().map(|(request, spec)| (Artifact::Sync(request), spec)));
-        self.gossip.request_artifacts(now, needs.collect(), self.group.to_context().unfit_members);
+        let needs = block_needs
+            .chain(catch_up_needs.into_iter().map(|(request, spec)| (Artifact::CatchUp(request), spec)));
+        self.gossip.request_artifacts(now, needs.collect(), self.group.to_context().ineligible_members);
         self.group.request_wake_up(self.gossip.get_request_deadline());
-        self.send_sync_frames();
+        self.send_catch_up_frames();
     }
 
     /// Sends the report to the leader, or the view's start to the voters, until they show that they have started.
@@ -570,7 +582,7 @@ impl Replica {
     fn send_statuses(&mut self) {
         let (group, orderer, suspicion) = (&self.group, &self.orderer, self.monitor.get_suspicion());
         let is_live = group.is_in_newest_epoch(orderer);
-        let position = Position {
+        let position = PeerState {
             epoch: group.membership.epoch.number,
             view: if is_live { orderer.get_view() } else { 0 },
             height: orderer.get_final_height(),
@@ -608,7 +620,7 @@ impl Replica {
                 .map(|lane| self.collector.acknowledge_batches(orderer.get_proposed_tip(lane)))
         };
         let context = group.to_context();
-        let has_news = self.statuses.send_statuses(
+        let has_updates = self.statuses.send_statuses(
             &context,
             &mut self.gossip,
             group.linked_members,
@@ -618,7 +630,7 @@ impl Replica {
         if self
             .gossip
             .get_forwarding_deadline()
-            .is_some_and(|deadline| has_news || context.poll_deadline(deadline))
+            .is_some_and(|deadline| has_updates || context.poll_deadline(deadline))
         {
             self.gossip.forward_slices();
         }
@@ -648,16 +660,16 @@ impl Protocol for Replica {
                 effects.into_iter().for_each(|effect| self.publish_effect(effect));
             }
             Input::GroupFile(epochs) => {
-                self.catch_up.extend_epochs(&self.group.to_sync_context(&self.orderer), &epochs);
-                self.handle_sync_events();
+                self.catch_up.extend_epochs(&self.group.to_catch_up_context(&self.orderer), &epochs);
+                self.handle_catch_up_events();
             }
             Input::Storage(input) => {
-                self.catch_up.handle_storage_input(&self.group.to_sync_context(&self.orderer), input);
-                self.handle_sync_events();
+                self.catch_up.handle_storage_input(&self.group.to_catch_up_context(&self.orderer), input);
+                self.handle_catch_up_events();
             }
             Input::Service(input) => {
-                self.catch_up.handle_input(&self.group.to_sync_context(&self.orderer), input);
-                self.handle_sync_events();
+                self.catch_up.handle_input(&self.group.to_catch_up_context(&self.orderer), input);
+                self.handle_catch_up_events();
             }
             Input::InadmissibleMessage { member, epoch, timestamp_ms } => {
                 if self.group.membership.check_incarnation(member, epoch).is_ok() {
@@ -678,14 +690,14 @@ impl Protocol for Replica {
     fn submit_message(&mut self, now: Now, message: Message) -> Admission {
         self.group.now = now;
         let (is_ready, is_large) = (self.get_unready_cause(now).is_none(), is_large_message(&message));
-        let has_room = !self.exceeds_lane_limit(&message) && !self.group.space_limit.is_space_low();
+        let has_capacity = !self.exceeds_lane_limit(&message) && !self.group.space_limit.is_space_low();
         match self.own_lanes.admit_message(
             &self.group.to_context(),
             &self.orderer,
-            is_ready && has_room && !self.readiness.is_stalled(now.instant),
+            is_ready && has_capacity && !self.readiness.is_stalled(now.instant),
             message,
         ) {
-            Admission::Unavailable if is_ready && !has_room => {
+            Admission::Unavailable if is_ready && !has_capacity => {
                 Admission::Busy { retry_after: Duration::from_secs(1) }
             }
             Admission::Admitted if !is_large && self.own_lanes.has_unsealed_messages() => {
@@ -715,7 +727,7 @@ impl Protocol for Replica {
         } else if self.monitor.get_deadline().is_some_and(|deadline| deadline <= now.instant) {
             self.watch_leader();
         }
-        self.deliver_synced_blocks();
+        self.deliver_fetched_blocks();
         self.seal_batches();
         self.orderer.supply_anchor_batches(|lane, sequence| {
             if lane.get_owner() == self.group.id {
@@ -748,8 +760,8 @@ impl Protocol for Replica {
         self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
     }
 
-    fn run_state_sync(&mut self, now: Now) {
-        self.sync_snapshots(now);
+    fn run_snapshot_transfer(&mut self, now: Now) {
+        self.transfer_snapshots(now);
     }
 
     fn poll_output(&mut self) -> Option<Output> {
@@ -761,11 +773,11 @@ impl Protocol for Replica {
     }
 
     fn create_dial_notice(&self) -> Option<Vec<u8>> {
-        self.catch_up.create_dial_notice(&self.group.to_sync_context(&self.orderer))
+        self.catch_up.create_dial_notice(&self.group.to_catch_up_context(&self.orderer))
     }
 
     fn handle_notice(&mut self, notice: &[u8]) -> Option<Vec<u8>> {
-        self.catch_up.handle_notice(&self.group.to_sync_context(&self.orderer), notice)
+        self.catch_up.handle_notice(&self.group.to_catch_up_context(&self.orderer), notice)
     }
 
     fn get_deadline(&self) -> Instant {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use stockade_consensus::Vote;
-use stockade_replica::wire::{Control, Frame, MAX_STATUS_VOTES, Position};
+use stockade_replica::wire::{Control, Frame, MAX_STATUS_VOTES, PeerState};
 use stockade_types::{Digest, MemberSet, ReplicaId};
 
 use super::{Context, LeaderBlock, Outgoing, Strategy, edit_frame, sign_vote};
@@ -16,7 +16,7 @@ pub(super) struct Equivocate {
     /// The digest of each proposed block's counterpart on the second chain.
     counterparts: BTreeMap<Digest, Digest>,
     /// Each peer's newest position, and its votes that were not confirmed yet.
-    unconfirmed_votes: BTreeMap<ReplicaId, (Position, Vec<Vote>)>,
+    unconfirmed_votes: BTreeMap<ReplicaId, (PeerState, Vec<Vote>)>,
 }
 
 impl Strategy for Equivocate {

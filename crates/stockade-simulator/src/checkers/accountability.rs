@@ -1,4 +1,4 @@
-//! No honest replica blames, convicts, throttles, disconnects or removes an honest one.
+//! No honest replica blames, proves faulty, throttles, disconnects or removes an honest one.
 //!
 //! Honesty belongs to a key and an incarnation, not to an id, so the successor of a hostile member is protected.
 //! Statistical complaints and demotions are allowed: a slow or partitioned honest member earns them.
@@ -44,7 +44,7 @@ fn get_public_key(membership: &Membership, replica: ReplicaId) -> Option<PublicK
 }
 
 /// Checks the verdicts that `host` has reached by itself or from its log, whether or not it has published them.
-pub(crate) fn check_convictions(
+pub(crate) fn check_proven_faults(
     hosts: &[Host],
     host: HostId,
     epochs: &EpochChain,
@@ -54,12 +54,13 @@ pub(crate) fn check_convictions(
     let disconnected =
         process.map_or(MemberSet::EMPTY, |process| process.protocol.get_governance().get_disconnected());
     // A host that is behind links to the keys of the newest epoch that it knows, and may blame either key.
-    let convicted = status.peers.iter().filter(|peer| peer.has_violated_protocol).map(|peer| peer.replica);
-    let convicted = convicted.filter(|&replica| is_blameless_peer(hosts, host, replica));
-    let victim = convicted
+    let proven_faulty =
+        status.peers.iter().filter(|peer| peer.has_violated_protocol).map(|peer| peer.replica);
+    let proven_faulty = proven_faulty.filter(|&replica| is_blameless_peer(hosts, host, replica));
+    let victim = proven_faulty
         .chain(disconnected.iter())
         .find(|&replica| is_blameless_in(hosts, epochs, status.epoch, replica));
-    require!(victim.is_none(), Accountability, "host {host} has convicted honest {victim:?}");
+    require!(victim.is_none(), Accountability, "host {host} has a proven fault of honest {victim:?}");
     Ok(())
 }
 

@@ -63,7 +63,7 @@ impl DeliveryChecker {
         Ok(())
     }
 
-    /// Returns whether the deduplication table can lack room for `owner`. The counts include expired messages, so they
+    /// Returns whether the deduplication table can lack space for `owner`. The counts include expired messages, so they
     /// are upper bounds.
     fn may_exceed_share(&self, membership: &Membership, owner: ReplicaId) -> bool {
         let (max_count, total_count) =

@@ -9,7 +9,7 @@ mod signing;
 
 use std::{collections::BTreeMap, fmt};
 
-pub(crate) use accountability::check_convictions;
+pub(crate) use accountability::check_proven_faults;
 pub(crate) use durability::{check_readiness, check_receipts};
 use stockade_replica::Output;
 use stockade_types::{Digest, EpochChain, Instant, LogRecord};
@@ -27,7 +27,7 @@ pub enum Invariant {
     ExactlyOnce,
     /// Each signature is covered by synced state before it is sent, and no honest key equivocates.
     Signing,
-    /// No honest replica blames, convicts, throttles, disconnects or removes an honest one.
+    /// No honest replica blames, proves faulty, throttles, disconnects or removes an honest one.
     Accountability,
     /// The group recovers within 30 s of a heal, and then saves messages without delay.
     Liveness,

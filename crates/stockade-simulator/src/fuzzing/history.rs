@@ -6,7 +6,7 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use stockade_consensus::LedgerState;
 use stockade_gossip::Outcome;
-use stockade_replica::{HistoryPosition, HistorySync, build_history_response, wire::Frame};
+use stockade_replica::{HistoryFetcher, HistoryPosition, build_history_response, wire::Frame};
 use stockade_types::{HistoryRequest, ReplicaId};
 
 use super::{draw_near, mutate_bytes};
@@ -31,13 +31,14 @@ pub fn fuzz_history(data: &[u8]) -> u64 {
     thread_local!(static HISTORY: Simulation = create_history());
     HISTORY.with(|simulation| {
         let mut state = LedgerState::from_group_id(simulation.get_epochs().get_group_id());
-        sync_history(&mut Unstructured::new(data), simulation, &mut state).ok();
+        fetch_history(&mut Unstructured::new(data), simulation, &mut state).ok();
         state.head.height
     })
 }
 
-fn sync_history(input: &mut Unstructured, simulation: &Simulation, state: &mut LedgerState) -> Result<()> {
-    let (mut sync, mut requests, blocks) = (HistorySync::default(), Vec::new(), simulation.get_blocks());
+fn fetch_history(input: &mut Unstructured, simulation: &Simulation, state: &mut LedgerState) -> Result<()> {
+    let (mut fetcher, mut requests, blocks) =
+        (HistoryFetcher::default(), Vec::new(), simulation.get_blocks());
     while !input.is_empty() {
         let (height, digest, epochs) = (state.head.height, state.head.digest, simulation.get_epochs());
         let position = HistoryPosition { height, digest, lane_tips: &state.lane_tips, epochs };
@@ -45,7 +46,7 @@ fn sync_history(input: &mut Unstructured, simulation: &Simulation, state: &mut L
         let claims = [(0, draw_near(input, real_height)?), (1, real_height), (2, real_height)]
             .map(|(index, claim)| (ReplicaId::from_index(index), claim));
         // Earlier requests stay, because a response may arrive at any later position.
-        requests.extend(sync.get_needs(&position, &claims).into_iter().map(|need| need.0));
+        requests.extend(fetcher.get_needs(&position, &claims).into_iter().map(|need| need.0));
         requests.push(HistoryRequest::Headers { first_height: height + 1 });
         requests.sort_unstable();
         requests.dedup();
@@ -66,16 +67,16 @@ fn sync_history(input: &mut Unstructured, simulation: &Simulation, state: &mut L
         };
         let is_correct = body == correct_body && !body.is_empty();
         let outcome =
-            sync.handle_response(&position, stockade_types::ReplicaId::from_index(1), request, body);
+            fetcher.handle_response(&position, stockade_types::ReplicaId::from_index(1), request, body);
         assert!(!is_correct || outcome != Outcome::Invalid, "the correct response to {request:?} is invalid");
-        let synced = sync.poll_block(&position);
+        let fetched = fetcher.poll_block(&position);
         let Some(expected) = blocks.get(height as usize) else { return Ok(()) };
-        if let Some(synced) = &synced {
-            assert_eq!(synced.header, expected.header);
-            assert!(synced.batches.iter().map(|batch| batch.to_tip()).eq(expected.batches.iter().copied()));
+        if let Some(fetched) = &fetched {
+            assert_eq!(fetched.header, expected.header);
+            assert!(fetched.batches.iter().map(|batch| batch.to_tip()).eq(expected.batches.iter().copied()));
         }
         // Live consensus can also advance the position.
-        if synced.is_some() || input.arbitrary::<u8>()? > 240 {
+        if fetched.is_some() || input.arbitrary::<u8>()? > 240 {
             (state.head.height, state.head.digest) = (height + 1, expected.summary.block);
             expected.header.cut.iter().for_each(|tip| state.lane_tips[tip.lane.to_index()] = *tip);
         }

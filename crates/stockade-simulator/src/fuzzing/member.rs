@@ -11,8 +11,8 @@ use bytes::Bytes;
 use stockade_consensus::{NewView, Phase, Report, ReportStatement};
 use stockade_gossip::CodedBody;
 use stockade_replica::{
-    BlockContent, BlockRequest, Purpose, SyncRequest, build_history_response,
-    wire::{Artifact, BatchRange, BlockArtifact, BlockBody, Control, Frame, Position, Status},
+    BlockContent, BlockRequest, CatchUpRequest, Purpose, build_history_response,
+    wire::{Artifact, BatchRange, BlockArtifact, BlockBody, Control, Frame, PeerState, Status},
 };
 use stockade_types::{
     Batch, BatchContent, BlockHeader, BlockRef, Digest, FORMAT_VERSION, HistoryRequest, LaneId, LaneTip,
@@ -327,7 +327,7 @@ impl HostileMember {
             Artifact::Block(BlockArtifact::Proposals { digest, .. }) => {
                 self.find_proposal(digest).map(|proposal| encode(&vec![proposal]))
             }
-            Artifact::Sync(request) => {
+            Artifact::CatchUp(request) => {
                 let disk = self.simulation.get_disk(self.host);
                 let frame = Frame::decode(build_history_response(disk, request_id, request, 1 << 20));
                 return frame.expect("a history response is a frame");
@@ -347,15 +347,15 @@ impl HostileMember {
             let first_height = height.saturating_sub(u64::from(entry_count));
             let request =
                 BlockRequest { purpose: Purpose::Repair, first_height, last_height: height, content };
-            Artifact::Sync(SyncRequest::Blocks(request))
+            Artifact::CatchUp(CatchUpRequest::Blocks(request))
         };
         let artifacts = [
             Artifact::Block(BlockArtifact::Proposals { height, digest, count: input.arbitrary()? }),
             Artifact::Block(BlockArtifact::Batches { height, digest, ranges }),
-            Artifact::Sync(HistoryRequest::Headers { first_height: height }.into()),
-            Artifact::Sync(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
-            Artifact::Sync(HistoryRequest::FinalBlock { height }.into()),
-            Artifact::Sync(SyncRequest::EpochProof { epoch: draw_near(input, 1)? }),
+            Artifact::CatchUp(HistoryRequest::Headers { first_height: height }.into()),
+            Artifact::CatchUp(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
+            Artifact::CatchUp(HistoryRequest::FinalBlock { height }.into()),
+            Artifact::CatchUp(CatchUpRequest::EpochProof { epoch: draw_near(input, 1)? }),
             create_block_request(BlockContent::Listing { holder: self.get_identity().0 }),
             create_block_request(BlockContent::Items { first_item: draw_near(input, 0)? as u32 }),
         ];
@@ -378,7 +378,7 @@ impl HostileMember {
         );
         Ok(match input.int_in_range(0..=11)? {
             0..=5 => Control::Status(Status {
-                position: Position {
+                position: PeerState {
                     epoch,
                     view,
                     height,
@@ -386,7 +386,7 @@ impl HostileMember {
                     next_view: draw_near(input, view)?,
                     suspected_until: draw_near(input, view)?,
                     suspicion_kind: borsh::from_slice(&[input.int_in_range(0..=3)?]).unwrap_or_default(),
-                    ..Position::default()
+                    ..PeerState::default()
                 },
                 acknowledged: Some([draw_near(input, 0)?, draw_near(input, 0)?]),
                 votes: vec![vote],
@@ -408,9 +408,12 @@ impl HostileMember {
                     .map(|(signer, report)| (*signer, report.to_statement().prepared, report.signature));
                 Control::NewView(NewView { view, epoch, reports: reports.collect(), prepared }.into())
             }
-            8 => {
-                Control::Dissent { epoch, view, signer: ReplicaId::from_index(input.choose_index(5)?), vote }
-            }
+            8 => Control::ConflictingVote {
+                epoch,
+                view,
+                signer: ReplicaId::from_index(input.choose_index(5)?),
+                vote,
+            },
             9 => {
                 let certificate = input.choose(self.simulation.get_blocks())?.certificate.clone();
                 certificate.map_or(Control::Query { nonce: digest }, Control::Closing)

@@ -43,12 +43,12 @@ fn start_with_false_complaints(member_count: usize) -> Result<Simulation, Violat
 fn keeps_an_accused_member_when_removing_its_accusers_lowers_the_threshold() -> TestResult {
     let mut simulation = start_with_false_complaints(10)?;
     let group_id = simulation.get_epochs().get_group_id();
-    for culprit in [8, 9] {
+    for signer in [8, 9] {
         let [first, second] = [1, 2].map(|byte| {
-            let lane = LaneId::main_of(to_replica(culprit));
+            let lane = LaneId::main_of(to_replica(signer));
             let statement =
                 BatchStatement { lane, incarnation: 0, start_id: 0, sequence: 1, digest: Digest([byte; 32]) };
-            (statement, simulation.get_key(culprit).sign_statement(group_id, &statement))
+            (statement, simulation.get_key(signer).sign_statement(group_id, &statement))
         });
         simulation.submit_record(0, &Record::Proof(Proof::Batch { first, second })).unwrap();
     }
@@ -134,7 +134,7 @@ fn keeps_the_successor_of_a_member_that_left_incomplete_bodies() -> TestResult {
 /// Host 1 loses its disk after only hostile host 0 has received its last batch. Host 0 proposes that batch beside the
 /// one that the next incarnation signs for the same sequence.
 #[test]
-fn convicts_nobody_for_batches_of_different_incarnations() -> TestResult {
+fn batches_of_different_incarnations_prove_no_fault() -> TestResult {
     let mut simulation = start_group(create_idle_config(4))?;
     simulation.mark_hostile(0);
     let (group_id, is_batch) =

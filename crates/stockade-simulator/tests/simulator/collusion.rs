@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
-    SyncFrame,
+    CatchUpFrame,
     wire::{Control, Frame, SuspicionKind, list_batches},
 };
 use stockade_simulator::{
@@ -113,7 +113,8 @@ fn lane_keeps_its_rate_under_a_leader_that_orders_only_its_overdue_batches() -> 
 fn f_false_claims_of_low_space_delay_messages_only_while_a_correct_disk_is_low() {
     let mut config = create_idle_config(4);
     let claim_low_space = |_: &Context, _, mut frame| {
-        if let Frame::Control { body: Control::Sync(SyncFrame::Inventory(inventory)), .. } = &mut frame {
+        if let Frame::Control { body: Control::CatchUp(CatchUpFrame::Inventory(inventory)), .. } = &mut frame
+        {
             inventory.is_space_low = true;
         }
         vec![frame]

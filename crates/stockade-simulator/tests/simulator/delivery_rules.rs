@@ -176,7 +176,7 @@ fn sends_each_vote_with_copies_then_in_the_next_status_and_in_heartbeats() -> Te
             assert!(next_status.votes.contains(vote), "{vote:?}");
             assert!(
                 vote.phase == Phase::Commit || status.batch.is_none(),
-                "{vote:?} leaves no room for a statement"
+                "{vote:?} leaves no space for a statement"
             );
         }
         known_votes.extend(new_votes.into_iter().copied().collect::<Vec<_>>());

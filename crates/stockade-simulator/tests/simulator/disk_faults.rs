@@ -82,7 +82,7 @@ fn empty_archive_fetches_the_blocks_below_a_corrupted_record_of_the_only_other_o
     Ok(())
 }
 
-/// Only the archives have the next block of host 3, and its disk has no room for the replay.
+/// Only the archives have the next block of host 3, and its disk has no space for the replay.
 #[test]
 fn host_with_a_full_disk_restores_a_snapshot_and_prunes_the_blocks_below_it() -> TestResult {
     let mut simulation = start_group(create_config(&[1, 2], 0))?;

@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use stockade_consensus::Phase;
 use stockade_replica::{
-    SyncRequest,
+    CatchUpRequest,
     wire::{Artifact, Control, Frame},
 };
 use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::LeaderBlock};
@@ -94,7 +94,7 @@ fn rejects_a_branch_of_the_epoch_chain_signed_by_retired_keys() -> TestResult {
             return true;
         };
         if (sender, receiver, &*artifact)
-            == (new_host, 3, &Artifact::Sync(HistoryRequest::Headers { first_height: 1 }.into()))
+            == (new_host, 3, &Artifact::CatchUp(HistoryRequest::Headers { first_height: 1 }.into()))
         {
             seen_request_id.replace(Some(*request_id));
         }
@@ -133,7 +133,7 @@ fn enters_the_next_epoch_without_commit_votes_or_history_responses() -> TestResu
         .run_until(TIMEOUT, |simulation| simulation.get_status(3).is_some_and(|status| status.epoch == 1))
 }
 
-/// The next leader has to fetch the cut's batches, and host 2 syncs the block after their owner is gone.
+/// The next leader has to fetch the cut's batches, and host 2 fetches the block after their owner is gone.
 #[test]
 fn orders_a_removed_members_lane_in_a_closing_block_that_is_proposed_again() -> TestResult {
     let has_lane: Vec<_> = (0..4).map(remove_member_across_view_change).collect::<Result<_, _>>()?;
@@ -172,7 +172,7 @@ fn remove_member_across_view_change(seed: u64) -> Result<bool, stockade_simulato
 
 /// The history has a cut entry that is larger than the new window allows.
 #[test]
-fn syncs_blocks_from_before_operators_lowered_the_lane_window() -> TestResult {
+fn fetches_blocks_from_before_operators_lowered_the_lane_window() -> TestResult {
     let mut config = create_idle_config(4);
     config.parameters = Parameters { block_interval_ms: 500, ..Parameters::for_new_group() };
     let parameters = Parameters { lane_window_bytes: 512 << 10, ..config.parameters.clone() };
@@ -188,7 +188,7 @@ fn syncs_blocks_from_before_operators_lowered_the_lane_window() -> TestResult {
 }
 
 fn is_epoch_proof_request(frame: &Frame) -> bool {
-    matches!(frame, Frame::Request { artifact: Artifact::Sync(SyncRequest::EpochProof { .. }), .. })
+    matches!(frame, Frame::Request { artifact: Artifact::CatchUp(CatchUpRequest::EpochProof { .. }), .. })
 }
 
 /// Only host 3 gets the commit votes. It gives the proof to host 2, which lacks the block, and nothing to the others.
@@ -277,7 +277,7 @@ fn pending_epoch_closes_after_a_restart_of_all_members_but_one() -> TestResult {
 }
 
 #[test]
-fn closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary() -> TestResult {
+fn closed_epochs_keys_cannot_abort_a_catch_up_with_a_false_summary() -> TestResult {
     let config = Config::new(4, 0);
     let retired = TestGroup::with_parameters(4, config.parameters.clone());
     let mut simulation = start_group(config)?;

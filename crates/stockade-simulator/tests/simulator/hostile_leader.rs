@@ -139,7 +139,7 @@ fn delivers_the_fork_that_the_header_names_from_a_body_with_two_forks() -> TestR
 
 /// The owner states one batch to the members and has another with its sequence proposed.
 #[test]
-fn convicts_an_owner_whose_proposed_batch_contradicts_its_statement() -> TestResult {
+fn proves_the_fault_of_an_owner_whose_proposed_batch_contradicts_its_statement() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let chain = leader.seal_chain([16, 16]);
     let fork = seal_chain(&mut leader.simulation, 0, chain[0].to_tip(), [16]);
@@ -248,7 +248,7 @@ fn rejects_a_batch_that_understates_its_offset() -> TestResult {
 
 /// Without a proof, the leader could make the voters verify and store any number of proposals.
 #[test]
-fn convicts_a_leader_that_hides_its_equivocation_behind_an_invalid_vote() -> TestResult {
+fn proves_the_fault_of_a_leader_that_hides_its_equivocation_behind_an_invalid_vote() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let first = create_child(&leader.head, 0, &[]);
     let (height, signature) = (first.height, Signature([0; 64]));

@@ -36,7 +36,7 @@ fn offer_load(
     Ok(admitted_count)
 }
 
-/// Submits a message of the largest size. A retry would take the place of other load, and so make room.
+/// Submits a message of the largest size. A retry would take the place of other load, and so make space.
 fn admit_largest_message(simulation: &mut Simulation, entry: HostId) -> Message {
     let message = simulation.create_message(MAX_PAYLOAD_BYTES, LIFETIME);
     assert_eq!(simulation.offer_message(entry, message.clone()), Admission::Admitted);

@@ -85,7 +85,7 @@ fn relays_a_backlog_beside_f_silent_relays_only_until_the_link_to_the_leader_ret
     Ok(())
 }
 
-/// A correct member forwards one unverified dissenting vote per hostile member and second, and the receiver charges it
+/// A correct member forwards one unverified conflicting vote per hostile member and second, and the receiver charges it
 /// for the verification. The script sends them in host 1's name, since only a large group has enough hostile members.
 #[test]
 fn accuses_no_leader_at_which_forwarded_votes_have_exhausted_its_signature_quota() -> TestResult {
@@ -105,7 +105,8 @@ fn accuses_no_leader_at_which_forwarded_votes_have_exhausted_its_signature_quota
             summary: None,
             signature: Signature([0; 64]),
         };
-        let frame = create_control_frame(Control::Dissent { epoch: 0, view: 0, signer: to_replica(3), vote });
+        let frame =
+            create_control_frame(Control::ConflictingVote { epoch: 0, view: 0, signer: to_replica(3), vote });
         (0..if step < 25 { 6 } else { 1 }).for_each(|_| simulation.misattribute_frame(1, 0, frame.encode()));
         if step == 25 {
             simulation.inject_frame(3, 1, create_overdue_frame(&chain).encode());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use stockade_replica::{
-    Inventory, SnapshotId, SnapshotOffer, SyncFrame,
+    CatchUpFrame, Inventory, SnapshotId, SnapshotOffer,
     wire::{Control, Frame},
 };
 use stockade_simulator::Fault;
@@ -40,12 +40,12 @@ fn changes_the_view_while_other_frames_exhaust_a_voters_signature_quota() -> Tes
     let mut simulation = start_group(create_idle_config(4))?;
     let id = SnapshotId { height: 1, digest: Digest::ZERO };
     let offer = SnapshotOffer { id, signatures: vec![(to_replica(3), Signature([0; 64])); 128] };
-    let inventory = SyncFrame::Inventory(Inventory {
+    let inventory = CatchUpFrame::Inventory(Inventory {
         held_ranges: (1..=u64::MAX).into(),
         offers: vec![offer; 3],
         ..Inventory::default()
     });
-    let frame = create_control_frame(Control::Sync(inventory));
+    let frame = create_control_frame(Control::CatchUp(inventory));
     for step in 0..4 {
         broadcast_frame(&mut simulation, 3, &frame);
         if step == 2 {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
-    Admission, SyncFrame,
+    Admission, CatchUpFrame,
     wire::{Control, Frame},
 };
 use stockade_simulator::{
@@ -82,7 +82,7 @@ struct IgnoreLowSpace;
 impl Strategy for IgnoreLowSpace {
     fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
         Some(edit_frame(frame, |frame| {
-            if let Frame::Control { body: Control::Sync(SyncFrame::Inventory(inventory)), .. } = frame {
+            if let Frame::Control { body: Control::CatchUp(CatchUpFrame::Inventory(inventory)), .. } = frame {
                 (inventory.is_space_low, inventory.space_report) = Default::default();
             }
         }))
@@ -166,7 +166,7 @@ fn start_group_with_false_space_claims(deceived_hosts: &'static [HostId]) -> Res
     let mut simulation = start_steady_group(create_idle_config(4))?;
     simulation.mark_hostile(3);
     FrameLog::install(&mut simulation, |sender, receiver, frame| {
-        if let Frame::Control { body: Control::Sync(SyncFrame::Inventory(inventory)), .. } = frame
+        if let Frame::Control { body: Control::CatchUp(CatchUpFrame::Inventory(inventory)), .. } = frame
             && sender == 3
         {
             let is_deceived = deceived_hosts.contains(&receiver);

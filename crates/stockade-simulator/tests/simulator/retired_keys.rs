@@ -1,4 +1,4 @@
-//! What a holder with a quorum of a closed epoch's keys can do to a replica that syncs.
+//! What a holder with a quorum of a closed epoch's keys can do to a replica that catches up.
 
 use stockade_replica::wire::Frame;
 use stockade_simulator::{Config, Fault, MembershipChange};
@@ -7,7 +7,7 @@ use stockade_types::{BlockHeader, BlockProof, BlockRef, Digest, HistoryReader, e
 use crate::script::*;
 
 #[test]
-fn syncing_replica_gets_the_certificates_that_one_holder_has_replaced() {
+fn lagging_replica_gets_the_certificates_that_one_holder_has_replaced() {
     let config = Config::new(4, 0);
     let retired = TestGroup::with_parameters(4, config.parameters.clone());
     let mut simulation = start_group(config).unwrap();

@@ -1,4 +1,4 @@
-//! A replica whose peers have pruned its next block, and whose file system has no room for another snapshot.
+//! A replica whose peers have pruned its next block, and whose file system has no space for another snapshot.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use stockade_simulator::{Config, Fault, RetentionConfig, Simulation, Violation};
 
 use crate::script::*;
 
-/// Returns a group in which host 3 is down, holds two confirmed snapshots, and has room for `max_count`.
+/// Returns a group in which host 3 is down, holds two confirmed snapshots, and has space for `max_count`.
 fn create_outdated_host(max_count: usize) -> Result<Simulation, Violation> {
     let mut config = Config::new(4, 0);
     config.load.messages_per_s = 2.0;

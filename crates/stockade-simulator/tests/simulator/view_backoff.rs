@@ -10,7 +10,7 @@ use std::{
 use stockade_consensus::Phase;
 use stockade_replica::{
     Admission,
-    wire::{Control, Frame, Position},
+    wire::{Control, Frame, PeerState},
 };
 use stockade_simulator::{Fault, FrameKind, HostId, Simulation, Violation};
 use stockade_types::{Change, ComplaintStatement, Reason, Record};
@@ -28,7 +28,7 @@ const LONG_VIEWS: [u64; 4] = [62, 71, 80, 89];
 /// at one of them. After its leave vote the leader ends the suspicions, and the colluders vote for their next view.
 #[derive(Default)]
 struct NamedViews {
-    honest_positions: BTreeMap<HostId, Position>,
+    honest_positions: BTreeMap<HostId, PeerState>,
     view: u64,
     view_age: Duration,
     has_leave_vote: bool,
@@ -49,7 +49,7 @@ impl NamedViews {
     }
 
     /// Returns whether the status is sent.
-    fn edit_position(&self, sender: HostId, receiver: HostId, position: &mut Position) -> bool {
+    fn edit_position(&self, sender: HostId, receiver: HostId, position: &mut PeerState) -> bool {
         (position.view, position.next_view) = (self.view, self.named_view.max(self.view));
         position.suspected_until = 0;
         let rank = (0..receiver).filter(|host| !COLLUDERS.contains(host)).count();

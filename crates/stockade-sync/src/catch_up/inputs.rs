@@ -5,7 +5,8 @@ use stockade_types::{Checkpoint, Digest, EpochChain, Instant, RecoveryId, Replic
 
 use super::CatchUp;
 use crate::{
-    HistorySync, Inventory, ServiceInput, SnapshotPolicy, StorageInput, SyncContext, SyncEvent, SyncFrame,
+    CatchUpContext, CatchUpEvent, CatchUpFrame, HistoryFetcher, Inventory, ServiceInput, SnapshotPolicy,
+    StorageInput,
     gap_wait::GapWait,
     inventory::PeerHead,
     plan::{BlockedReason, Mode},
@@ -29,7 +30,7 @@ impl CatchUp {
         self.epochs.reset_member(peer);
         self.certifier.reset_member(peer);
         self.reconciler.reset_member(peer);
-        self.replay.history.iter_mut().for_each(HistorySync::reset_record);
+        self.replay.history.iter_mut().for_each(HistoryFetcher::reset_record);
         self.divergence.reset_member(peer);
     }
 
@@ -44,20 +45,20 @@ impl CatchUp {
     }
 
     /// Returns the notice that asks a member without a link whether a recovery has abandoned the log.
-    pub fn create_dial_notice(&self, context: &SyncContext) -> Option<Vec<u8>> {
+    pub fn create_dial_notice(&self, context: &CatchUpContext) -> Option<Vec<u8>> {
         RecoveryNotices::create_query(context, self.replica)
     }
 
     /// Handles a notice, which anyone may have sent, and returns the reply.
-    pub fn handle_notice(&mut self, context: &SyncContext, notice: &[u8]) -> Option<Vec<u8>> {
+    pub fn handle_notice(&mut self, context: &CatchUpContext, notice: &[u8]) -> Option<Vec<u8>> {
         self.epochs.notices.handle_notice(context, self.replica, notice)
     }
 
     /// Accepts the epochs of `other` that follow the known ones, up to the first that contradicts them or the log.
     /// A replica whose peers have all changed their keys or addresses can learn them from no link.
-    pub fn extend_epochs(&mut self, context: &SyncContext, other: &EpochChain) {
+    pub fn extend_epochs(&mut self, context: &CatchUpContext, other: &EpochChain) {
         self.events
-            .extend(self.epochs.list_new_proofs(context, other).into_iter().map(SyncEvent::EpochProof));
+            .extend(self.epochs.list_new_proofs(context, other).into_iter().map(CatchUpEvent::EpochProof));
     }
 
     /// Sets what the replica states about its own disk.
@@ -66,15 +67,15 @@ impl CatchUp {
     }
 
     /// No frame is blamable. The inventory of a learner goes to [`Self::handle_learner_inventory`] instead.
-    pub fn handle_frame(&mut self, now: Instant, peer: ReplicaId, frame: SyncFrame) {
+    pub fn handle_frame(&mut self, now: Instant, peer: ReplicaId, frame: CatchUpFrame) {
         match frame {
-            SyncFrame::Inventory(inventory) => {
+            CatchUpFrame::Inventory(inventory) => {
                 self.peers.set_inventory(peer, inventory);
                 self.certifier.record_inventory_change(peer);
             }
-            SyncFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
-            SyncFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),
-            SyncFrame::StateSamples(samples) => self.divergence.handle_samples(peer, &samples),
+            CatchUpFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
+            CatchUpFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),
+            CatchUpFrame::StateSamples(samples) => self.divergence.handle_samples(peer, &samples),
         }
     }
 
@@ -83,7 +84,7 @@ impl CatchUp {
         self.peers.set_snapshot_use(peer, inventory.snapshot_use);
     }
 
-    pub fn handle_storage_input(&mut self, context: &SyncContext, input: StorageInput) {
+    pub fn handle_storage_input(&mut self, context: &CatchUpContext, input: StorageInput) {
         match input {
             StorageInput::Settings(settings) => {
                 let has_service =
@@ -102,8 +103,8 @@ impl CatchUp {
             StorageInput::Report(report) => self.reconciler.handle_report(context, report),
             StorageInput::SpareSpace(has_spare_space) => self.driver.has_spare_space = has_spare_space,
             StorageInput::SnapshotInProgress(height) => self.certifier.set_written_height(height),
-            StorageInput::SnapshotStored { id, size_bytes, standing } => {
-                self.certifier.add_snapshot(id, size_bytes, standing);
+            StorageInput::SnapshotStored { id, size_bytes, certification } => {
+                self.certifier.add_snapshot(id, size_bytes, certification);
             }
             StorageInput::DownloadOpened { digest, missing_chunks } => {
                 self.downloader.set_missing_chunks(context.now, digest, missing_chunks);
@@ -119,7 +120,7 @@ impl CatchUp {
     }
 
     /// Restores the snapshot if the log still waits for it.
-    fn finish_download(&mut self, context: &SyncContext, digest: Digest, state: Bytes) {
+    fn finish_download(&mut self, context: &CatchUpContext, digest: Digest, state: Bytes) {
         let Some(download) = self.downloader.finish_download(digest) else { return };
         let (now, height) = (context.now, download.id.height);
         let is_awaited = self.mode.get_snapshot() == Some(download.id) && height > context.position.height;
@@ -133,7 +134,7 @@ impl CatchUp {
         self.reconciler.record_restore(height);
         self.gap_wait = GapWait::NoGap;
         let checkpoint = Checkpoint { height, replay_from_height: height + 1, state };
-        self.events.push_back(SyncEvent::Restored { checkpoint, epoch: manifest.epoch });
+        self.events.push_back(CatchUpEvent::Restored { checkpoint, epoch: manifest.epoch });
     }
 
     fn fail_download(&mut self, now: Instant, needs_older_space: bool) {
@@ -147,7 +148,7 @@ impl CatchUp {
         }
     }
 
-    pub fn handle_input(&mut self, context: &SyncContext, input: ServiceInput) {
+    pub fn handle_input(&mut self, context: &CatchUpContext, input: ServiceInput) {
         match input {
             ServiceInput::FirstNeededHeight(height) => {
                 self.driver.first_service_height = Some(height);

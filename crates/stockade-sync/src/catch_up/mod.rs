@@ -17,8 +17,8 @@ use stockade_types::{
 
 use crate::tuning::plan::MAX_LIVE_LAG_BLOCKS;
 use crate::{
-    GroupSpace, HistorySync, PeerInventory, ServiceOutput, SnapshotPolicy, SnapshotSource, SyncContext,
-    SyncEvent, SyncStatus, SyncedBlock,
+    CatchUpContext, CatchUpEvent, CatchUpStatus, FetchedBlock, GroupSpace, HistoryFetcher, PeerInventory,
+    ServiceOutput, SnapshotPolicy, SnapshotSource,
     epochs::EpochFetcher,
     gap_wait::{GapProgress, GapWait},
     history::Reconciler,
@@ -46,7 +46,7 @@ struct DriverState {
 /// The replica passes inputs to the `handle_*`, `record_*` and `reset_*` methods. At least every 50 ms it calls
 /// [`Self::run_tick`]. In each step it delivers the blocks of [`Self::poll_block`], gives
 /// [`Self::collect_needs`] to its fetcher, and calls [`Self::send_frames`]. It drains [`Self::poll_event`] after
-/// every call that takes `&mut self` and a [`SyncContext`], before it changes that context.
+/// every call that takes `&mut self` and a [`CatchUpContext`], before it changes that context.
 #[derive(Debug)]
 pub struct CatchUp {
     replica: ReplicaId,
@@ -70,8 +70,8 @@ pub struct CatchUp {
     divergence: DivergenceMonitor,
     /// As last passed to the driver.
     prunable_height: u64,
-    status: SyncStatus,
-    events: VecDeque<SyncEvent>,
+    status: CatchUpStatus,
+    events: VecDeque<CatchUpEvent>,
 }
 
 impl CatchUp {
@@ -101,7 +101,7 @@ impl CatchUp {
             artifacts: ArtifactPool::new(replica),
             divergence: DivergenceMonitor::default(),
             prunable_height: 0,
-            status: SyncStatus::default(),
+            status: CatchUpStatus::default(),
             events: VecDeque::new(),
         }
     }
@@ -132,7 +132,7 @@ impl CatchUp {
     }
 
     /// Returns whether the replica is too far behind for the live data path, or is not in the newest epoch.
-    pub fn is_lagging(&self, context: &SyncContext) -> bool {
+    pub fn is_lagging(&self, context: &CatchUpContext) -> bool {
         let epoch = context.delivered_epochs.get_newest().epoch.number;
         self.get_group_height() > context.position.height + MAX_LIVE_LAG_BLOCKS
             || epoch != context.signing_epoch
@@ -146,7 +146,7 @@ impl CatchUp {
 
     /// Returns whether the links are needed for newer blocks, so that the gaps wait. The mode alone does not tell that: a
     /// distant learner has no live data path, and stays a few blocks behind in a replay.
-    fn is_backfill_paused(&self, context: &SyncContext) -> bool {
+    fn is_backfill_paused(&self, context: &CatchUpContext) -> bool {
         self.is_lagging(context) && !matches!(self.mode, Mode::Blocked(_))
     }
 
@@ -164,7 +164,7 @@ impl CatchUp {
     /// Sets the members that this replica's promotion removes; none unless it is a learner.
     pub fn set_departing_members(&mut self, members: MemberSet) {
         if std::mem::replace(&mut self.promotion.departing_members, members) != members {
-            self.publish_status(SyncStatus { blocker: self.find_blocker(), ..self.status.clone() });
+            self.publish_status(CatchUpStatus { blocker: self.find_blocker(), ..self.status.clone() });
         }
     }
 
@@ -190,35 +190,36 @@ impl CatchUp {
     }
 
     /// Returns whether `f + 1` members have stated that an epoch after the newest known one lacks this replica's key.
-    pub fn is_key_removed(&self, context: &SyncContext) -> bool {
+    pub fn is_key_removed(&self, context: &CatchUpContext) -> bool {
         self.epochs.notices.is_key_removed(context)
     }
 
     /// Returns the block after the delivered one if it is complete. The replica must then deliver it.
-    pub fn poll_block(&mut self, context: &SyncContext) -> Option<SyncedBlock> {
+    pub fn poll_block(&mut self, context: &CatchUpContext) -> Option<FetchedBlock> {
         self.replay.history.as_mut()?.poll_block(&context.position)
     }
 
-    /// See [`HistorySync::reject_certificate`].
-    pub fn reject_certificate(&mut self, context: &SyncContext) {
+    /// See [`HistoryFetcher::reject_certificate`].
+    pub fn reject_certificate(&mut self, context: &CatchUpContext) {
         self.replay.history.iter_mut().for_each(|history| history.reject_certificate(&context.position));
     }
 
-    pub fn poll_event(&mut self) -> Option<SyncEvent> {
-        self.events.extend(self.artifacts.outputs.drain(..).map(SyncEvent::Service));
+    pub fn poll_event(&mut self) -> Option<CatchUpEvent> {
+        self.events.extend(self.artifacts.outputs.drain(..).map(CatchUpEvent::Service));
         self.events.pop_front().or_else(|| self.reconciler.poll_event())
     }
 
     fn push_outputs(&mut self, outputs: impl IntoIterator<Item = ServiceOutput>) {
-        self.events.extend(outputs.into_iter().map(SyncEvent::Service));
+        self.events.extend(outputs.into_iter().map(CatchUpEvent::Service));
     }
 
     /// Runs the rules that scan all peers.
-    pub fn run_tick(&mut self, context: &SyncContext) {
+    pub fn run_tick(&mut self, context: &CatchUpContext) {
         self.replay.update_claims(context, &self.peers);
-        let is_log_contradicted = self.replay.history.as_ref().is_some_and(HistorySync::is_log_contradicted);
+        let is_log_contradicted =
+            self.replay.history.as_ref().is_some_and(HistoryFetcher::is_log_contradicted);
         if self.epochs.is_history_abandoned(context, is_log_contradicted) {
-            self.events.push_back(SyncEvent::HistoryAbandoned);
+            self.events.push_back(CatchUpEvent::HistoryAbandoned);
         }
         self.update_snapshots(context);
         self.update_plan(context);
@@ -227,7 +228,7 @@ impl CatchUp {
         self.publish_reports(context);
     }
 
-    fn update_snapshots(&mut self, context: &SyncContext) {
+    fn update_snapshots(&mut self, context: &CatchUpContext) {
         let newest = context.position.epochs.get_newest();
         let (signer, has_spare_space) = ((self.replica, context.key), self.driver.has_spare_space);
         let outputs =
@@ -245,12 +246,12 @@ impl CatchUp {
         self.schedule.is_snapshot_demanded = heights.any(|(_, height)| Some(height) < lost_height);
     }
 
-    fn create_recovery_snapshots(&mut self, context: &SyncContext) {
+    fn create_recovery_snapshots(&mut self, context: &CatchUpContext) {
         let outputs = self.schedule.take_recovery_snapshots(context.position.height, &self.certifier);
         self.push_outputs(outputs);
     }
 
-    fn get_offers(&self, context: &SyncContext) -> Offers<'_> {
+    fn get_offers(&self, context: &CatchUpContext) -> Offers<'_> {
         Offers {
             peers: &self.peers,
             snapshots: self.certifier.get_certified_offers(),
@@ -260,7 +261,7 @@ impl CatchUp {
     }
 
     /// Enters the next mode, and downloads its snapshot, or else one that the service or a backup needs.
-    fn update_plan(&mut self, context: &SyncContext) {
+    fn update_plan(&mut self, context: &CatchUpContext) {
         let (height, group_height) = (context.position.height, self.get_group_height());
         let snapshot_height = self.certifier.get_certified_offers().first().map_or(0, |id| id.height);
         let sample = HeightSample { taken_at: context.now, height, group_height };
@@ -296,7 +297,7 @@ impl CatchUp {
         (height > 0 && is_downloadable && !self.certifier.has_snapshot_from(height)).then_some(height)
     }
 
-    fn update_gap_wait(&mut self, context: &SyncContext) {
+    fn update_gap_wait(&mut self, context: &CatchUpContext) {
         let (gaps, stating_peers) = (self.list_gaps(), self.peers.get_stating_peers());
         let is_exhausted =
             |&peer: &ReplicaId| !gaps.is_empty() && self.reconciler.has_exhausted(peer, &self.peers);

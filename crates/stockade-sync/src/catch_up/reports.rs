@@ -4,8 +4,8 @@ use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, is_bug_planted
 
 use super::CatchUp;
 use crate::{
-    Inventory, MAX_STATED_RANGES, ServiceOutput, SnapshotUse, SyncBlocker, SyncContext, SyncFrame,
-    SyncStatus, service::evaluate_group_space,
+    CatchUpBlocker, CatchUpContext, CatchUpFrame, CatchUpStatus, Inventory, MAX_STATED_RANGES, ServiceOutput,
+    SnapshotUse, service::evaluate_group_space,
 };
 
 fn limit_ranges(mut ranges: HeightRanges) -> HeightRanges {
@@ -14,7 +14,7 @@ fn limit_ranges(mut ranges: HeightRanges) -> HeightRanges {
 }
 
 impl CatchUp {
-    pub(super) fn publish_reports(&mut self, context: &SyncContext) {
+    pub(super) fn publish_reports(&mut self, context: &CatchUpContext) {
         self.update_inventory(context);
         let height = self.compute_prunable_height();
         if std::mem::replace(&mut self.prunable_height, height) != height {
@@ -23,7 +23,7 @@ impl CatchUp {
         self.publish_status(self.build_status(context));
     }
 
-    pub(super) fn publish_status(&mut self, status: SyncStatus) {
+    pub(super) fn publish_status(&mut self, status: CatchUpStatus) {
         if status.blocker != self.status.blocker {
             tracing::debug!(blocker = ?status.blocker, "changed the catch-up blocker");
         }
@@ -44,7 +44,7 @@ impl CatchUp {
         height.min(service_height.unwrap_or(u64::MAX))
     }
 
-    fn update_inventory(&mut self, context: &SyncContext) {
+    fn update_inventory(&mut self, context: &CatchUpContext) {
         let (newest, is_space_low) = (context.position.epochs.get_newest(), self.driver.is_space_low);
         let own_claim = (self.replica, (is_space_low, self.inventory_sender.get_inventory().space_report));
         let (space_report, group_space) = evaluate_group_space(&self.peers, own_claim, newest);
@@ -66,17 +66,19 @@ impl CatchUp {
         self.inventory_sender.set_inventory(inventory, newest.epoch.number);
     }
 
-    pub(super) fn find_blocker(&self) -> Option<SyncBlocker> {
+    pub(super) fn find_blocker(&self) -> Option<CatchUpBlocker> {
         let gap_end = self.gap_wait.is_waiting().then(|| self.list_gaps().get_last_height()).flatten();
-        (self.mode.get_blocker()).or(gap_end.map(|height| SyncBlocker::Backfill(height + 1))).or_else(|| {
-            (!self.driver.has_retention)
-                .then(|| self.promotion.find_blocker(&self.peers, &self.reconciler))?
-        })
+        (self.mode.get_blocker()).or(gap_end.map(|height| CatchUpBlocker::Backfill(height + 1))).or_else(
+            || {
+                (!self.driver.has_retention)
+                    .then(|| self.promotion.find_blocker(&self.peers, &self.reconciler))?
+            },
+        )
     }
 
     /// Returns the peers that claim all of this replica's blocks, and whose head is above every block that a peer lacks.
     /// Without links to a quorum, as after a removal, those blocks are unknown, so the head must not be below this one.
-    fn find_archive_peers(&self, context: &SyncContext) -> MemberSet {
+    fn find_archive_peers(&self, context: &CatchUpContext) -> MemberSet {
         let linked = self.peers.get_linked_peers();
         let has_quorum = linked.len() + 1 >= context.position.epochs.get_newest().thresholds.quorum;
         // A damaged block can have intact items that a peer with the same damaged height lacks.
@@ -95,14 +97,14 @@ impl CatchUp {
             .collect()
     }
 
-    fn build_status(&self, context: &SyncContext) -> SyncStatus {
+    fn build_status(&self, context: &CatchUpContext) -> CatchUpStatus {
         let blocker = self.find_blocker();
         let count_missing_blocks = || {
             let claimed = self.peers.find_claimed_heights(self.peers.get_stating_peers(), 1);
             self.list_gaps().compute_intersection(&claimed).count_heights()
         };
-        let is_backfilling = matches!(blocker, Some(SyncBlocker::Backfill(_)));
-        SyncStatus {
+        let is_backfilling = matches!(blocker, Some(CatchUpBlocker::Backfill(_)));
+        CatchUpStatus {
             blocker,
             missing_retained_block_count: if is_backfilling { count_missing_blocks() } else { 0 },
             archive_peers: (!self.driver.has_retention).then(|| self.find_archive_peers(context)),
@@ -115,13 +117,13 @@ impl CatchUp {
     }
 
     /// Passes each due frame to `send_frame`, which returns whether the peer's frame credit allowed it.
-    pub fn send_frames(&mut self, now: Instant, mut send_frame: impl FnMut(ReplicaId, SyncFrame) -> bool) {
+    pub fn send_frames(&mut self, now: Instant, mut send_frame: impl FnMut(ReplicaId, CatchUpFrame) -> bool) {
         let (linked, has_received_inventory) = (self.peers.get_linked_peers(), self.peers.has_statements());
         self.inventory_sender.send_inventories(now, linked, has_received_inventory, |peer, inventory| {
-            send_frame(peer, SyncFrame::Inventory(inventory))
+            send_frame(peer, CatchUpFrame::Inventory(inventory))
         });
         for peer in (self.divergence.uninformed & linked).iter() {
-            if send_frame(peer, SyncFrame::StateSamples(self.divergence.list_newest_samples())) {
+            if send_frame(peer, CatchUpFrame::StateSamples(self.divergence.list_newest_samples())) {
                 self.divergence.uninformed.remove(peer);
             }
         }

@@ -5,11 +5,11 @@ use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{Channel, HistoryRequest, ReplicaId};
 
 use super::CatchUp;
-use crate::{SyncContext, SyncEvent, SyncRequest, SyncResponse};
+use crate::{CatchUpContext, CatchUpEvent, CatchUpRequest, CatchUpResponse};
 
 impl CatchUp {
     /// Returns every request that should be in flight now, most urgent first within each urgency.
-    pub fn collect_needs(&mut self, context: &SyncContext) -> Vec<(SyncRequest, FetchSpec)> {
+    pub fn collect_needs(&mut self, context: &CatchUpContext) -> Vec<(CatchUpRequest, FetchSpec)> {
         self.update_plan(context);
         let (linked, is_live) = (self.peers.get_linked_peers(), !self.is_catching_up());
         let excluded_peers =
@@ -33,31 +33,31 @@ impl CatchUp {
     /// Verifies the body of a response. [`Outcome::Invalid`] is blamable: no correct peer causes it.
     pub fn handle_response(
         &mut self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         peer: ReplicaId,
-        request: SyncRequest,
+        request: CatchUpRequest,
         body: Bytes,
     ) -> Outcome {
         let (now, position) = (context.now, &context.position);
         match request {
-            SyncRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
+            CatchUpRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
                 let (outcome, output) = self.downloader.handle_response(now, digest, chunk_index, body);
                 self.push_outputs(output);
                 outcome
             }
-            SyncRequest::History(request) => {
+            CatchUpRequest::History(request) => {
                 self.replay.history.as_mut().map_or(Outcome::Missing, |history| {
                     (history.handle_loss_response(position, peer, request, &body))
                         .unwrap_or_else(|| history.handle_response(position, peer, request, body))
                 })
             }
-            SyncRequest::Blocks(request) => self.reconciler.handle_response(context, peer, request, &body),
-            SyncRequest::EpochProof { epoch } => {
+            CatchUpRequest::Blocks(request) => self.reconciler.handle_response(context, peer, request, &body),
+            CatchUpRequest::EpochProof { epoch } => {
                 let (outcome, proof) = self.epochs.handle_response(context, peer, epoch, &body);
-                self.events.extend(proof.map(SyncEvent::EpochProof));
+                self.events.extend(proof.map(CatchUpEvent::EpochProof));
                 outcome
             }
-            SyncRequest::Artifact { slot, digest } => {
+            CatchUpRequest::Artifact { slot, digest } => {
                 self.artifacts.handle_response(now, peer, slot, digest, body)
             }
         }
@@ -66,20 +66,20 @@ impl CatchUp {
     /// Charges `peer`'s own quotas for what is served from memory.
     pub fn serve_request(
         &mut self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         peer: ReplicaId,
-        request: SyncRequest,
-    ) -> SyncResponse {
+        request: CatchUpRequest,
+    ) -> CatchUpResponse {
         let response = match request {
-            SyncRequest::EpochProof { epoch } => {
+            CatchUpRequest::EpochProof { epoch } => {
                 self.epochs.serve_proof(context, peer, epoch).map(|body| (Channel::Repair, body))
             }
-            SyncRequest::Artifact { slot, digest } => {
+            CatchUpRequest::Artifact { slot, digest } => {
                 self.artifacts.serve_artifact(context.now, peer, slot, digest)
             }
-            SyncRequest::History(_) | SyncRequest::Blocks(_) => return SyncResponse::Stored,
+            CatchUpRequest::History(_) | CatchUpRequest::Blocks(_) => return CatchUpResponse::Stored,
         };
         let (channel, body) = response.unzip();
-        SyncResponse::Ready { channel: channel.unwrap_or(Channel::Control), body }
+        CatchUpResponse::Ready { channel: channel.unwrap_or(Channel::Control), body }
     }
 }

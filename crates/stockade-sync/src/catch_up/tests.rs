@@ -6,9 +6,9 @@ use stockade_types::{Digest, HistoryRequest, encode, testing::TestGroup};
 
 use super::*;
 use crate::{
-    HistoryPosition, Inventory, SNAPSHOT_FORMAT_VERSION, ServiceInput, SnapshotManifest, SnapshotOffer,
-    SnapshotSettings, SnapshotUse, StorageInput, StoredHistory, SyncBlocker, SyncFrame, SyncRequest,
-    compute_chunk_digest,
+    CatchUpBlocker, CatchUpFrame, CatchUpRequest, HistoryPosition, Inventory, SNAPSHOT_FORMAT_VERSION,
+    ServiceInput, SnapshotManifest, SnapshotOffer, SnapshotSettings, SnapshotUse, StorageInput,
+    StoredHistory, compute_chunk_digest,
 };
 
 const STEP_DURATION: Duration = Duration::from_millis(100);
@@ -45,8 +45,8 @@ fn create_history(final_height: u64, expired_height: u64, is_space_low: bool) ->
     })
 }
 
-fn create_context(group: &TestGroup, now: Instant, height: u64) -> SyncContext<'_> {
-    SyncContext {
+fn create_context(group: &TestGroup, now: Instant, height: u64) -> CatchUpContext<'_> {
+    CatchUpContext {
         now,
         key: &group.keys[0],
         position: HistoryPosition { height, digest: Digest::ZERO, lane_tips: &[], epochs: &group.epochs },
@@ -103,16 +103,17 @@ impl Fixture {
         let offers = snapshot_heights.iter().map(create_offer).collect();
         let has_retention = self.pruning_peers.contains(to_id(index));
         let inventory = Inventory { held_ranges, has_retention, offers, ..Inventory::default() };
-        self.catch_up.handle_frame(self.now, to_id(index), SyncFrame::Inventory(inventory));
+        self.catch_up.handle_frame(self.now, to_id(index), CatchUpFrame::Inventory(inventory));
     }
 
     /// Answers no request, and returns the blocker.
-    fn run_steps(&mut self, step_count: usize) -> Option<SyncBlocker> {
+    fn run_steps(&mut self, step_count: usize) -> Option<CatchUpBlocker> {
         for _ in 0..step_count {
             self.now = self.now + STEP_DURATION;
             let context = create_context(&self.group, self.now, self.height);
             self.catch_up.run_tick(&context);
-            let next_block = SyncRequest::History(HistoryRequest::Headers { first_height: self.height + 1 });
+            let next_block =
+                CatchUpRequest::History(HistoryRequest::Headers { first_height: self.height + 1 });
             let needs = self.catch_up.collect_needs(&context).into_iter();
             let specs = needs.filter(|(request, _)| *request == next_block).map(|(_, spec)| spec);
             self.replay_peers = specs.flat_map(|spec| (spec.holders | spec.fallback).iter()).collect();
@@ -131,7 +132,7 @@ impl Fixture {
         self.send_input(StorageInput::from_new_snapshot(&manifest));
         self.send_input(StorageInput::DownloadFinished { digest, replica_state: "state".into() });
         let mut events = std::iter::from_fn(|| self.catch_up.poll_event());
-        let is_restored = events.any(|event| matches!(event, SyncEvent::Restored { .. }));
+        let is_restored = events.any(|event| matches!(event, CatchUpEvent::Restored { .. }));
         self.height = if is_restored { height } else { self.height };
         is_restored
     }
@@ -160,7 +161,7 @@ impl Fixture {
             for peer in self.catch_up.peers.get_linked_peers().iter() {
                 self.catch_up.record_claim(peer, 5_000 + second * group_rate, 0);
             }
-            self.run_steps(10) == Some(SyncBlocker::Download(5_000))
+            self.run_steps(10) == Some(CatchUpBlocker::Download(5_000))
         })
     }
 
@@ -172,12 +173,12 @@ impl Fixture {
 #[test]
 fn downloads_the_newest_snapshot_only_if_f_plus_one_peers_lack_a_block_below_it() {
     for case @ (height, first_heights, snapshot_heights, expected) in [
-        (5, [1, 90, 90], &[100, 200][..], Some(SyncBlocker::Download(200))),
-        (0, [90, 90, 90], &[100, 200], Some(SyncBlocker::Download(200))),
+        (5, [1, 90, 90], &[100, 200][..], Some(CatchUpBlocker::Download(200))),
+        (0, [90, 90, 90], &[100, 200], Some(CatchUpBlocker::Download(200))),
         (5, [1, 1, 90], &[100, 200], None),
         (89, [90, 90, 90], &[100, 200], None),
-        (5, [1, 90, 90], &[2, 5], Some(SyncBlocker::NoSnapshot(5))),
-        (5, [1, 90, 90], &[], Some(SyncBlocker::NoSnapshot(5))),
+        (5, [1, 90, 90], &[2, 5], Some(CatchUpBlocker::NoSnapshot(5))),
+        (5, [1, 90, 90], &[], Some(CatchUpBlocker::NoSnapshot(5))),
     ] {
         let mut fixture = Fixture::new(height, &first_heights, snapshot_heights);
         assert_eq!(fixture.run_steps(11), expected, "case={case:?}");
@@ -188,7 +189,7 @@ fn downloads_the_newest_snapshot_only_if_f_plus_one_peers_lack_a_block_below_it(
 #[test]
 fn downloads_a_snapshot_above_a_block_that_is_damaged_at_f_plus_one_peers() {
     for case @ (damaged_heights, expected) in
-        [([150, 150], Some(SyncBlocker::Download(200))), ([150, 151], None), ([202, 202], None)]
+        [([150, 150], Some(CatchUpBlocker::Download(200))), ([150, 151], None), ([202, 202], None)]
     {
         let mut fixture = Fixture::new(5, &[1; 3], &[100, 200]);
         for (index, damaged_height) in (1..).zip(damaged_heights) {
@@ -203,12 +204,12 @@ fn downloads_a_snapshot_above_a_block_that_is_damaged_at_f_plus_one_peers() {
 fn empty_archive_restores_a_snapshot_below_reported_damage_while_the_intact_holder_is_down() {
     let mut fixture = Fixture::new(0, &[90, 90], &[]);
     (1..3).for_each(|index| fixture.send_inventory(index, create_ranges(90, &[202]), &[100, 200]));
-    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(200)));
+    assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(200)));
     assert!(fixture.finish_download(200));
     fixture.height = 201;
-    assert_eq!(fixture.run_steps(11), Some(SyncBlocker::NoSnapshot(201)));
+    assert_eq!(fixture.run_steps(11), Some(CatchUpBlocker::NoSnapshot(201)));
     (1..3).for_each(|index| fixture.send_inventory(index, create_ranges(90, &[202]), &[200, 300]));
-    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(300)));
+    assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(300)));
     assert!(fixture.finish_download(300));
 }
 
@@ -216,7 +217,7 @@ fn empty_archive_restores_a_snapshot_below_reported_damage_while_the_intact_hold
 fn replay_from_a_single_holder_continues_beside_the_download_and_the_first_to_finish_is_used() {
     for (replayed_height, expected) in [(88, true), (89, false), (200, false)] {
         let mut fixture = Fixture::new(5, &[1, 90, 90], &[100, 200]);
-        assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(200)));
+        assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(200)));
         assert_eq!(fixture.replay_peers, MemberSet::EMPTY.with(to_id(1)));
         fixture.height = replayed_height;
         fixture.run_steps(1);
@@ -228,15 +229,15 @@ fn replay_from_a_single_holder_continues_beside_the_download_and_the_first_to_fi
 fn repeats_a_failed_download_if_the_only_holder_serves_just_above_the_block_rate() {
     let mut fixture = Fixture::new(0, &[1, 290, 290], &[300, 400]);
     for _ in 0..3 {
-        assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(400)));
+        assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(400)));
         fixture.send_input(StorageInput::DownloadFailed { needs_older_space: false });
         for _ in 0..9 {
             fixture.height += 1;
-            assert_eq!(fixture.run_steps(1), Some(SyncBlocker::DownloadFailed(400)));
+            assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::DownloadFailed(400)));
             assert!(fixture.replay_peers.contains(to_id(1)));
         }
     }
-    assert_eq!(fixture.run_steps(600), Some(SyncBlocker::Download(400)), "a timeout ends the download");
+    assert_eq!(fixture.run_steps(600), Some(CatchUpBlocker::Download(400)), "a timeout ends the download");
     assert_eq!(fixture.replay_peers.len(), 3, "a stalled download restricts the replay");
     assert!(fixture.finish_download(400));
 }
@@ -297,7 +298,7 @@ fn archive_does_not_rely_on_an_archive_that_is_below_the_snapshot() {
     (2..4).for_each(|index| fixture.catch_up.record_claim(to_id(index), 4_997 + index as u64, 0));
     assert_eq!(fixture.run_steps(1), None);
     fixture.catch_up.record_claim(to_id(2), 5_000, 0);
-    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(5_000)));
+    assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(5_000)));
 }
 
 /// Peer 3 is hostile, and claims the blocks.
@@ -322,14 +323,14 @@ fn archive_with_links_to_only_a_quorum_restores_despite_a_false_claim() {
 #[test]
 fn replaces_a_download_only_once_it_stalls_or_at_most_f_peers_hold_its_snapshot() {
     let mut fixture = Fixture::new(5, &[90; 3], &[100]);
-    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(100)));
+    assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(100)));
     (1..4).for_each(|index| fixture.send_inventory(index, create_ranges(90, &[]), &[100, 200]));
-    assert_eq!(fixture.run_steps(49), Some(SyncBlocker::Download(100)));
-    assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(200)));
+    assert_eq!(fixture.run_steps(49), Some(CatchUpBlocker::Download(100)));
+    assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(200)));
     fixture.send_inventory(3, create_ranges(90, &[]), &[200, 300]);
     for (index, expected_height) in [(1, 200), (2, 300)] {
         fixture.send_inventory(index, create_ranges(90, &[]), &[300]);
-        assert_eq!(fixture.run_steps(1), Some(SyncBlocker::Download(expected_height)));
+        assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(expected_height)));
     }
 }
 
@@ -340,7 +341,7 @@ fn full_log_is_continued_by_a_snapshot_only_below_two_of_them_and_with_expired_b
     {
         let mut fixture = Fixture::new(height, &[1, 51, 90], &[100, 200]);
         fixture.send_input(create_history(height, expired_height, is_space_low));
-        assert_eq!(fixture.run_steps(1), expected.then_some(SyncBlocker::Download(200)), "case={case:?}");
+        assert_eq!(fixture.run_steps(1), expected.then_some(CatchUpBlocker::Download(200)), "case={case:?}");
         assert_eq!(fixture.replay_peers.is_empty(), expected, "case={case:?}");
     }
 }

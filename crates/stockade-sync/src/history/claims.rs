@@ -1,6 +1,6 @@
 //! The heights that peers claim to have delivered.
 //!
-//! Invariant: `f` false claims cannot raise [`HeightClaims::vouched_height`] above a correct peer's height.
+//! Invariant: `f` false claims cannot raise [`HeightClaims::claimed_group_height`] above a correct peer's height.
 
 use stockade_gossip::{FetchSpec, Urgency};
 use stockade_types::{MemberSet, ReplicaId, Thresholds};
@@ -11,15 +11,15 @@ pub(super) struct HeightClaims {
     peer_heights: Vec<(ReplicaId, u64)>,
     one_honest: usize,
     /// The greatest height that `f + 1` peers claim, or 0.
-    pub vouched_height: u64,
+    pub claimed_group_height: u64,
 }
 
 impl HeightClaims {
     pub fn new(peer_heights: &[(ReplicaId, u64)], thresholds: Thresholds) -> Self {
         let mut peer_heights = peer_heights.to_vec();
         peer_heights.sort_unstable_by_key(|&(_, height)| std::cmp::Reverse(height));
-        let vouched_height = peer_heights.get(thresholds.max_faulty).map_or(0, |&(_, height)| height);
-        Self { peer_heights, one_honest: thresholds.one_honest, vouched_height }
+        let claimed_group_height = peer_heights.get(thresholds.max_faulty).map_or(0, |&(_, height)| height);
+        Self { peer_heights, one_honest: thresholds.one_honest, claimed_group_height }
     }
 
     pub fn get_holders(&self, height: u64) -> MemberSet {

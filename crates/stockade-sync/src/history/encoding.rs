@@ -14,7 +14,7 @@ use bytes::{Buf, BufMut, Bytes};
 
 /// A `Headers` response normally ends at the first certified block that makes it this long.
 pub(crate) const HEADERS_PER_RANGE: u64 = 32;
-/// Bound on a `Headers` response, and so on the distance between certified blocks that can be synced.
+/// Bound on a `Headers` response, and so on the distance between certified blocks that can be fetched.
 pub const MAX_HEADERS_PER_RESPONSE: u64 = 1024;
 /// Bound on the blocks, empty ones included, that a `Batches` response spans.
 pub(super) const MAX_BLOCKS_PER_CHUNK: u64 = 128;

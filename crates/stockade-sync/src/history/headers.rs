@@ -68,7 +68,7 @@ fn get_window_length(position: &HistoryPosition) -> u64 {
 
 /// Returns the height that a useful response to a request for `first_height` reaches.
 fn get_expected_last_height(first_height: u64, claims: &HeightClaims) -> u64 {
-    let settled_height = claims.vouched_height.saturating_sub(HEAD_TOLERANCE_BLOCKS);
+    let settled_height = claims.claimed_group_height.saturating_sub(HEAD_TOLERANCE_BLOCKS);
     settled_height.clamp(first_height, first_height.saturating_add(HEADERS_PER_RANGE - 1))
 }
 
@@ -119,7 +119,7 @@ impl HeaderWindow {
         claims: &HeightClaims,
     ) -> Vec<(HistoryRequest, FetchSpec)> {
         let newest_epoch = position.epochs.get_newest().epoch.number;
-        let target_height = claims.vouched_height.max(self.certified_height);
+        let target_height = claims.claimed_group_height.max(self.certified_height);
         let mut needs = Vec::from_iter(self.disputed_range.map(|first_height| {
             let expected_bytes = HEADERS_PER_RANGE * estimate_header_bytes(position) as u64;
             let spec = claims.create_spec(position.height + 1, Urgency::Blocking, expected_bytes);

@@ -51,7 +51,7 @@ pub use self::{
 
 /// A verified final block with all of its data that the members still have.
 #[derive(Debug)]
-pub struct SyncedBlock {
+pub struct FetchedBlock {
     pub header: BlockHeader,
     /// `None` if a later block's certificate proves this one. A closing block always has a certificate.
     pub certificate: Option<Arc<Certificate>>,
@@ -76,7 +76,7 @@ pub struct HistoryPosition<'a> {
 }
 
 #[derive(Debug, Default)]
-pub struct HistorySync {
+pub struct HistoryFetcher {
     headers: HeaderWindow,
     chunks: ChunkWindow,
     claims: HeightClaims,
@@ -86,7 +86,7 @@ pub struct HistorySync {
     record_job: Option<(u64, RecordJob)>,
 }
 
-impl HistorySync {
+impl HistoryFetcher {
     /// Returns everything that should be in flight now, most urgent first within each kind.
     pub fn get_needs(
         &mut self,
@@ -133,7 +133,7 @@ impl HistorySync {
         }
     }
 
-    /// A member's successor does not vouch for the record that the member returned.
+    /// A member's successor does not attest the record that the member returned.
     pub fn reset_record(&mut self) {
         self.record_job = None;
     }
@@ -165,7 +165,7 @@ impl HistorySync {
 
     /// Returns the block at `position.height + 1` if it is complete. The caller must then deliver it, or reject its
     /// certificate.
-    pub fn poll_block(&mut self, position: &HistoryPosition) -> Option<SyncedBlock> {
+    pub fn poll_block(&mut self, position: &HistoryPosition) -> Option<FetchedBlock> {
         self.discard_delivered(position);
         self.chunks.plan_entries(position, &self.headers);
         let height = position.height + 1;
@@ -186,7 +186,7 @@ impl HistorySync {
         let (header, certificate) = self.headers.get_block(height)?.clone();
         let needs_proof = certificate.is_none() && !is_bug_planted("replay_stores_no_proof");
         let proof = needs_proof.then(|| self.headers.take_proof(height)).flatten();
-        Some(SyncedBlock { header, certificate, proof, batches, record })
+        Some(FetchedBlock { header, certificate, proof, batches, record })
     }
 
     /// Call it instead of delivering a block whose certificate states another summary than the computed one.

@@ -11,7 +11,7 @@ use super::encoding::{
     MAX_HEADERS_PER_RESPONSE, append_entry,
 };
 use super::record_parts::{encode_final_block, split_record};
-use crate::SyncRequest;
+use crate::CatchUpRequest;
 
 const RESPONSE_FRAME_TAG: u8 = 2;
 /// The tag, the request id, and the byte that is 1 if a body follows.
@@ -21,7 +21,7 @@ pub(super) const RESPONSE_PREFIX_BYTES: usize = 10;
 pub fn build_history_response(
     reader: &dyn HistoryReader,
     request_id: u64,
-    request: impl Into<SyncRequest>,
+    request: impl Into<CatchUpRequest>,
     max_frame_bytes: usize,
 ) -> Bytes {
     let mut frame = encode(&(RESPONSE_FRAME_TAG, request_id, true));
@@ -29,26 +29,26 @@ pub fn build_history_response(
     let read_confirmed_record =
         |height| reader.read_final_block(height).filter(|block| !block.is_unconfirmed());
     match request.into() {
-        SyncRequest::History(HistoryRequest::Headers { first_height }) => {
+        CatchUpRequest::History(HistoryRequest::Headers { first_height }) => {
             append_headers(&mut frame, reader, first_height, max_frame_bytes);
         }
-        SyncRequest::History(HistoryRequest::Batches { height, first_entry, entry_count }) => {
+        CatchUpRequest::History(HistoryRequest::Batches { height, first_entry, entry_count }) => {
             append_entries(&mut frame, reader, (height, first_entry), entry_count, max_frame_bytes);
         }
-        SyncRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
+        CatchUpRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
             frame.extend(reader.read_snapshot_part(digest, chunk_index).unwrap_or_default());
         }
-        SyncRequest::History(HistoryRequest::FinalBlock { height }) => {
+        CatchUpRequest::History(HistoryRequest::FinalBlock { height }) => {
             frame.extend(
                 read_confirmed_record(height).map(|block| encode_final_block(&block)).unwrap_or_default(),
             );
         }
-        SyncRequest::History(HistoryRequest::RecordPart { height, part_index }) => {
+        CatchUpRequest::History(HistoryRequest::RecordPart { height, part_index }) => {
             let parts = read_confirmed_record(height).map(|block| split_record(&block)).unwrap_or_default();
             frame.extend_from_slice(parts.get(part_index as usize).map_or(&[], |part| part));
         }
-        SyncRequest::Blocks(request) => frame.extend(request.read_response(reader)),
-        SyncRequest::EpochProof { .. } | SyncRequest::Artifact { .. } => {}
+        CatchUpRequest::Blocks(request) => frame.extend(request.read_response(reader)),
+        CatchUpRequest::EpochProof { .. } | CatchUpRequest::Artifact { .. } => {}
     }
     if frame.len() == RESPONSE_PREFIX_BYTES || frame.len() > max_frame_bytes {
         frame = encode(&(RESPONSE_FRAME_TAG, request_id, false));

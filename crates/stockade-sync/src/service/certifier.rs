@@ -9,7 +9,7 @@
 //!   log needs the space of the older one. If `f + 1` members take no snapshots, two newer unconfirmed ones displace it too:
 //!   one outage can then prevent all certificates, and pruning needs two of them afterwards, perhaps without a new block.
 //! - The snapshot of the [`SnapshotPin`] is kept in addition, and no block after it is pruned.
-//! - A snapshot's standing and signatures survive a restart, and the best restorable snapshot is never deleted.
+//! - A snapshot's certification and signatures survive a restart, and the best restorable snapshot is never deleted.
 //!
 //! Rationale: the older of the two lets a download begin while its successor appears.
 //! Memory: the signatures of [`MAX_OFFERS`] snapshots per member, with at most one signature per member in each.
@@ -45,18 +45,18 @@ enum CertificationState {
 
 /// What a replica knows of a held snapshot. Its signers may have deleted theirs, so it cannot always be learned again.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SnapshotStanding {
+pub struct SnapshotCertification {
     pub offer: SnapshotOffer,
-    standing: CertificationState,
+    certification: CertificationState,
 }
 
-impl SnapshotStanding {
+impl SnapshotCertification {
     fn compute_digest(&self) -> Digest {
         Digest::of_value("stockade/snapshot-standing", self)
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.standing == CertificationState::Confirmed
+        self.certification == CertificationState::Confirmed
     }
 
     /// Returns the stored form: the Borsh encoding, and then its digest.
@@ -66,14 +66,14 @@ impl SnapshotStanding {
 
     /// Returns `None` if `encoding` is damaged.
     pub fn decode(encoding: &[u8]) -> Option<Self> {
-        let (standing, digest): (Self, Digest) = borsh::from_slice(encoding).ok()?;
-        (standing.compute_digest() == digest).then_some(standing)
+        let (certification, digest): (Self, Digest) = borsh::from_slice(encoding).ok()?;
+        (certification.compute_digest() == digest).then_some(certification)
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 struct HeldSnapshot {
-    standing: CertificationState,
+    certification: CertificationState,
     size_bytes: u64,
 }
 
@@ -131,10 +131,11 @@ impl Certifier {
         (self.written_height, self.has_work) = (written_height, true);
     }
 
-    /// `stored` is the standing from an earlier process.
-    pub fn add_snapshot(&mut self, id: SnapshotId, size_bytes: u64, stored: Option<SnapshotStanding>) {
-        let standing = stored.as_ref().map_or(CertificationState::Uncertified, |stored| stored.standing);
-        self.held.entry(id).or_insert(HeldSnapshot { standing, size_bytes });
+    /// `stored` is the certification from an earlier process.
+    pub fn add_snapshot(&mut self, id: SnapshotId, size_bytes: u64, stored: Option<SnapshotCertification>) {
+        let certification =
+            stored.as_ref().map_or(CertificationState::Uncertified, |stored| stored.certification);
+        self.held.entry(id).or_insert(HeldSnapshot { certification, size_bytes });
         self.loaded_offers.extend(stored.map(|stored| stored.offer));
         self.has_work = true;
     }
@@ -176,7 +177,7 @@ impl Certifier {
         }
         self.update_signatures(now, peers, membership, signer);
         self.record_offers(peers);
-        let mut outputs = self.update_standings(peers, membership);
+        let mut outputs = self.update_certifications(peers, membership);
         outputs.extend(self.delete_replaced_snapshots(peers, membership));
         if is_new_epoch
             || !outputs.is_empty()
@@ -249,24 +250,28 @@ impl Certifier {
         self.offered_digests.retain(|(height, _), _| heights.contains(height));
     }
 
-    fn update_standings(&mut self, peers: &PeerInventory, membership: &Membership) -> Vec<ServiceOutput> {
+    fn update_certifications(
+        &mut self,
+        peers: &PeerInventory,
+        membership: &Membership,
+    ) -> Vec<ServiceOutput> {
         let mut outputs = Vec::new();
         for (id, previous) in self.held.clone() {
-            let standing = self.judge_snapshot(id, peers, membership);
-            if standing > previous.standing {
-                self.held.insert(id, HeldSnapshot { standing, ..previous });
-                outputs.push(ServiceOutput::StoreStanding(SnapshotStanding {
+            let certification = self.judge_snapshot(id, peers, membership);
+            if certification > previous.certification {
+                self.held.insert(id, HeldSnapshot { certification, ..previous });
+                outputs.push(ServiceOutput::StoreCertification(SnapshotCertification {
                     offer: self.create_offer(id),
-                    standing,
+                    certification,
                 }));
-                match standing {
+                match certification {
                     CertificationState::Disputed => tracing::error!(
                         height = id.height,
                         "f + 1 members signed other snapshots than this replica, so nothing is pruned: a service has \
                          diverged, its snapshot is not deterministic, or only some members have a service"
                     ),
                     _ => {
-                        tracing::info!(height = id.height, digest = %id.digest, ?standing, "members signed a snapshot")
+                        tracing::info!(height = id.height, digest = %id.digest, ?certification, "members signed a snapshot")
                     }
                 }
             }
@@ -286,27 +291,27 @@ impl Certifier {
         let newest_confirmed = self.list_held(CertificationState::Confirmed).next_back();
         let best_restorable =
             newest_confirmed.or_else(|| self.list_held(CertificationState::Certified).next_back());
-        let mut unpinned: Vec<_> = self.held.iter().map(|(&id, held)| (id, held.standing)).collect();
-        let newer = unpinned
-            .iter()
-            .filter(|&&(id, standing)| Some(id) > best_restorable && standing < CertificationState::Disputed);
+        let mut unpinned: Vec<_> = self.held.iter().map(|(&id, held)| (id, held.certification)).collect();
+        let newer = unpinned.iter().filter(|&&(id, certification)| {
+            Some(id) > best_restorable && certification < CertificationState::Disputed
+        });
         let prefers_newer = newer.count() >= 2
             && (select_abstainers(peers) & membership.members).len() >= membership.thresholds.one_honest;
         let is_newest_of_recovery = self.held.keys().next_back().map(|id| id.height) == self.recovery_height;
         let max_count = if is_newest_of_recovery { MAX_SNAPSHOTS_AFTER_RECOVERY } else { MAX_HELD_SNAPSHOTS };
         let pinned = self.held.keys().copied().find(|id| Some(id.height) == self.pin.get_height());
         let mut outputs = Vec::new();
-        while let Some(index) = unpinned.iter().position(|&(id, standing)| {
+        while let Some(index) = unpinned.iter().position(|&(id, certification)| {
             Some(id) < oldest_kept
                 || (unpinned.len() > max_count
-                    && (standing != CertificationState::Confirmed || prefers_newer)
+                    && (certification != CertificationState::Confirmed || prefers_newer)
                     && Some(id) != best_restorable)
         }) {
-            let (id, standing) = unpinned.remove(index);
+            let (id, certification) = unpinned.remove(index);
             if Some(id) == pinned {
                 continue;
             }
-            if standing < CertificationState::Disputed && newest_confirmed < Some(id) {
+            if certification < CertificationState::Disputed && newest_confirmed < Some(id) {
                 tracing::warn!(
                     height = id.height,
                     quorum = membership.thresholds.quorum,
@@ -372,8 +377,8 @@ impl Certifier {
         signers.len() >= threshold
     }
 
-    fn list_held(&self, standing: CertificationState) -> impl DoubleEndedIterator<Item = SnapshotId> {
-        self.held.iter().filter(move |(_, held)| held.standing == standing).map(|(&id, _)| id)
+    fn list_held(&self, certification: CertificationState) -> impl DoubleEndedIterator<Item = SnapshotId> {
+        self.held.iter().filter(move |(_, held)| held.certification == certification).map(|(&id, _)| id)
     }
 
     /// Returns the held snapshots that may be restored: the confirmed ones, newest first, then the certified ones,
@@ -398,7 +403,7 @@ impl Certifier {
         }
     }
 
-    /// Returns the offers of the held snapshots. They change with a snapshot's standing, not with each signature, so that
+    /// Returns the offers of the held snapshots. They change with a snapshot's certification, not with each signature, so that
     /// a snapshot causes a constant number of inventories.
     pub fn get_own_offers(&self) -> &[SnapshotOffer] {
         &self.own_offers

@@ -23,11 +23,11 @@ use std::{num::NonZeroU64, sync::Arc};
 use bytes::Bytes;
 use stockade_types::{Checkpoint, Digest, EpochProof};
 
-use crate::SyncStatus;
+use crate::CatchUpStatus;
 
 pub use self::{
     artifacts::ArtifactContent,
-    certifier::{MAX_HELD_SNAPSHOTS, SnapshotStanding},
+    certifier::{MAX_HELD_SNAPSHOTS, SnapshotCertification},
     divergence::StateSample,
     group_space::{GroupSpace, SpaceReport},
     kinds::{
@@ -94,7 +94,7 @@ pub enum ServiceOutput {
     CreateSnapshot(Arc<SnapshotSource>),
     DeleteSnapshot(SnapshotId),
     /// The driver stores it durably with the snapshot, in place of the previous one.
-    StoreStanding(SnapshotStanding),
+    StoreCertification(SnapshotCertification),
     /// The driver stores it, and states it in [`crate::SnapshotSettings`] at the next start.
     StoreInheritedInterval(Option<NonZeroU64>),
     /// Snapshots on this disk make the blocks below `height` unnecessary. It replaces the previous height, even a greater one.
@@ -116,7 +116,7 @@ pub enum ServiceOutput {
         first_index: u64,
     },
     /// Emitted on each change.
-    Status(SyncStatus),
+    Status(CatchUpStatus),
     /// At most one validation per slot is outstanding.
     ValidateArtifact {
         slot: SlotId,

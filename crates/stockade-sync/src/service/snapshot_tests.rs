@@ -110,7 +110,7 @@ fn prunes_only_behind_the_older_of_two_certified_snapshots() {
         for output in fixture.offer_snapshot(id, if is_signed { &[(1, 1), (2, 2)] } else { &[(1, 1)] }) {
             match output {
                 ServiceOutput::DeleteSnapshot(id) => deleted.push(id.height),
-                ServiceOutput::StoreStanding(_) => {}
+                ServiceOutput::StoreCertification(_) => {}
                 output => panic!("unexpected output {output:?}"),
             }
         }
@@ -161,7 +161,7 @@ fn single_confirmed_snapshot_allows_no_pruning() {
     let (mut fixture, id) = (Fixture::new(4), create_snapshot_id(16));
     fixture.add_snapshot(id);
     let outputs = fixture.offer_snapshot(id, &[(1, 1), (2, 2)]);
-    assert!(matches!(outputs[..], [ServiceOutput::StoreStanding(_)]), "{outputs:?}");
+    assert!(matches!(outputs[..], [ServiceOutput::StoreCertification(_)]), "{outputs:?}");
     assert_eq!(fixture.certifier.get_prunable_height(), 0);
 }
 
@@ -171,7 +171,7 @@ fn certified_snapshot_allows_pruning_only_with_a_quorum_and_is_not_restored_once
     fixture.add_snapshot(id);
     assert!(matches!(
         fixture.offer_snapshot(id, &[(1, 1), (2, 2), (3, 3)])[..],
-        [ServiceOutput::StoreStanding(_)]
+        [ServiceOutput::StoreCertification(_)]
     ));
     let conflicting = SnapshotId { digest: Digest::ZERO, ..id };
     fixture.offer_snapshot(conflicting, &[(4, 4), (5, 5)]);
@@ -195,11 +195,11 @@ fn certificates_and_the_permission_to_prune_survive_a_restart_without_peers() {
     for id in [older, newer] {
         fixture.add_snapshot(id);
         for output in fixture.offer_snapshot(id, &[(1, 1), (2, 2)]) {
-            if let ServiceOutput::StoreStanding(standing) = output {
+            if let ServiceOutput::StoreCertification(certification) = output {
                 restarted.certifier.add_snapshot(
                     id,
                     SNAPSHOT_BYTES,
-                    SnapshotStanding::decode(&standing.encode()),
+                    SnapshotCertification::decode(&certification.encode()),
                 );
             }
         }

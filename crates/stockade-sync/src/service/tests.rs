@@ -7,7 +7,7 @@ use stockade_gossip::Outcome;
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId, encode, testing::TestGroup};
 
 use super::*;
-use crate::{SyncFrame, SyncRequest};
+use crate::{CatchUpFrame, CatchUpRequest};
 
 const KIND: ArtifactKind = ArtifactKind {
     id: 7,
@@ -88,7 +88,7 @@ fn deliver_body(
     body: &[u8],
 ) -> Option<Digest> {
     let is_for_slot = |(request, _)| match request {
-        SyncRequest::Artifact { slot: needed, digest } if needed == slot => Some(digest),
+        CatchUpRequest::Artifact { slot: needed, digest } if needed == slot => Some(digest),
         _ => None,
     };
     let digest = pool.collect_needs(now).into_iter().find_map(is_for_slot)?;
@@ -119,7 +119,7 @@ fn f_relays_cannot_write_a_slot_and_f_plus_one_can_until_they_retract() {
 
     pool.handle_subscription(now, to_id(4), &[KIND.id]);
     pool.send_adverts(now + Duration::from_secs(1), |_, frame| {
-        assert!(!matches!(frame, SyncFrame::Adverts(_)), "a second-hand artifact is not relayed");
+        assert!(!matches!(frame, CatchUpFrame::Adverts(_)), "a second-hand artifact is not relayed");
         true
     });
     advertise_body(&mut pool, now, 3, slot, None);
@@ -205,7 +205,7 @@ fn member_that_is_cut_off_from_the_origin_gets_each_overwrite_from_the_relays() 
 }
 
 #[test]
-fn learner_does_not_vouch_for_an_artifact_until_it_is_a_member() {
+fn learner_does_not_attest_an_artifact_until_it_is_a_member() {
     let (mut pool, now, slot) = (create_pool(), Instant(0), get_slot(6));
     pool.reset_link(now, to_id(7), true);
     [1, 2, 7].into_iter().for_each(|relay| advertise_body(&mut pool, now, relay, slot, Some(b"share")));
@@ -224,7 +224,7 @@ fn promoted_learner_is_asked_to_restate_its_adverts() {
         pool.set_members((1..8).map(to_id).collect(), 3);
         pool.send_adverts(now, |peer, frame| {
             subscription_count +=
-                usize::from(peer == to_id(7) && matches!(frame, SyncFrame::Subscription(_)));
+                usize::from(peer == to_id(7) && matches!(frame, CatchUpFrame::Subscription(_)));
             true
         });
         assert_eq!(subscription_count, expected_count);

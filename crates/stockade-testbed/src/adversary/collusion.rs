@@ -1,6 +1,6 @@
 //! What every hostile member does while any strategy is active.
 //!
-//! Invariant: colluders behave correctly toward each other and never receive votes that would convict one of them,
+//! Invariant: colluders behave correctly toward each other and never receive votes that would prove one of them faulty,
 //! so their replicas have no cause to complain about each other.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -21,8 +21,8 @@ pub(super) struct Collusion {
     pub withheld_vote_count: u64,
 }
 
-pub(super) fn is_dissent(frame: &Frame) -> bool {
-    matches!(frame, Frame::Control { body: Control::Dissent { .. }, .. })
+pub(super) fn is_conflicting_vote(frame: &Frame) -> bool {
+    matches!(frame, Frame::Control { body: Control::ConflictingVote { .. }, .. })
 }
 
 impl Collusion {
@@ -32,7 +32,7 @@ impl Collusion {
             return votes || context.is_leader_hostile();
         }
         let (peer, now) = (outgoing.peer, context.now.instant);
-        let Some(status) = outgoing.get_status_mut() else { return !is_dissent(&outgoing.frame) };
+        let Some(status) = outgoing.get_status_mut() else { return !is_conflicting_vote(&outgoing.frame) };
         let position = &mut status.position;
         if !votes || context.is_leader_hostile() {
             (position.suspected_until, position.suspicion_kind) = Default::default();

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use stockade_replica::{
     Output, Replica,
-    wire::{Artifact, BatchRange, Control, Frame, Position, Status},
+    wire::{Artifact, BatchRange, Control, Frame, PeerState, Status},
 };
 use stockade_types::{
     Channel, Digest, FinalBlock, Instant, LaneId, LaneTip, MAX_DATAGRAM_FRAME_BYTES, MemberSet, Membership,
@@ -61,7 +61,7 @@ pub(super) struct Context {
     /// The current targets of the strategy that is being called.
     pub targets: MemberSet,
     /// The replica's true position.
-    pub position: Position,
+    pub position: PeerState,
     /// The newest final tip of each lane that has one.
     pub final_tips: BTreeMap<LaneId, LaneTip>,
     /// The height, the digest and the lane ranges of the largest of the newest final blocks.

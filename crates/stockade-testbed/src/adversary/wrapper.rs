@@ -14,7 +14,7 @@ use stockade_replica::{
 use stockade_types::{Channel, Instant, MemberSet, Message, Now, ReplicaId};
 
 use super::{
-    collusion::{Collusion, is_dissent},
+    collusion::{Collusion, is_conflicting_vote},
     context::{Context, Delayed, FIRST_STRATEGY_REQUEST_ID, Outgoing},
     link::Link,
     plan::{AdversaryPlan, AdversaryResult},
@@ -110,7 +110,7 @@ impl Adversary {
         if self.active.is_empty() {
             return Some(encoding);
         }
-        let is_kept = !is_dissent(&frame)
+        let is_kept = !is_conflicting_vote(&frame)
             && self.apply_strategies(|strategy, context| strategy.filter_incoming(context, peer, &frame));
         is_kept.then_some(encoding)
     }

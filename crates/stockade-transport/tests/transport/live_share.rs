@@ -5,11 +5,11 @@ use stockade_types::Channel;
 
 use crate::group::{Group, create_frame};
 
-/// Members 1 to 4 get slices, and 5 and 6 do not. The sync budget alone would need minutes for one frame.
+/// Members 1 to 4 get slices, and 5 and 6 do not. The catch-up budget alone would need minutes for one frame.
 #[test]
 fn history_takes_the_bandwidth_of_omitted_slices_and_no_more() {
     const HISTORY_BYTES: usize = 2_000_000;
-    let limits = Limits { sync_budget_bytes_per_s: 10_000, ..Limits::default() };
+    let limits = Limits { catch_up_budget_bytes_per_s: 10_000, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 7], None);
     for member in [1, 5, 6] {
         assert!(group.send_frame(0, member, Channel::Sync, create_frame(member, HISTORY_BYTES)));

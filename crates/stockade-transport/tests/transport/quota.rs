@@ -94,7 +94,7 @@ fn retransmissions_count_toward_the_byte_quota() {
 }
 
 #[test]
-fn sync_budget_is_shared_fairly_and_repair_does_not_starve_sync() {
+fn catch_up_budget_is_shared_fairly_and_repair_does_not_starve_history() {
     let limits = Limits { sync_bytes_per_s: 2_000_000, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 4], None);
     let start = Instant::now();

@@ -1,4 +1,4 @@
-//! The drain of a replica that is no longer a member. It has no links, so the members' APIs supply the facts.
+//! The drain of a replica that is no longer a member. It has no links, so the members' APIs supply the state.
 
 use serde::Deserialize;
 use serde_json::Value;

@@ -1,7 +1,7 @@
 //! The changes that turn a group's newest epoch into what the manifest states.
 //!
 //! Invariant: the result depends only on the manifest's files and the epochs, so every host computes the same proposal.
-//! It never brings back a key that the group has removed, since that may be a convicted member's or a retired one.
+//! It never brings back a key that the group has removed, since that may be a proven-faulty member's or a retired one.
 
 use anyhow::{Context, bail, ensure};
 use stockade_node::MemberSpec;
@@ -72,7 +72,7 @@ pub fn list_changes(
     {
         changes.push(Change::SetLeaderOrder { leader_order: group.leader_order.clone() });
     }
-    // Only a group that merely grows can wait for its new members, so they sync as learners.
+    // Only a group that merely grows can wait for its new members, so they catch up as learners.
     if changes.iter().all(|change| matches!(change, Change::Add { .. } | Change::SetLeaderOrder { .. })) {
         for change in &mut changes {
             if let Change::Add { replica, public_key, peer_address, api_address } = change.clone() {

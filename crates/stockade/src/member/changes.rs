@@ -108,7 +108,7 @@ pub fn describe_change(change: &Change, current: &Epoch) -> String {
             format!("add replica {replica}: key {public_key}, peer {peer_address:?}, API {api_address:?}")
         }
         Change::AddLearner { replica, public_key, peer_address, api_address } => format!(
-            "add replica {replica} once it has synced as a learner: key {public_key}, peer {peer_address:?}, API {api_address:?}"
+            "add replica {replica} once it has caught up as a learner: key {public_key}, peer {peer_address:?}, API {api_address:?}"
         ),
         Change::Remove { replica } => format!("remove replica {replica}"),
         Change::Replace { replica, public_key, peer_address, api_address } => {

@@ -80,7 +80,7 @@ fn check_next_quorum(
         graph.count_spare_votes(voters | learners, next.thresholds.quorum) >= 0,
         "the new epoch needs a quorum of {}, but only replicas {} are available for it (new or changed: {}; not \
          voting, catching up or draining, as replica {} sees them: {}; not receiving the votes of all available ones: {}). The group would stop, and could not undo \
-         the change. Start the missing members, change fewer at once, or let new members sync first with --add-learner",
+         the change. Start the missing members, change fewer at once, or let new members catch up first with --add-learner",
         next.thresholds.quorum,
         format_members(&available),
         format_members(&changed),

@@ -270,15 +270,15 @@ fn confirms_a_saved_receipt_but_none_that_a_recovery_has_lost() {
     assert_eq!(run_json_command(&path, &format_confirmation("kept"))["is_confirmed"], true);
 }
 
-/// Writes `evidence.json`, with two prepare votes of `culprit` for one view and height of epoch 0.
-fn write_equivocation(group: &Group, culprit: usize) -> Proof {
-    let key = read_key_file(&group.get_path().join(format!("replica-{culprit}/replica.key"))).unwrap();
+/// Writes `evidence.json`, with two prepare votes of `signer` for one view and height of epoch 0.
+fn write_equivocation(group: &Group, signer: usize) -> Proof {
+    let key = read_key_file(&group.get_path().join(format!("replica-{signer}/replica.key"))).unwrap();
     let epochs = group.read_epochs();
     let [first, second] = [Digest::ZERO, Digest([1; 32])].map(|digest| {
         let statement = PrepareStatement { block: BlockRef { epoch: 0, view: 0, height: 1, digest } };
         (statement, key.sign_statement(epochs.get_genesis().signing_id, &statement))
     });
-    let proof = Proof::Prepare { signer: ReplicaId::from_index(culprit), first, second };
+    let proof = Proof::Prepare { signer: ReplicaId::from_index(signer), first, second };
     let document = EvidenceDocument::new(Evidence::Proof(proof.clone().into()), &epochs);
     fs::write(group.get_path().join("evidence.json"), json!(document).to_string()).unwrap();
     proof

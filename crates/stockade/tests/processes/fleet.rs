@@ -215,7 +215,7 @@ fn three_groups_come_up_with_tls_and_follow_the_manifest() {
 }
 
 #[test]
-fn an_added_host_syncs_before_it_becomes_a_member() {
+fn an_added_host_catches_up_before_it_becomes_a_member() {
     let mut fleet = Fleet::install();
     let path = &fleet.get_path().to_owned();
     let options = "--authority-directory private --name monitor --role monitor --output-directory monitor";

@@ -1,4 +1,4 @@
-//! Operator changes, and a conviction with its reinstatement.
+//! Operator changes, and a proven fault with its reinstatement.
 
 use std::{
     fs,
@@ -19,15 +19,15 @@ use crate::harness::{
     Group, assert_command_fails, create_request, reserve_base_port, run_command, run_json_command, wait_until,
 };
 
-fn create_prepare_proof(group: &Group, culprit: usize) -> Record {
-    let key = read_key_file(&group.get_path().join(format!("replica-{culprit}/replica.key"))).unwrap();
+fn create_prepare_proof(group: &Group, signer: usize) -> Record {
+    let key = read_key_file(&group.get_path().join(format!("replica-{signer}/replica.key"))).unwrap();
     let [first, second] = [1, 2].map(|digest_byte| {
         let statement = PrepareStatement {
             block: BlockRef { epoch: 0, view: 0, height: 1, digest: Digest([digest_byte; 32]) },
         };
         (statement, key.sign_statement(group.read_epochs().get_group_id(), &statement))
     });
-    Record::Proof(Proof::Prepare { signer: ReplicaId::from_index(culprit), first, second })
+    Record::Proof(Proof::Prepare { signer: ReplicaId::from_index(signer), first, second })
 }
 
 #[test]

@@ -52,9 +52,9 @@ def check_accountability(directory: Path, run: Run, chain: EpochChain, samples: 
             if entry.replica is not None and entry.state is not None:
                 observations.setdefault((entry.replica, entry.state), f"the evidence of replica {observer}")
     findings = verify_entries(verdict, chain, entries)
-    convicted = {finding.member for finding in findings if finding.permits_expulsion()}
-    for replica in sorted({member.replica for member in convicted} - run.hostile):
-        verdict.add_violation(f"valid evidence convicts honest replica {replica}")
+    proven_faulty = {finding.member for finding in findings if finding.permits_expulsion()}
+    for replica in sorted({member.replica for member in proven_faulty} - run.hostile):
+        verdict.add_violation(f"valid evidence proves a fault of honest replica {replica}")
 
     expelled: set[int] = set()
 
@@ -64,7 +64,7 @@ def check_accountability(directory: Path, run: Run, chain: EpochChain, samples: 
         expelled.add(replica)
         if replica not in run.hostile:
             verdict.add_violation(f"honest replica {replica} is {state} according to {source}")
-        elif not incarnations & convicted:
+        elif not incarnations & proven_faulty:
             verdict.add_violation(f"replica {replica} is {state} according to {source}, without evidence to expel it")
 
     for (replica, state), source in observations.items():

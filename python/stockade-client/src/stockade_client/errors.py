@@ -38,7 +38,7 @@ class ExpiredError(StockadeError):
 
 
 class BusyError(StockadeError):
-    """No member has room for the message, and no correct one has admitted it during this call."""
+    """No member has capacity for the message, and no correct one has admitted it during this call."""
 
 
 class OutcomeUnknownError(StockadeError):

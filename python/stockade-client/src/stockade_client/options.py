@@ -37,7 +37,7 @@ class ClientOptions:
     hedge_delay_s: float = 1.0
     # Time after which a read or lookup request fails, and a subscription moves to another replica.
     stall_timeout_s: float = 3.0
-    # If false, a submission fails as soon as no member has room.
+    # If false, a submission fails as soon as no member has capacity.
     retries_busy: bool = True
     # If true, reads accept a replica's own disk, without a read lease and without a quorum for a negative answer. The
     # log may then be incomplete, or abandoned by a recovery. Proofs are still verified.

@@ -185,13 +185,13 @@ class ChunkSubmission:
         return now
 
     def _list_untried_replicas(self) -> set[int]:
-        """Return the members that may have room, as far as this client knows."""
+        """Return the members that may have capacity, as far as this client knows."""
         connections = self._connections
         excluded = connections.list_congested_replicas() | connections.list_avoided_replicas() | self._failures.keys()
         return {member.replica for member in connections.group.get_newest_epoch().members} - excluded
 
     def _is_probe_due(self, active: set[int]) -> bool:
-        """One small message finds a member with room in log(n) round trips, by doubling its attempts."""
+        """One small message finds a member with capacity in log(n) round trips, by doubling its attempts."""
         is_small = len(self._messages) == 1 and len(self._messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES
         return is_small and len(active) < self._busy_reply_count and bool(self._list_untried_replicas() - active)
 

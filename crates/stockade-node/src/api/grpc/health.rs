@@ -39,7 +39,7 @@ impl Health for HealthService {
         request: Request<HealthCheckRequest>,
     ) -> Result<Response<HealthCheckResponse>, Status> {
         check_service_name(request)?;
-        let cause = self.0.progress.get_snapshot().get_health().get_cause();
+        let cause = self.0.progress.get_node_status().get_health().get_cause();
         let mut response = Response::new(create_response(cause.is_none()));
         if let Some(cause) = cause {
             response.metadata_mut().insert(CAUSE_HEADER, AsciiMetadataValue::from_static(cause.get_name()));

@@ -1,6 +1,6 @@
 //! The part of a subscription's page that the HTTP library has not taken yet.
 //!
-//! Invariant: while other subscriptions lack room, one that is not read keeps only the chunks that the HTTP library has
+//! Invariant: while other subscriptions lack capacity, one that is not read keeps only the chunks that the HTTP library has
 //! taken. The rest of its page is evicted, and read again when the subscriber continues.
 //! Memory: one page per subscription, charged to its client.
 

@@ -96,7 +96,7 @@ async fn wait_for_page(
         loop {
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             let result = reads.progress.wait_for_log_end(mode).await;
-            if result.is_ok() || !reads.progress.get_snapshot().is_delivering() {
+            if result.is_ok() || !reads.progress.get_node_status().is_delivering() {
                 return result;
             }
         }
@@ -119,13 +119,13 @@ async fn load_page(
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
     let (budget, mut required_bytes) = (&client.subscription_bytes, 0);
     loop {
-        while budget.check_room(required_bytes, 100).is_err() {
+        while budget.check_capacity(required_bytes, 100).is_err() {
             tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await;
         }
         let max_bytes = choose_max_bytes(client);
         match reads.read_large(client, mode, move |history, _| read_page(history, request, max_bytes)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
-            Ok(page) if client.unsent_bytes.check_shared_room(page.encoded_len()).is_err() => {
+            Ok(page) if client.unsent_bytes.check_shared_capacity(page.encoded_len()).is_err() => {
                 drop(page);
                 // Each of these attempts reads the page again.
                 retry_delay = (2 * retry_delay).min(HEARTBEAT_INTERVAL);

@@ -154,7 +154,7 @@ impl Stockade for GrpcService {
     }
 
     async fn get_status(&self, request: Request<proto::StatusRequest>) -> GrpcResult<proto::StatusResponse> {
-        split_request(request).0.client.unsent_bytes.check_room(0, 100)?;
+        split_request(request).0.client.unsent_bytes.check_capacity(0, 100)?;
         let document = self.0.status.build_status();
         let status = &document.status;
         Ok(Response::new(proto::StatusResponse {
@@ -194,7 +194,7 @@ impl Stockade for GrpcService {
         if request.is_confirmation_required {
             self.0.progress.wait_for_epoch_if_started(request.from_epoch).await?;
         }
-        caller.client.unsent_bytes.check_room(0, 100)?;
+        caller.client.unsent_bytes.check_capacity(0, 100)?;
         let proofs = self
             .0
             .governance
@@ -202,7 +202,7 @@ impl Stockade for GrpcService {
             .into_iter()
             .map(|(_, encoding)| encoding)
             .collect();
-        let epochs = &self.0.progress.get_snapshot().epochs;
+        let epochs = &self.0.progress.get_node_status().epochs;
         let (genesis, newest_epoch) =
             (encode(&epochs.get_genesis().epoch).into(), epochs.get_newest().epoch.number);
         let signing_id = proto::encode_digests(&[epochs.get_newest().signing_id]);
@@ -223,7 +223,7 @@ impl Stockade for GrpcService {
         &self,
         request: Request<proto::ProposalsRequest>,
     ) -> GrpcResult<proto::ProposalsResponse> {
-        split_request(request).0.client.unsent_bytes.check_room(0, 100)?;
+        split_request(request).0.client.unsent_bytes.check_capacity(0, 100)?;
         Ok(Response::new(proto::ProposalsResponse {
             json: encode_json(&self.0.governance.build_proposals()),
         }))
@@ -233,7 +233,7 @@ impl Stockade for GrpcService {
         let (caller, request) = split_request(request);
         let mode = ReadMode::from_allow_stale(request.allow_stale);
         let answer = self.0.service.wait_for_result(&caller.client, mode, request.index).await?;
-        let membership = self.0.progress.get_snapshot().epochs.get_newest().clone();
+        let membership = self.0.progress.get_node_status().epochs.get_newest().clone();
         Ok(Response::new(proto::ResultResponse {
             height: answer.height,
             result: answer.result,

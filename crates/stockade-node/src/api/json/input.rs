@@ -19,7 +19,7 @@ use crate::api::{
     operations::{ReadMode, TextValue, parse_value},
 };
 
-/// The base64 of the largest payload, with room for escapes.
+/// The base64 of the largest payload, with space for escapes.
 const MAX_BODY_BYTES: usize = 3 << 20;
 /// The rest of a refused body is discarded for this long.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);

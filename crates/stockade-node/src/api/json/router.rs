@@ -120,7 +120,7 @@ async fn handle_route(
     let query = Query::parse_query(query, accepted_names)?;
     if !matches!(route, Route::Liveness | Route::Readiness | Route::Submit | Route::Lookup(_) | Route::Record)
     {
-        client.unsent_bytes.check_room(0, 100)?;
+        client.unsent_bytes.check_capacity(0, 100)?;
     }
     let document = match route {
         Route::Liveness | Route::Readiness => return answer_probe(api, route),
@@ -143,7 +143,7 @@ async fn handle_route(
             let from_epoch = query.get_value("from_epoch")?.unwrap_or(0);
             api.progress.wait_for_epoch_if_started(from_epoch).await?;
             let proofs = api.governance.list_epoch_proofs(from_epoch);
-            let epochs = &api.progress.get_snapshot().epochs;
+            let epochs = &api.progress.get_node_status().epochs;
             json!({
                 "group_id": api.group_id,
                 "newest_epoch": epochs.get_newest().epoch.number,

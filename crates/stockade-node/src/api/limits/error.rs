@@ -9,7 +9,7 @@ use stockade_storage::ReadError;
 use stockade_types::MessageError;
 use tonic::{Code, Status, metadata::AsciiMetadataValue};
 
-use crate::{NodeSnapshot, Problem, SubmitError};
+use crate::{NodeStatus, Problem, SubmitError};
 
 /// For limits of the API itself, which clear as soon as earlier requests complete.
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -55,9 +55,9 @@ impl ApiError {
         }
     }
 
-    /// For a replica that is not caught up. `snapshot` may not show the cause yet, or no longer.
-    pub fn from_unready_snapshot(snapshot: &NodeSnapshot) -> Self {
-        match &snapshot.get_health().problem {
+    /// For a replica that is not caught up. `node_status` may not show the cause yet, or no longer.
+    pub fn from_unready_status(node_status: &NodeStatus) -> Self {
+        match &node_status.get_health().problem {
             Some(problem) => Self::from_problem(ErrorCode::Unavailable, problem),
             None => Self::new(
                 ErrorCode::Unavailable,

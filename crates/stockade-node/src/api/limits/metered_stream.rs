@@ -29,7 +29,7 @@ use super::{
 
 /// The library's tables, task and queued frames for one stream whose request is refused or finished.
 const STREAM_BYTES: usize = 3 << 10;
-/// New receive windows get this share of the limit, which leaves room for streams.
+/// New receive windows get this share of the limit, which leaves capacity for streams.
 const WINDOW_PERCENT: usize = 95;
 /// The library closes a connection that has about 130 unconsumed DATA frames below this size.
 const SMALL_FRAME_BYTES: usize = 256;

@@ -96,7 +96,7 @@ impl Budget {
 
     /// Fails unless `amount` more fits within `percent` of the limit, and of the part of the parent's limit that is
     /// open to this client. Concurrent callers may overshoot by one charge per thread.
-    pub fn check_room(&self, amount: usize, percent: usize) -> Result<(), ApiError> {
+    pub fn check_capacity(&self, amount: usize, percent: usize) -> Result<(), ApiError> {
         let (used, apply_percent) =
             (self.get_used() + amount, |limit: usize| limit.saturating_mul(percent) / 100);
         if used > apply_percent(self.limit) {
@@ -120,18 +120,19 @@ impl Budget {
     }
 
     /// Returns how much more of the parent's limit is open to this client.
-    pub fn get_shared_room(&self) -> usize {
+    pub fn get_shared_capacity(&self) -> usize {
         let Some(parent) = &self.parent else { return usize::MAX };
-        let basic_room = parent.limit.div_ceil(BASIC_SHARE_DIVISOR).saturating_sub(self.get_used());
-        let get_room = |limit: usize| limit.saturating_sub(parent.get_used());
-        get_room(self.get_unreserved_limit(parent)).max(get_room(parent.limit).min(basic_room))
+        let free_basic_amount = parent.limit.div_ceil(BASIC_SHARE_DIVISOR).saturating_sub(self.get_used());
+        let get_free_amount = |limit: usize| limit.saturating_sub(parent.get_used());
+        get_free_amount(self.get_unreserved_limit(parent))
+            .max(get_free_amount(parent.limit).min(free_basic_amount))
     }
 
     /// For a response whose size is known only once it is built. It may exceed the client's own limit, but may not
     /// take the reserve of other clients.
-    pub fn check_shared_room(&self, amount: usize) -> Result<(), ApiError> {
+    pub fn check_shared_capacity(&self, amount: usize) -> Result<(), ApiError> {
         match &self.parent {
-            Some(parent) if amount.min(parent.limit / 2) > self.get_shared_room() => {
+            Some(parent) if amount.min(parent.limit / 2) > self.get_shared_capacity() => {
                 Err(parent.record_refusal())
             }
             _ => Ok(()),
@@ -145,7 +146,7 @@ impl Budget {
     }
 
     pub fn try_charge(self: &Arc<Self>, amount: usize) -> Result<Charge, ApiError> {
-        self.check_room(amount, 100).map(|()| self.force_charge(amount))
+        self.check_capacity(amount, 100).map(|()| self.force_charge(amount))
     }
 
     /// For data that already exists.
@@ -169,7 +170,7 @@ impl Charge {
     /// Makes the charge at least `amount`, within `percent` of the limits.
     pub fn try_raise_to(&mut self, amount: usize, percent: usize) -> Result<(), ApiError> {
         if amount > self.amount {
-            self.budget.check_room(amount - self.amount, percent)?;
+            self.budget.check_capacity(amount - self.amount, percent)?;
             self.budget
                 .list_levels()
                 .for_each(|level| _ = level.used.fetch_add(amount - self.amount, Relaxed));

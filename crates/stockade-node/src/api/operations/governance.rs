@@ -26,9 +26,9 @@ pub struct GovernanceCalls {
 impl GovernanceCalls {
     /// Returns the proofs from `from_epoch` that fit one page, each with its encoding.
     pub fn list_epoch_proofs(&self, from_epoch: u64) -> Vec<(Arc<EpochProof>, Bytes)> {
-        let (snapshot, mut size_bytes) = (self.node.get_snapshot(), 0);
+        let (node_status, mut size_bytes) = (self.node.get_node_status(), 0);
         let skipped_count = usize::try_from(from_epoch.saturating_sub(1)).unwrap_or(usize::MAX);
-        (snapshot.epochs.get_proofs().iter().skip(skipped_count))
+        (node_status.epochs.get_proofs().iter().skip(skipped_count))
             .map(|proof| (proof.clone(), Bytes::from(encode(proof))))
             .take_while(|(_, encoding)| {
                 size_bytes += encoding.len();
@@ -39,14 +39,14 @@ impl GovernanceCalls {
 
     /// The report can hold thousands of complaints, so it is built and encoded on a read thread.
     pub async fn encode_evidence(&self, client: &Arc<ClientQuota>) -> Result<String, ApiError> {
-        let snapshot = self.node.get_snapshot();
+        let node_status = self.node.get_node_status();
         let build_report =
-            move || -> EvidenceReport { snapshot.governance.build_evidence_report(&snapshot.epochs) };
+            move || -> EvidenceReport { node_status.governance.build_evidence_report(&node_status.epochs) };
         self.reads.read_large(client, ReadMode::Stale, move |_, _| Ok(encode_json(&build_report()))).await
     }
 
     pub fn build_proposals(&self) -> ProposalReport {
-        self.node.get_snapshot().governance.build_proposal_report()
+        self.node.get_node_status().governance.build_proposal_report()
     }
 
     pub async fn submit_record(&self, client: &ClientQuota, record: Bytes) -> Result<(), ApiError> {

@@ -16,16 +16,16 @@ use stockade_types::{DeliverySummary, FinalBlock, READ_LEASE_DURATION, is_bug_pl
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    NodeHandle, NodeSnapshot,
+    NodeHandle, NodeStatus,
     api::limits::{ApiError, lock},
-    snapshot::get_boot_time,
+    node_status::get_boot_time,
 };
 
 /// How often a waiting request checks whether its barrier can still pass.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a request waits for a block that is due: one that other members have, or one that lacks a certificate.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A read without a lease fails once the lease has not advanced for this long, which spans several statuses and snapshots.
+/// A read without a lease fails once the lease has not advanced for this long, which spans several statuses and status updates.
 const LEASE_RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -94,8 +94,8 @@ impl LogProgress {
         self.passed_barrier.send_replace(PassedBarrier { token, height });
     }
 
-    pub fn get_snapshot(&self) -> Arc<NodeSnapshot> {
-        self.node.get_snapshot()
+    pub fn get_node_status(&self) -> Arc<NodeStatus> {
+        self.node.get_node_status()
     }
 
     pub fn get_delivered_summary(&self) -> Option<DeliverySummary> {
@@ -112,8 +112,8 @@ impl LogProgress {
 
     /// Fails unless the replica can save a message now.
     pub fn check_ready(&self) -> Result<(), ApiError> {
-        let snapshot = self.node.get_snapshot();
-        let health = snapshot.get_health();
+        let node_status = self.node.get_node_status();
+        let health = node_status.get_health();
         health
             .problem
             .as_ref()
@@ -122,8 +122,8 @@ impl LogProgress {
 
     /// Returns an estimate of the group's height, if the replica is caught up.
     pub fn get_complete_height(&self) -> Result<u64, ApiError> {
-        let snapshot = self.node.get_snapshot();
-        snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot))
+        let node_status = self.node.get_node_status();
+        node_status.get_complete_height().ok_or_else(|| ApiError::from_unready_status(&node_status))
     }
 
     /// Returns once `height` is delivered and certified, or after [`CERTIFICATE_TIMEOUT`].
@@ -135,7 +135,7 @@ impl LogProgress {
     /// Succeeds once the lease covers the time of this call. After a round trip that is longer than the lease, that time
     /// is already past, which only delays the read.
     pub async fn wait_for_lease(&self, mode: ReadMode) -> Result<(), ApiError> {
-        let (arrived_at, mut expiry) = (get_boot_time(), self.get_snapshot().read_lease_expiry);
+        let (arrived_at, mut expiry) = (get_boot_time(), self.get_node_status().read_lease_expiry);
         let (started_at, mut renewed_at) = (Instant::now(), Instant::now());
         while mode == ReadMode::Confirmed && expiry <= arrived_at && !is_bug_planted("read_without_lease") {
             if renewed_at.elapsed() >= LEASE_RENEWAL_TIMEOUT
@@ -149,7 +149,7 @@ impl LogProgress {
                 return Err(ApiError { details, ..ApiError::new(ErrorCode::Unavailable, message) });
             }
             tokio::time::sleep(LEASE_CHECK_INTERVAL).await;
-            let new_expiry = self.get_snapshot().read_lease_expiry;
+            let new_expiry = self.get_node_status().read_lease_expiry;
             if new_expiry > expiry {
                 (expiry, renewed_at) = (new_expiry, Instant::now());
             }
@@ -167,25 +167,25 @@ impl LogProgress {
 
     /// Returns a certified height that covers every receipt that any replica had issued before this call.
     pub async fn wait_for_complete_log(&self) -> Result<u64, ApiError> {
-        self.wait_for_barrier(|snapshot| snapshot.get_complete_height().is_some()).await
+        self.wait_for_barrier(|node_status| node_status.get_complete_height().is_some()).await
     }
 
     /// Like [`Self::wait_for_complete_log`], and also waits until the service has applied that height.
     pub async fn wait_for_current_state(&self) -> Result<u64, ApiError> {
         let height = self.wait_for_complete_log().await?;
-        let gateway = self.node.get_snapshot().service.gateway.clone();
+        let gateway = self.node.get_node_status().service.gateway.clone();
         if let Some(gateway) = gateway {
             gateway.wait_for_height(height).await?;
         }
         Ok(height)
     }
 
-    /// Succeeds once the snapshot has epoch `number`, or every epoch that had started before this call. Unlike other
+    /// Succeeds once the node status has epoch `number`, or every epoch that had started before this call. Unlike other
     /// negative answers, this needs no old history, and works during a drain.
     pub async fn wait_for_epoch_if_started(&self, number: u64) -> Result<(), ApiError> {
-        let has_epoch = || self.node.get_snapshot().epochs.get_newest().epoch.number >= number;
+        let has_epoch = || self.node.get_node_status().epochs.get_newest().epoch.number >= number;
         let is_eligible =
-            |snapshot: &NodeSnapshot| snapshot.status.role == Role::Voter && snapshot.is_delivering();
+            |node_status: &NodeStatus| node_status.status.role == Role::Voter && node_status.is_delivering();
         if !has_epoch()
             && let Err(error) = self.wait_for_barrier(is_eligible).await
             && !has_epoch()
@@ -195,14 +195,14 @@ impl LogProgress {
         Ok(())
     }
 
-    async fn wait_for_barrier(&self, is_eligible: fn(&NodeSnapshot) -> bool) -> Result<u64, ApiError> {
+    async fn wait_for_barrier(&self, is_eligible: fn(&NodeStatus) -> bool) -> Result<u64, ApiError> {
         let wait_for_refusal = async {
             let (started_at, timeout_ms) = (Instant::now(), self.submit_timeout_ms);
             while started_at.elapsed() < Duration::from_millis(timeout_ms) {
-                if let Some(snapshot) =
-                    Some(self.node.get_snapshot()).filter(|snapshot| !is_eligible(snapshot))
+                if let Some(node_status) =
+                    Some(self.node.get_node_status()).filter(|node_status| !is_eligible(node_status))
                 {
-                    return ApiError::from_unready_snapshot(&snapshot);
+                    return ApiError::from_unready_status(&node_status);
                 }
                 tokio::time::sleep(STATUS_CHECK_INTERVAL).await;
             }

@@ -41,7 +41,7 @@ pub struct ServiceCalls {
 
 impl ServiceCalls {
     fn get_gateway(&self) -> Result<ServiceGateway, ApiError> {
-        let gateway = self.progress.get_snapshot().service.gateway.clone();
+        let gateway = self.progress.get_node_status().service.gateway.clone();
         gateway.ok_or_else(|| {
             // A replica that is starting has not published its service yet.
             let create_error = || ApiError::new(ErrorCode::NotFound, "the replica has no service");
@@ -59,7 +59,7 @@ impl ServiceCalls {
         // `pruned` is about this replica alone, so it needs no evidence of the log's end.
         let run_read = |read: ResultRead| self.reads.read_once(client, Ok(0), |_, _| Ok(read()));
         let answer = self.get_gateway()?.wait_for_result(index, run_read).await?;
-        client.unsent_bytes.check_room(0, 100).map(|()| answer)
+        client.unsent_bytes.check_capacity(0, 100).map(|()| answer)
     }
 
     pub async fn query_service(
@@ -78,7 +78,7 @@ impl ServiceCalls {
         let _charge = client.in_flight_bytes.try_charge(QUERY_CHARGE_BYTES)?;
         let log_height = complete_height.max(self.progress.get_delivered_height());
         let answer = gateway.query_state(query, min_height.max(log_height), min_height >= log_height).await?;
-        client.unsent_bytes.check_shared_room(answer.result.len())?;
-        client.unsent_bytes.check_room(0, 100).map(|()| answer)
+        client.unsent_bytes.check_shared_capacity(answer.result.len())?;
+        client.unsent_bytes.check_capacity(0, 100).map(|()| answer)
     }
 }

@@ -38,6 +38,6 @@ fn is_own_host(api: &Api, authority: &Authority) -> bool {
     let host = authority.host();
     host.eq_ignore_ascii_case("localhost")
         || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
-        || (api.progress.get_snapshot().epochs.get_newest().epoch.members.iter())
+        || (api.progress.get_node_status().epochs.get_newest().epoch.members.iter())
             .any(|member| member.api_address.eq_ignore_ascii_case(authority.as_str()))
 }

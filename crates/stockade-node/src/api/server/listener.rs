@@ -40,7 +40,7 @@ use crate::{
         },
         operations::{Api, ApiResources},
     },
-    snapshot::get_unix_ms,
+    node_status::get_unix_ms,
 };
 
 /// Without this limit the kernel accepts data in bursts of up to a megabyte, between which a slow reader appears idle.
@@ -65,7 +65,7 @@ struct RefusedConnections(VecDeque<(Instant, AbortHandle)>);
 
 impl RefusedConnections {
     /// Closes the oldest ones if none finishes in time. New connections wait in the listen queue meanwhile.
-    async fn make_room(&mut self) {
+    async fn wait_for_free_slot(&mut self) {
         loop {
             self.0.retain(|(_, task)| !task.is_finished());
             if self.0.len() < MAX_REFUSED_CONNECTIONS {
@@ -138,7 +138,7 @@ impl Server {
             let handshake_marker = Arc::new(());
             let (marker, is_admitted) = (Arc::downgrade(&handshake_marker), admission.is_ok());
             if !is_admitted {
-                refused_connections.make_room().await;
+                refused_connections.wait_for_free_slot().await;
             }
             let task =
                 connections.spawn(self.clone().serve_socket(socket, client, admission, handshake_marker));

@@ -173,7 +173,7 @@ async fn connections_without_a_certificate_do_not_exclude_a_client() {
 }
 
 #[tokio::test]
-async fn requests_of_a_monitor_take_no_room_from_submissions() {
+async fn requests_of_a_monitor_take_no_capacity_from_submissions() {
     use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
     let (server, [own, writer, monitor]) =
         start_with_roles(ApiConfig { max_in_flight_bytes: 4 << 20, ..ApiConfig::default() });

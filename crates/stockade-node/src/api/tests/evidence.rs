@@ -19,7 +19,7 @@ async fn assert_negative_answers_are_withheld(server: &TestServer) {
 }
 
 #[tokio::test]
-async fn outdated_snapshot_supports_no_negative_answer_and_no_readiness() {
+async fn outdated_node_status_supports_no_negative_answer_and_no_readiness() {
     let server = TestServer::start(ApiConfig::default());
     server.lock_replica().is_paused = true;
     let reply = call_until_status(&server, "GET /readyz", "", 503).await;
@@ -36,9 +36,9 @@ async fn outdated_snapshot_supports_no_negative_answer_and_no_readiness() {
 async fn negative_answer_needs_the_height_that_other_members_report() {
     let server = TestServer::start(ApiConfig::default());
     server.lock_replica().is_paused = true;
-    let mut snapshot = create_snapshot(&TestGroup::new(4), true);
-    snapshot.status.group_height = 1;
-    server.lock_replica().driver.set_snapshot(snapshot);
+    let mut node_status = create_node_status(&TestGroup::new(4), true);
+    node_status.status.group_height = 1;
+    server.lock_replica().driver.set_node_status(node_status);
     assert_eq!(server.call_json("GET /v1/messages", "").await.0, 503);
 
     server.lock_replica().deliver_block(true);
@@ -69,10 +69,10 @@ async fn state_dependent_rejections_need_a_replica_that_has_caught_up() {
 /// A member that cannot send may hold the only certificate of a block, and have issued its receipts.
 #[test]
 fn replica_without_a_recent_block_has_no_complete_height() {
-    let mut snapshot = create_snapshot(&TestGroup::new(4), true);
-    assert_eq!(snapshot.get_complete_height(), Some(0));
-    snapshot.delivered_at.unix_ms -= 3_000;
-    assert_eq!(snapshot.get_complete_height(), None);
+    let mut node_status = create_node_status(&TestGroup::new(4), true);
+    assert_eq!(node_status.get_complete_height(), Some(0));
+    node_status.delivered_at.unix_ms -= 3_000;
+    assert_eq!(node_status.get_complete_height(), None);
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! Few clients, and clients without the role `write`, cannot take the room of the others.
+//! Few clients, and clients without the role `write`, cannot take the capacity of the others.
 
 use stockade_client::{SubmitOptions, proto};
 use tonic_reflection::pb::v1::{

@@ -83,12 +83,12 @@ async fn connection_whose_window_does_not_fit_gets_busy() {
     }
     refusals.iter().for_each(assert_is_busy);
     assert!((36..50).contains(&refusals.len()), "refusal_count = {}", refusals.len());
-    // The admitted connections keep room for more streams.
+    // The admitted connections keep capacity for more streams.
     let get_status = async |_| stubs[0].clone().get_status(proto::StatusRequest::default()).await.unwrap();
     join_all((0..16).map(get_status)).await;
 }
 
-/// The windows of 56 connections leave room for fewer than 200 streams.
+/// The windows of 56 connections leave capacity for fewer than 200 streams.
 #[tokio::test]
 #[should_panic(expected = "the call ended without busy")]
 async fn burst_of_calls_whose_streams_do_not_fit_gets_busy() {

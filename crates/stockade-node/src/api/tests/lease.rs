@@ -106,7 +106,7 @@ async fn open_subscription_sends_no_message_after_the_lease_has_ended() {
     assert!(pages.message().await.unwrap_err().message().contains("allow_stale"));
 }
 
-/// Each snapshot has a lease that ended 2 s earlier, as at a round trip of 7 s.
+/// Each node status has a lease that ended 2 s earlier, as at a round trip of 7 s.
 #[tokio::test]
 async fn read_waits_for_a_lease_that_advances_behind_the_clock() {
     let (server, ..) = start_server_without_lease().await;

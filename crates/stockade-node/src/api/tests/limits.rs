@@ -100,7 +100,7 @@ async fn every_connection_beyond_the_limit_gets_a_reply() {
 }
 
 #[tokio::test]
-async fn client_that_fills_the_deduplication_table_leaves_room_for_others() {
+async fn client_that_fills_the_deduplication_table_leaves_capacity_for_others() {
     let server = TestServer::start(ApiConfig::default());
     for (host, nonce) in [(2, 0), (2, 1), (2, 2), (2, 3), (2, 4), (1, 5)] {
         let request = server.send_request(host, SUBMIT, &create_body(b"", nonce, LATE_EXPIRY_MS)).await;
@@ -185,7 +185,7 @@ async fn stalled_subscribers_receive_every_message_after_their_pages_were_evicte
     for _ in 0..10 {
         subscriptions.push(stub.subscribe(proto::ReadRequest::default()).await.unwrap().into_inner());
     }
-    // The last subscription has room only after an eviction.
+    // The last subscription has capacity only after an eviction.
     for mut pages in subscriptions.into_iter().rev() {
         let mut next_index = 0;
         while next_index < 50 {

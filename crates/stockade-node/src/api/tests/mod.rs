@@ -32,8 +32,8 @@ use tonic::transport::{Channel, Endpoint};
 
 use super::{ApiConfig, ApiResources, operations::encode_base64, serve_api};
 use crate::{
-    DriverHandle, NodeConfig, NodeEvent, NodeSnapshot, Submission, handle::create_handles,
-    health::HealthMonitor, snapshot::get_boot_time,
+    DriverHandle, NodeConfig, NodeEvent, NodeStatus, Submission, handle::create_handles,
+    health::HealthMonitor, node_status::get_boot_time,
 };
 
 const REPLICA: ReplicaId = ReplicaId::from_index(0);
@@ -58,7 +58,7 @@ struct MockReplica {
     is_storing: bool,
     is_ready: bool,
     deduplication_used_percent: u64,
-    /// A paused replica publishes no snapshot.
+    /// A paused replica publishes no status.
     is_paused: bool,
     /// Makes the service reject every message for this reason.
     rejection: Option<String>,
@@ -66,11 +66,11 @@ struct MockReplica {
     is_passing_barriers: bool,
     /// While `false`, submissions stay in their queue.
     is_judging: bool,
-    /// The age of the echoes behind each snapshot's read lease.
+    /// The age of the echoes behind each node status's read lease.
     lease_lag: Duration,
 }
 
-fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
+fn create_node_status(group: &TestGroup, is_ready: bool) -> NodeStatus {
     let status = ReplicaStatus {
         key_state: Default::default(),
         is_file_copy: false,
@@ -102,10 +102,10 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         peers: Vec::new(),
     };
     let governance = Arc::new(Governance::new(&group.membership));
-    let mut snapshot = NodeSnapshot::new(status, group.epochs.clone(), governance);
-    snapshot.read_lease_expiry = get_boot_time() + READ_LEASE_DURATION;
-    snapshot.health = HealthMonitor::default().assess_health(Now::default(), &snapshot);
-    snapshot
+    let mut node_status = NodeStatus::new(status, group.epochs.clone(), governance);
+    node_status.read_lease_expiry = get_boot_time() + READ_LEASE_DURATION;
+    node_status.health = HealthMonitor::default().assess_health(Now::default(), &node_status);
+    node_status
 }
 
 impl MockReplica {
@@ -124,10 +124,10 @@ impl MockReplica {
 
     fn set_ready(&mut self, is_ready: bool) {
         self.is_ready = is_ready;
-        let mut snapshot = create_snapshot(&self.group, is_ready);
-        snapshot.status.deduplication_used_percent = self.deduplication_used_percent;
-        snapshot.read_lease_expiry -= self.lease_lag;
-        self.driver.set_snapshot(snapshot);
+        let mut node_status = create_node_status(&self.group, is_ready);
+        node_status.status.deduplication_used_percent = self.deduplication_used_percent;
+        node_status.read_lease_expiry -= self.lease_lag;
+        self.driver.set_node_status(node_status);
     }
 
     fn handle_submissions(&mut self) {
@@ -286,7 +286,7 @@ impl TestServer {
             ..StorageConfig::new(directory.path(), group.membership.group_id, group.keys[0].get_public_key())
         };
         let storage = stockade_storage::open(&storage_config, |_| {}).unwrap();
-        let (node, events, driver) = create_handles(create_snapshot(&group, true), None, usize::MAX);
+        let (node, events, driver) = create_handles(create_node_status(&group, true), None, usize::MAX);
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, epochs) = (listener.local_addr().unwrap(), group.epochs.clone());
         let tls = config.tls.as_ref().map(|tls| watch::Sender::new(Arc::new(tls.load_context().unwrap())));

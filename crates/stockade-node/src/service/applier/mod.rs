@@ -133,16 +133,16 @@ impl Applier {
         if height > 0 {
             return Ok(());
         }
-        let refuted_height = lock(&self.progress.health).sync.refuted_height;
+        let refuted_height = lock(&self.progress.health).catch_up.refuted_height;
         if let Some(first_height) = refuted_height {
             let heights =
                 self.results.store.withdraw_results(first_height).map_err(blocks::describe_store_failure)?;
             tracing::warn!(?heights, "withdrew the results that a quorum has refuted");
         }
         let mut health = lock(&self.progress.health);
-        health.obsolete_snapshot_height = health.sync.disputed_snapshot_height;
+        health.obsolete_snapshot_height = health.catch_up.disputed_snapshot_height;
         // The replica reports only changes, and may not have reported a stored finding yet.
-        (health.sync.diverged_height, health.sync.refuted_height) = (None, None);
+        (health.catch_up.diverged_height, health.catch_up.refuted_height) = (None, None);
         drop(health);
         self.notifier.send_service_input(ServiceInput::ServiceReset);
         Ok(())

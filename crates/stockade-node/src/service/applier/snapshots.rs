@@ -27,7 +27,7 @@ impl Applier {
 
     /// Returns the stored ones from `min_height`, best first.
     fn list_certified_snapshots(&self, min_height: u64) -> Vec<Arc<SnapshotManifest>> {
-        let ids = lock(&self.progress.health).sync.certified_snapshots.clone();
+        let ids = lock(&self.progress.health).catch_up.certified_snapshots.clone();
         let ids = ids.into_iter().filter(|id| id.height >= min_height);
         ids.filter_map(|id| self.store.get_manifest(id)).collect()
     }
@@ -35,8 +35,9 @@ impl Applier {
     /// A diverged service's snapshot is not signed. Only a required snapshot can fail the call, and it needs no
     /// `timestamp_ms`.
     pub(super) fn create_due_snapshot(&self, height: u64, timestamp_ms: Option<u64>) -> Result<(), Outage> {
-        let is_allowed =
-            |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).sync.diverged_height.is_none();
+        let is_allowed = |_: &_| {
+            !self.jobs.is_creating() && lock(&self.progress.health).catch_up.diverged_height.is_none()
+        };
         let checkpoint = self.progress.take_checkpoint(height);
         let is_required = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_required);
         let is_selected = checkpoint.is_some()

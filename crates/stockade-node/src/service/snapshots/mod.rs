@@ -2,7 +2,7 @@
 //!
 //! Invariant: a failure loses only derived data, so it is logged and the replica continues. A snapshot's signatures
 //! cannot be derived, so their write is repeated until it succeeds.
-//! Memory: one snapshot in creation, a standing per held snapshot, and the replica's window of downloaded chunks.
+//! Memory: one snapshot in creation, a certification per held snapshot, and the replica's window of downloaded chunks.
 
 mod retention;
 mod schedule;
@@ -22,7 +22,7 @@ use std::{
 };
 
 use stockade_replica::{
-    ServiceOutput, SnapshotId, SnapshotSource, SnapshotStanding, StorageInput, write_replica_state,
+    ServiceOutput, SnapshotCertification, SnapshotId, SnapshotSource, StorageInput, write_replica_state,
 };
 use stockade_storage::Reader;
 
@@ -34,7 +34,7 @@ use crate::driver::Notifier;
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
-const STANDING_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const CERTIFICATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 type ServiceBytes = Option<Box<dyn Read + Send>>;
 
@@ -67,7 +67,7 @@ impl SnapshotJobs {
             schedule: schedule.clone(),
             is_stopping: is_stopping.clone(),
             download: None,
-            unwritten_standings: BTreeMap::new(),
+            unwritten_certifications: BTreeMap::new(),
         };
         let shared_count = pending_count.clone();
         let thread = spawn_thread("snapshots", move || worker.run_jobs(&jobs, &shared_count))?;
@@ -122,7 +122,7 @@ struct Worker {
     schedule: Arc<Mutex<SnapshotSchedule>>,
     is_stopping: Arc<AtomicBool>,
     download: Option<PartialSnapshot>,
-    unwritten_standings: BTreeMap<SnapshotId, SnapshotStanding>,
+    unwritten_certifications: BTreeMap<SnapshotId, SnapshotCertification>,
 }
 
 impl Worker {
@@ -155,14 +155,15 @@ impl Worker {
         }
     }
 
-    /// Repeats the failed writes of standings while it waits.
+    /// Repeats the failed writes of certifications while it waits.
     fn receive_job(&mut self, jobs: &mpsc::Receiver<Job>) -> Option<Job> {
         loop {
-            self.unwritten_standings.retain(|_, standing| self.store.write_standing(standing).is_err());
-            if self.unwritten_standings.is_empty() {
+            self.unwritten_certifications
+                .retain(|_, certification| self.store.write_certification(certification).is_err());
+            if self.unwritten_certifications.is_empty() {
                 return jobs.recv().ok();
             }
-            match jobs.recv_timeout(STANDING_RETRY_INTERVAL) {
+            match jobs.recv_timeout(CERTIFICATION_RETRY_INTERVAL) {
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 result => return result.ok(),
             }
@@ -188,14 +189,14 @@ impl Worker {
     fn execute_output(&mut self, output: ServiceOutput) -> io::Result<()> {
         match output {
             ServiceOutput::DeleteSnapshot(id) => {
-                self.unwritten_standings.remove(&id);
+                self.unwritten_certifications.remove(&id);
                 self.store.delete_snapshot(id);
             }
-            ServiceOutput::StoreStanding(standing) => {
-                self.unwritten_standings.remove(&standing.offer.id);
-                if let Err(error) = self.store.write_standing(&standing) {
-                    tracing::warn!(height = standing.offer.id.height, %error, "cannot store a snapshot's signatures yet");
-                    self.unwritten_standings.insert(standing.offer.id, standing);
+            ServiceOutput::StoreCertification(certification) => {
+                self.unwritten_certifications.remove(&certification.offer.id);
+                if let Err(error) = self.store.write_certification(&certification) {
+                    tracing::warn!(height = certification.offer.id.height, %error, "cannot store a snapshot's signatures yet");
+                    self.unwritten_certifications.insert(certification.offer.id, certification);
                 }
             }
             ServiceOutput::StoreInheritedInterval(interval_blocks) => {
@@ -263,7 +264,7 @@ mod tests {
     }
 
     #[test]
-    fn repeats_the_failed_write_of_a_standing() {
+    fn repeats_the_failed_write_of_a_certification() {
         let directory = tempfile::tempdir().unwrap();
         let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
         let storage = stockade_storage::open(&config, drop).unwrap();
@@ -278,14 +279,14 @@ mod tests {
         fs::create_dir(&temporary_path).unwrap();
         let (signature_count, certified_tag) = (0u32, 1u8);
         let encoding = encode(&(manifest.unwrap().compute_id(), signature_count, certified_tag));
-        jobs.execute_output(ServiceOutput::StoreStanding(borsh::from_slice(&encoding).unwrap()));
+        jobs.execute_output(ServiceOutput::StoreCertification(borsh::from_slice(&encoding).unwrap()));
         // The notification of the next job shows that the write has been attempted.
         jobs.execute_output(ServiceOutput::FinishDownload);
         notifications.recv().unwrap();
         let is_stored = || {
             matches!(
                 store.describe_snapshots().unwrap()[..],
-                [StorageInput::SnapshotStored { standing: Some(_), .. }]
+                [StorageInput::SnapshotStored { certification: Some(_), .. }]
             )
         };
         assert!(!is_stored());
@@ -293,7 +294,7 @@ mod tests {
         fs::remove_dir(&temporary_path).unwrap();
         let deadline = Instant::now() + Duration::from_secs(30);
         while !is_stored() {
-            assert!(Instant::now() < deadline, "the write of the standing is not repeated");
+            assert!(Instant::now() < deadline, "the write of the certification is not repeated");
             std::thread::sleep(Duration::from_millis(10));
         }
     }

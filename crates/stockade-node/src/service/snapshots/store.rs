@@ -1,5 +1,5 @@
 //! The snapshot files: `HEIGHT-DIGEST.data`, and `HEIGHT-DIGEST.manifest` once the data is complete and synced.
-//! `HEIGHT-DIGEST.standing` holds a [`SnapshotStanding`] and its digest; without it the snapshot is uncertified.
+//! `HEIGHT-DIGEST.standing` holds a [`SnapshotCertification`] and its digest; without it the snapshot is uncertified.
 //! `inherited-interval` holds the interval of [`stockade_replica::SnapshotPolicy::Inherited`] in decimal.
 //!
 //! Invariant: every chunk is checked against the manifest when it is read, so damage is never served or restored.
@@ -18,8 +18,8 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{
-    MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, SnapshotId,
-    SnapshotManifest, SnapshotStanding, StorageInput, compute_chunk_digest,
+    MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION,
+    SnapshotCertification, SnapshotId, SnapshotManifest, StorageInput, compute_chunk_digest,
 };
 use stockade_types::{Checkpoint, Digest, encode};
 
@@ -28,7 +28,7 @@ use crate::service::lock;
 /// Below the data directory.
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const CREATION_FILE_NAME: &str = "new.data";
-/// Renamed to a manifest, a standing or the interval.
+/// Renamed to a manifest, a certification or the interval.
 const TEMPORARY_FILE_NAME: &str = "new.standing";
 const INTERVAL_FILE_NAME: &str = "inherited-interval";
 /// In the order of deletion.
@@ -41,7 +41,7 @@ pub struct SnapshotStore {
     unreadable: Mutex<Option<UnreadableSnapshot>>,
 }
 
-/// A snapshot whose manifest or standing could not be read at the start.
+/// A snapshot whose manifest or certification could not be read at the start.
 struct UnreadableSnapshot {
     height: u64,
     manifest_path: PathBuf,
@@ -167,16 +167,16 @@ impl Write for ChunkWriter {
 
 impl SnapshotStore {
     /// Ignores damaged manifests, whose files are deleted with the next snapshot. A failed read is an error, except
-    /// that of one snapshot beside another that has a standing.
+    /// that of one snapshot beside another that has a certification.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
         let store = Self { directory, manifests: Mutex::default(), unreadable: Mutex::default() };
-        let (mut failures, mut has_standing) = (Vec::new(), false);
+        let (mut failures, mut has_certification) = (Vec::new(), false);
         for entry in store.directory.read_dir()? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "manifest") {
                 match store.load_manifest(&path) {
-                    Ok(is_standing_intact) => has_standing |= is_standing_intact,
+                    Ok(is_certification_intact) => has_certification |= is_certification_intact,
                     Err(error) => failures.push((path, error)),
                 }
             }
@@ -184,7 +184,7 @@ impl SnapshotStore {
         if let Some((manifest_path, error)) = failures.pop() {
             let height =
                 manifest_path.file_name().and_then(|name| name.to_str()?.split_once('-')?.0.parse().ok());
-            let Some(height) = height.filter(|_| has_standing && failures.is_empty()) else {
+            let Some(height) = height.filter(|_| has_certification && failures.is_empty()) else {
                 return Err(error);
             };
             tracing::warn!(height, %error, "a snapshot is unreadable, so it is not used");
@@ -194,7 +194,7 @@ impl SnapshotStore {
         Ok(store)
     }
 
-    /// Lists the snapshot unless its manifest is damaged, and returns whether it has an intact standing.
+    /// Lists the snapshot unless its manifest is damaged, and returns whether it has an intact certification.
     fn load_manifest(&self, path: &Path) -> io::Result<bool> {
         let manifest = read_optional_file(path)?.and_then(|content| SnapshotManifest::decode(&content));
         let Some(manifest) =
@@ -202,16 +202,16 @@ impl SnapshotStore {
         else {
             return Ok(false);
         };
-        let standing = self.read_standing(manifest.compute_id())?;
+        let certification = self.read_certification(manifest.compute_id())?;
         lock(&self.manifests).insert(manifest.compute_id(), Arc::new(manifest));
-        Ok(standing.is_some())
+        Ok(certification.is_some())
     }
 
-    fn read_standing(&self, id: SnapshotId) -> io::Result<Option<SnapshotStanding>> {
+    fn read_certification(&self, id: SnapshotId) -> io::Result<Option<SnapshotCertification>> {
         let content = read_optional_file(&self.get_path(id, "standing"))?;
         Ok(content
-            .and_then(|content| SnapshotStanding::decode(&content))
-            .filter(|standing| standing.offer.id == id))
+            .and_then(|content| SnapshotCertification::decode(&content))
+            .filter(|certification| certification.offer.id == id))
     }
 
     fn get_path(&self, id: SnapshotId, extension: &str) -> PathBuf {
@@ -266,8 +266,8 @@ impl SnapshotStore {
         File::open(&self.directory)?.sync_all()
     }
 
-    pub fn write_standing(&self, standing: &SnapshotStanding) -> io::Result<()> {
-        self.replace_file(self.get_path(standing.offer.id, "standing"), &standing.encode())
+    pub fn write_certification(&self, certification: &SnapshotCertification) -> io::Result<()> {
+        self.replace_file(self.get_path(certification.offer.id, "standing"), &certification.encode())
     }
 
     pub fn write_inherited_interval(&self, interval_blocks: Option<NonZeroU64>) -> io::Result<()> {
@@ -284,8 +284,8 @@ impl SnapshotStore {
     pub fn describe_snapshots(&self) -> io::Result<Vec<StorageInput>> {
         let manifests = lock(&self.manifests).clone();
         let describe_snapshot = |(id, manifest): (_, Arc<SnapshotManifest>)| {
-            let (size_bytes, standing) = (manifest.get_total_bytes(), self.read_standing(id)?);
-            Ok(StorageInput::SnapshotStored { id, size_bytes, standing })
+            let (size_bytes, certification) = (manifest.get_total_bytes(), self.read_certification(id)?);
+            Ok(StorageInput::SnapshotStored { id, size_bytes, certification })
         };
         manifests.into_iter().map(describe_snapshot).collect()
     }
@@ -546,7 +546,7 @@ mod tests {
 
             let (signature_count, certified_tag) = (0u32, 1u8);
             store
-                .write_standing(
+                .write_certification(
                     &borsh::from_slice(&encode(&(other_id, signature_count, certified_tag))).unwrap(),
                 )
                 .unwrap();

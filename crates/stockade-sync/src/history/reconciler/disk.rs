@@ -9,7 +9,7 @@ use stockade_types::{Batch, DeliverySummary, Digest, HistoryItem, HistoryReader}
 
 use super::{block_copy::BlockCopy, wire::Purpose};
 use crate::{
-    SyncEvent,
+    CatchUpEvent,
     history::MAX_HEADERS_PER_RESPONSE,
     tuning::reconciler::{MAX_INSPECTED_BYTES, MAX_UNSTORED_BYTES, MIN_BLOCK_CHARGE_BYTES},
 };
@@ -58,14 +58,14 @@ impl Outbox {
         self.inspections.push(inspection);
     }
 
-    pub fn poll_event(&mut self) -> Option<SyncEvent> {
+    pub fn poll_event(&mut self) -> Option<CatchUpEvent> {
         if !self.items.is_empty() {
-            return Some(SyncEvent::StoreItems(std::mem::take(&mut self.items)));
+            return Some(CatchUpEvent::StoreItems(std::mem::take(&mut self.items)));
         }
         (self.queried_bytes.is_none() && (self.unstored_bytes > 0 || !self.inspections.is_empty())).then(
             || {
                 self.queried_bytes = Some(self.unstored_bytes);
-                SyncEvent::QueryDisk(DiskQuery(std::mem::take(&mut self.inspections)))
+                CatchUpEvent::QueryDisk(DiskQuery(std::mem::take(&mut self.inspections)))
             },
         )
     }

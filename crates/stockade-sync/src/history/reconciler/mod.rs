@@ -32,7 +32,7 @@ use super::StoredHistory;
 #[cfg(doc)]
 use crate::tuning::reconciler::MAX_UNSTORED_BYTES;
 use crate::{
-    PeerInventory, SyncContext, SyncEvent, SyncRequest, inventory::find_common_heights,
+    CatchUpContext, CatchUpEvent, CatchUpRequest, PeerInventory, inventory::find_common_heights,
     tuning::reconciler::UPDATE_INTERVAL,
 };
 
@@ -47,7 +47,7 @@ pub(crate) struct Reconciler {
     /// Indexed by [`Purpose`].
     tasks: [Task; 3],
     outbox: Outbox,
-    needs: Vec<(SyncRequest, FetchSpec)>,
+    needs: Vec<(CatchUpRequest, FetchSpec)>,
     /// When `needs` was computed. `None` after a response.
     updated_at: Option<Instant>,
 }
@@ -102,7 +102,7 @@ impl Reconciler {
         self.tasks[Purpose::Repair as usize].set_targets(stored.damaged_ranges.clone());
     }
 
-    /// A member's successor does not vouch for what the member returned.
+    /// A member's successor does not attest what the member returned.
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.tasks.iter_mut().for_each(|task| task.reset_member(peer));
     }
@@ -160,10 +160,10 @@ impl Reconciler {
     /// While `is_paused`, the replica needs its links for newer blocks. It then only repairs, as it does while space is low.
     pub fn collect_needs(
         &mut self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         peers: &PeerInventory,
         is_paused: bool,
-    ) -> &[(SyncRequest, FetchSpec)] {
+    ) -> &[(CatchUpRequest, FetchSpec)] {
         let (now, epochs) = (context.now, context.position.epochs);
         let Some(stored) =
             self.stored.as_ref().filter(|_| self.updated_at.is_none_or(|at| now - at >= UPDATE_INTERVAL))
@@ -180,14 +180,15 @@ impl Reconciler {
             task.set_claims(linked.iter().map(|peer| (peer, peers.get_inventory(peer))));
             let is_paused = index != Purpose::Repair as usize && (is_paused || stored.is_space_low);
             let needs = task.advance(now, epochs, is_paused, &mut self.outbox);
-            self.needs.extend(needs.into_iter().map(|(request, spec)| (SyncRequest::Blocks(request), spec)));
+            self.needs
+                .extend(needs.into_iter().map(|(request, spec)| (CatchUpRequest::Blocks(request), spec)));
         }
         &self.needs
     }
 
     pub fn handle_response(
         &mut self,
-        context: &SyncContext,
+        context: &CatchUpContext,
         peer: ReplicaId,
         request: BlockRequest,
         body: &[u8],
@@ -202,14 +203,14 @@ impl Reconciler {
         )
     }
 
-    pub fn handle_report(&mut self, context: &SyncContext, report: DiskReport) {
+    pub fn handle_report(&mut self, context: &CatchUpContext, report: DiskReport) {
         self.updated_at = None;
         for blocks in self.outbox.handle_report(report) {
             self.tasks[blocks.purpose as usize].handle_inspection(blocks, context.position.epochs);
         }
     }
 
-    pub fn poll_event(&mut self) -> Option<SyncEvent> {
+    pub fn poll_event(&mut self) -> Option<CatchUpEvent> {
         self.outbox.poll_event()
     }
 }

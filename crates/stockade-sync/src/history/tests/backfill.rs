@@ -30,7 +30,7 @@ fn create_long_history() -> History {
 }
 
 /// Peers 1 and 2 are hostile, and are asked first. Returns the blamed peers.
-fn fetch_with_hostile_peers(edit_body: impl Fn(SyncRequest, Bytes) -> Option<Bytes>) -> MemberSet {
+fn fetch_with_hostile_peers(edit_body: impl Fn(CatchUpRequest, Bytes) -> Option<Bytes>) -> MemberSet {
     let mut fixture = Fixture::from_snapshot(create_long_history(), &[1; 6]);
     fixture.run_steps(1, |_, _, _| None);
     assert!(!fixture.catch_up.has_retained_history());
@@ -39,7 +39,7 @@ fn fetch_with_hostile_peers(edit_body: impl Fn(SyncRequest, Bytes) -> Option<Byt
     fixture.blamed
 }
 
-fn edit_listing(request: SyncRequest, body: Bytes, edit: impl Fn(&mut Listing)) -> Option<Bytes> {
+fn edit_listing(request: CatchUpRequest, body: Bytes, edit: impl Fn(&mut Listing)) -> Option<Bytes> {
     if !is_listing(request) {
         return Some(body);
     }
@@ -331,7 +331,8 @@ fn stops_fetching_a_record_that_exceeds_the_backlog_of_its_header() {
         })
     });
     fixture.run_steps(30, |_, request, body| {
-        if let SyncRequest::Blocks(BlockRequest { content: BlockContent::Items { first_item }, .. }) = request
+        if let CatchUpRequest::Blocks(BlockRequest { content: BlockContent::Items { first_item }, .. }) =
+            request
         {
             max_index.set(max_index.get().max(first_item));
         }
@@ -486,7 +487,7 @@ fn serves_an_unconfirmed_record_only_to_the_reconciler() {
         HistoryRequest::Batches { height: 1, first_entry: 0, entry_count: 1 }.into(),
     ];
     let content = BlockContent::Listing { holder: ReplicaId::from_index(1) };
-    let listing_request = SyncRequest::Blocks(BlockRequest {
+    let listing_request = CatchUpRequest::Blocks(BlockRequest {
         purpose: Purpose::Repair,
         first_height: 0,
         last_height: 1,
@@ -536,7 +537,7 @@ fn crosses_a_gap_after_a_key_change_by_the_summaries_of_a_pruning_member_and_lis
 
     let listed_heights = Cell::new((0, u64::MAX));
     fixture.run_steps(1_000, |_, request, body| {
-        if let SyncRequest::Blocks(request) = request {
+        if let CatchUpRequest::Blocks(request) = request {
             let (request_count, lowest_height) = listed_heights.get();
             listed_heights.set((request_count + 1, lowest_height.min(request.first_height)));
         }

@@ -64,7 +64,10 @@ fn learner_replaces_an_unlinked_member_if_it_has_block_1_or_retention_or_the_mem
         fixture.inputs.push(StorageInput::Settings(settings));
         fixture.run_steps(200, |_, _, body| body);
         assert_eq!(fixture.catch_up.has_retained_history(), expected, "{case:?}");
-        assert_eq!(fixture.blocker, (!expected).then_some(SyncBlocker::UnlinkedDepartingMember(departing)));
+        assert_eq!(
+            fixture.blocker,
+            (!expected).then_some(CatchUpBlocker::UnlinkedDepartingMember(departing))
+        );
     }
 }
 
@@ -87,7 +90,11 @@ fn lagging_replica_takes_a_scheduled_snapshot_that_a_peer_offers_without_a_certi
         let id = SnapshotId { height: offered_height, digest: Digest::ZERO };
         let inventory =
             Inventory { offers: vec![SnapshotOffer { id, signatures: Vec::new() }], ..Inventory::default() };
-        fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(1), SyncFrame::Inventory(inventory));
+        fixture.catch_up.handle_frame(
+            fixture.now,
+            ReplicaId::from_index(1),
+            CatchUpFrame::Inventory(inventory),
+        );
         fixture.inputs.push(create_pruning_settings());
         fixture.run_steps(1, |_, _, _| None);
         let is_due = fixture.catch_up.is_snapshot_due(&block, block.header.timestamp_ms);
@@ -101,7 +108,7 @@ fn group_space_is_low_only_while_f_plus_one_peers_state_it() {
     for (peer, is_space_low, expected) in
         [(1, true, false), (2, true, false), (3, true, true), (1, false, false)]
     {
-        let frame = SyncFrame::Inventory(Inventory { is_space_low, ..Inventory::default() });
+        let frame = CatchUpFrame::Inventory(Inventory { is_space_low, ..Inventory::default() });
         fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(peer), frame);
         fixture.run_steps(1, |_, _, _| None);
         assert_eq!(fixture.catch_up.is_group_space_low(), expected, "peer={peer}");
@@ -116,7 +123,7 @@ fn learns_newer_epochs_from_a_single_peer_that_has_pruned_its_history() {
     fixture.catch_up.reset_link(fixture.now, peer, true);
     fixture.catch_up.record_claim(peer, 1_000, 3);
     fixture.run_steps(20, |_, request, _| match request {
-        SyncRequest::EpochProof { epoch } => {
+        CatchUpRequest::EpochProof { epoch } => {
             Some(encode(&source.group.epochs.get_proofs()[epoch as usize - 1]).into())
         }
         _ => None,
@@ -127,7 +134,7 @@ fn learns_newer_epochs_from_a_single_peer_that_has_pruned_its_history() {
 /// Returns the heights of the snapshots that a member with free space requests at its start after a recovery at height 10.
 fn list_recovery_snapshots(stored_snapshot_heights: &[u64]) -> Vec<u64> {
     let group = History::new(7).group;
-    let context = &SyncContext {
+    let context = &CatchUpContext {
         now: Instant(0),
         key: &group.keys[0],
         position: HistoryPosition { height: 10, digest: Digest::ZERO, lane_tips: &[], epochs: &group.epochs },
@@ -151,14 +158,14 @@ fn list_recovery_snapshots(stored_snapshot_heights: &[u64]) -> Vec<u64> {
             StorageInput::SnapshotStored {
                 id: SnapshotId { height, digest: Digest::ZERO },
                 size_bytes: 1,
-                standing: None,
+                certification: None,
             },
         );
     }
     catch_up.run_tick(context);
     std::iter::from_fn(|| catch_up.poll_event())
         .filter_map(|event| match event {
-            SyncEvent::Service(ServiceOutput::CreateSnapshot(source)) => Some(source.height),
+            CatchUpEvent::Service(ServiceOutput::CreateSnapshot(source)) => Some(source.height),
             _ => None,
         })
         .collect()
@@ -181,10 +188,10 @@ fn archive_waits_for_a_snapshot_whether_or_not_it_stores_a_block() {
         fixture.disk = MemoryDisk::new(&fixture.history, first_height..=5);
         for peer in (1..7).map(ReplicaId::from_index) {
             let inventory = Inventory { held_ranges: (100..=u64::MAX).into(), ..Inventory::default() };
-            fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
+            fixture.catch_up.handle_frame(fixture.now, peer, CatchUpFrame::Inventory(inventory));
         }
         fixture.run_steps(20, |_, _, _| None);
-        assert_eq!(fixture.blocker, Some(SyncBlocker::NoSnapshot(5)));
+        assert_eq!(fixture.blocker, Some(CatchUpBlocker::NoSnapshot(5)));
     }
 }
 
@@ -243,7 +250,7 @@ fn create_learner(has_blocks: bool) -> Fixture {
 
 #[test]
 fn learner_waits_for_a_silent_archive_only_if_it_departs() {
-    for (departing_index, expected) in [(6, Some(SyncBlocker::Repair(1))), (5, None)] {
+    for (departing_index, expected) in [(6, Some(CatchUpBlocker::Repair(1))), (5, None)] {
         let mut fixture = create_learner(false);
         fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(ReplicaId::from_index(departing_index)));
         fixture.run_steps(1_000, |peer, _, body| body.filter(|_| peer < 6));
@@ -278,7 +285,7 @@ fn silent_remaining_member_delays_a_promotion_by_one_initial_timeout_per_pass() 
 #[test]
 fn learner_waits_for_its_scrub() {
     let mut fixture = create_learner(true);
-    for (is_pending, expected) in [(true, Some(SyncBlocker::Scrub)), (false, None)] {
+    for (is_pending, expected) in [(true, Some(CatchUpBlocker::Scrub)), (false, None)] {
         fixture.inputs.push(StorageInput::Scrub { is_pending });
         fixture.run_steps(1, |_, _, _| None);
         assert_eq!(fixture.blocker, expected);
@@ -292,7 +299,7 @@ fn learner_waits_for_a_repair_until_the_departing_member_answers() {
         fixture.disk.damage_batch(2, 0);
         fixture.edit_holder(6, |disk| disk.damage_batch(holder_damaged_height, 0));
         fixture.run_steps(1_000, |peer, _, body| body.filter(|_| peer < 6));
-        assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(2)));
+        assert_eq!(fixture.blocker, Some(CatchUpBlocker::Repair(2)));
         fixture.run_steps(350, |_, _, body| body);
         assert_eq!(
             (fixture.blocker, fixture.disk.list_readable_batches(2)[0]),
@@ -313,7 +320,7 @@ fn learner_does_not_wait_for_blocks_while_they_are_damaged_at_the_departing_memb
     let repaired_disk = MemoryDisk::new(&fixture.history, 1..=3);
     fixture.edit_holder(6, |disk| *disk = repaired_disk);
     fixture.run_steps(2, |_, _, _| None);
-    assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(1)));
+    assert_eq!(fixture.blocker, Some(CatchUpBlocker::Repair(1)));
 }
 
 #[test]
@@ -389,7 +396,7 @@ fn learner_waits_for_blocks_that_the_departing_member_claims_and_fails_to_read()
     fixture.catch_up.record_claim(ReplicaId::from_index(6), 3, 0);
     let disk = std::mem::take(&mut fixture.holders[5]);
     fixture.run_steps(100, |_, _, body| body);
-    assert_eq!(fixture.blocker, Some(SyncBlocker::Repair(1)));
+    assert_eq!(fixture.blocker, Some(CatchUpBlocker::Repair(1)));
     fixture.holders[5] = disk;
     assert_promotion_follows_transfer(&mut fixture);
 }
@@ -405,7 +412,7 @@ fn learner_fetches_more_ranges_than_an_inventory_can_state() {
     let (departing, inventory) =
         (ReplicaId::from_index(6), Inventory { held_ranges, ..Inventory::default() });
     fixture.catch_up.record_claim(departing, 300, 0);
-    fixture.catch_up.handle_frame(fixture.now, departing, SyncFrame::Inventory(inventory));
+    fixture.catch_up.handle_frame(fixture.now, departing, CatchUpFrame::Inventory(inventory));
     for step in 0..400 {
         fixture.run_steps(1, |_, _, body| body);
         assert!(fixture.disk.records.len() == 200 || !fixture.catch_up.has_retained_history(), "step={step}");

@@ -1,4 +1,4 @@
-//! An in-memory history, and a replica that syncs it.
+//! An in-memory history, and a replica that fetches it.
 
 use std::{cell::Cell, ops::Range, sync::Arc};
 
@@ -6,8 +6,10 @@ use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{testing::TestGroup, *};
 
-use crate::SyncRequest;
-use crate::history::{HistoryPosition, HistorySync, build_history_response, serving::RESPONSE_PREFIX_BYTES};
+use crate::CatchUpRequest;
+use crate::history::{
+    HistoryFetcher, HistoryPosition, build_history_response, serving::RESPONSE_PREFIX_BYTES,
+};
 
 pub const MAX_FRAME_BYTES: usize = 3 << 20;
 
@@ -31,7 +33,7 @@ pub fn create_short_history(block_count: u64) -> History {
 }
 
 /// Returns the body of the response, or `None` for `Missing`.
-pub fn serve_body(reader: &dyn HistoryReader, request: SyncRequest) -> Option<Bytes> {
+pub fn serve_body(reader: &dyn HistoryReader, request: CatchUpRequest) -> Option<Bytes> {
     let frame = build_history_response(reader, 0, request, MAX_FRAME_BYTES);
     Some(frame.slice(RESPONSE_PREFIX_BYTES..)).filter(|body| !body.is_empty())
 }
@@ -193,7 +195,7 @@ impl HistoryReader for History {
 /// A replica that starts empty and knows only the first epoch.
 pub struct Follower<'a> {
     pub history: &'a History,
-    pub sync: HistorySync,
+    pub history_fetcher: HistoryFetcher,
     pub height: u64,
     /// Of the delivered blocks, those that came with a certificate.
     pub certificate_count: u64,
@@ -209,7 +211,7 @@ impl<'a> Follower<'a> {
         let digest = epochs.get_group_id();
         Self {
             history,
-            sync: HistorySync::default(),
+            history_fetcher: HistoryFetcher::default(),
             height: 0,
             certificate_count: 0,
             proofs: Vec::new(),
@@ -219,16 +221,16 @@ impl<'a> Follower<'a> {
         }
     }
 
-    fn call_sync<T>(&mut self, operation: impl FnOnce(&mut HistorySync, &HistoryPosition) -> T) -> T {
+    fn call_fetcher<T>(&mut self, operation: impl FnOnce(&mut HistoryFetcher, &HistoryPosition) -> T) -> T {
         let Self { height, digest, .. } = *self;
         operation(
-            &mut self.sync,
+            &mut self.history_fetcher,
             &HistoryPosition { height, digest, lane_tips: &self.lane_tips, epochs: &self.epochs },
         )
     }
 
     pub fn get_needs(&mut self, peer_heights: &[(ReplicaId, u64)]) -> Vec<(HistoryRequest, FetchSpec)> {
-        self.call_sync(|sync, position| sync.get_needs(position, peer_heights))
+        self.call_fetcher(|history_fetcher, position| history_fetcher.get_needs(position, peer_heights))
     }
 
     /// Returns the requests while three peers claim the history's height.
@@ -238,8 +240,8 @@ impl<'a> Follower<'a> {
     }
 
     pub fn handle_response(&mut self, request: HistoryRequest, body: Bytes) -> Outcome {
-        self.call_sync(|sync, position| {
-            sync.handle_response(position, stockade_types::ReplicaId::from_index(1), request, body)
+        self.call_fetcher(|history_fetcher, position| {
+            history_fetcher.handle_response(position, stockade_types::ReplicaId::from_index(1), request, body)
         })
     }
 
@@ -248,7 +250,7 @@ impl<'a> Follower<'a> {
         body.map_or(Outcome::Missing, |body| self.handle_response(request, body))
     }
 
-    /// Advances by one block without the sync, as live consensus does.
+    /// Advances by one block without the fetcher, as live consensus does.
     pub fn advance_position(&mut self) {
         let block = &self.history.blocks[self.height as usize].0;
         (self.height, self.digest) = (block.header.height, block.summary.block);
@@ -258,18 +260,20 @@ impl<'a> Follower<'a> {
 
     /// Delivers every complete block, and checks it against the history.
     pub fn deliver_blocks(&mut self) {
-        while let Some(synced) = self.call_sync(|sync, position| sync.poll_block(position)) {
+        while let Some(fetched) =
+            self.call_fetcher(|history_fetcher, position| history_fetcher.poll_block(position))
+        {
             let block = &self.history.blocks[self.height as usize].0;
-            assert_eq!(synced.header, block.header);
-            assert_eq!(synced.batches.iter().map(|batch| batch.to_tip()).collect::<Vec<_>>(), block.batches);
+            assert_eq!(fetched.header, block.header);
+            assert_eq!(fetched.batches.iter().map(|batch| batch.to_tip()).collect::<Vec<_>>(), block.batches);
             assert!(
-                synced.certificate == block.certificate
-                    || (synced.certificate.is_none() && block.next_epoch.is_none())
+                fetched.certificate == block.certificate
+                    || (fetched.certificate.is_none() && block.next_epoch.is_none())
             );
-            self.proofs.extend(synced.proof);
+            self.proofs.extend(fetched.proof);
             let is_proven = self.proofs.iter().any(|proof| proof.summaries.contains(&block.summary));
-            assert!(is_proven || synced.certificate.is_some(), "height={}", block.header.height);
-            self.certificate_count += u64::from(synced.certificate.is_some());
+            assert!(is_proven || fetched.certificate.is_some(), "height={}", block.header.height);
+            self.certificate_count += u64::from(fetched.certificate.is_some());
             self.advance_position();
         }
     }
@@ -284,6 +288,6 @@ impl<'a> Follower<'a> {
                 self.deliver_blocks();
                 self.height == self.history.get_height()
             })
-            .expect("the sync completes within 100 rounds")
+            .expect("the catch-up completes within 100 rounds")
     }
 }

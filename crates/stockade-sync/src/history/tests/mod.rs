@@ -1,4 +1,4 @@
-//! Tests of history sync against an in-memory history.
+//! Tests of the history fetch against an in-memory history.
 
 mod backfill;
 mod catch_up;

@@ -1,4 +1,4 @@
-//! The sync and the fetcher together, on a virtual clock, behind a downlink of limited bandwidth.
+//! `HistoryFetcher` and the gossip's fetcher together, on a virtual clock, behind a downlink of limited bandwidth.
 //!
 //! Responses share the downlink in arrival order. Verification takes no virtual time.
 
@@ -47,9 +47,9 @@ fn create_response(
     }
 }
 
-/// Syncs `history` while `f` peers follow `strategy` and claim the greatest possible height. The round trip is
+/// Fetches `history` while `f` peers follow `strategy` and claim the greatest possible height. The round trip is
 /// 100 ms. Returns the batch bytes delivered as a share of the downlink's capacity.
-fn simulate_sync(history: &History, seed: u64, strategy: Strategy, downlink_bytes_per_ms: u64) -> f64 {
+fn simulate_catch_up(history: &History, seed: u64, strategy: Strategy, downlink_bytes_per_ms: u64) -> f64 {
     let thresholds = history.group.membership.thresholds;
     let get_strategy =
         |peer: ReplicaId| if peer.to_index() <= thresholds.max_faulty { strategy } else { Honest };
@@ -84,7 +84,7 @@ fn simulate_sync(history: &History, seed: u64, strategy: Strategy, downlink_byte
         }
         if time_ms % 3 == 0 {
             follower.deliver_blocks();
-            assert!(follower.sync.chunks.get_buffered_bytes() <= MAX_BUFFERED_BYTES);
+            assert!(follower.history_fetcher.chunks.get_buffered_bytes() <= MAX_BUFFERED_BYTES);
             fetcher.set_needs(now, follower.get_needs(&peer_heights));
             while let Some((peer, id, request)) = fetcher.poll_request(now) {
                 if let Some((delay_ms, body)) = create_response(history, get_strategy(peer), id, request) {
@@ -101,7 +101,7 @@ fn colluders_leave_most_of_the_bandwidth() {
     let mut history = History::new(13);
     history.append_blocks(400, 4, 25_000, 8);
     for strategy in STRATEGIES {
-        let share = simulate_sync(&history, 1, strategy, 10_000);
+        let share = simulate_catch_up(&history, 1, strategy, 10_000);
         assert!(share >= 0.6, "strategy={strategy:?} share={share:.2}");
     }
 }
@@ -110,7 +110,7 @@ fn colluders_leave_most_of_the_bandwidth() {
 fn completes_on_a_link_where_chunks_exceed_the_timeout() {
     let mut history = History::new(4);
     history.append_blocks(100, 2, 25_000, 8);
-    let share = simulate_sync(&history, 1, Honest, 200);
+    let share = simulate_catch_up(&history, 1, Honest, 200);
     assert!(share >= 0.3, "share={share:.2}");
 }
 
@@ -124,7 +124,7 @@ fn measure_bandwidth_shares() {
             for strategy in STRATEGIES {
                 let started_at = std::time::Instant::now();
                 let shares =
-                    [1, 2, 3].map(|seed| simulate_sync(&history, seed, strategy, downlink_bytes_per_ms));
+                    [1, 2, 3].map(|seed| simulate_catch_up(&history, seed, strategy, downlink_bytes_per_ms));
                 let run_time = started_at.elapsed() / 3;
                 println!(
                     "n={member_count} {downlink_bytes_per_ms} kB/s {strategy:?}: {shares:.3?} in {run_time:.1?}"

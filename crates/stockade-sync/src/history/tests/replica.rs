@@ -24,14 +24,14 @@ pub struct Fixture {
     /// Of the linked peers, from replica 1 on.
     pub holders: Vec<MemoryDisk>,
     pub blamed: MemberSet,
-    pub blocker: Option<SyncBlocker>,
+    pub blocker: Option<CatchUpBlocker>,
     pub is_only_archive: bool,
     /// The next step handles them.
     pub inputs: Vec<StorageInput>,
 }
 
-pub fn is_listing(request: SyncRequest) -> bool {
-    matches!(request, SyncRequest::Blocks(BlockRequest { content: BlockContent::Listing { .. }, .. }))
+pub fn is_listing(request: CatchUpRequest) -> bool {
+    matches!(request, CatchUpRequest::Blocks(BlockRequest { content: BlockContent::Listing { .. }, .. }))
 }
 
 impl Fixture {
@@ -79,22 +79,26 @@ impl Fixture {
             unconfirmed_ranges: stored.unconfirmed_ranges,
             ..Inventory::default()
         };
-        self.catch_up.handle_frame(self.now, ReplicaId::from_index(index), SyncFrame::Inventory(inventory));
+        self.catch_up.handle_frame(
+            self.now,
+            ReplicaId::from_index(index),
+            CatchUpFrame::Inventory(inventory),
+        );
     }
 
     /// Sends each need to its holders until one delivers. `edit_body` stands for the holder.
     pub fn run_steps(
         &mut self,
         step_count: usize,
-        edit_body: impl Fn(usize, SyncRequest, Option<Bytes>) -> Option<Bytes>,
+        edit_body: impl Fn(usize, CatchUpRequest, Option<Bytes>) -> Option<Bytes>,
     ) {
         (0..step_count).for_each(|_| self.run_step(&edit_body));
     }
 
-    fn run_step(&mut self, edit_body: &impl Fn(usize, SyncRequest, Option<Bytes>) -> Option<Bytes>) {
+    fn run_step(&mut self, edit_body: &impl Fn(usize, CatchUpRequest, Option<Bytes>) -> Option<Bytes>) {
         self.now = self.now + STEP_DURATION;
         let (height, epochs) = (self.history.get_height(), &self.epochs.clone());
-        let context = &SyncContext {
+        let context = &CatchUpContext {
             now: self.now,
             key: &self.history.group.keys[0],
             position: HistoryPosition { height, digest: Digest::ZERO, lane_tips: &[], epochs },
@@ -122,15 +126,17 @@ impl Fixture {
         }
         while let Some(event) = self.catch_up.poll_event() {
             match event {
-                SyncEvent::StoreItems(items) => items.into_iter().for_each(|item| self.disk.store_item(item)),
-                SyncEvent::QueryDisk(query) => {
+                CatchUpEvent::StoreItems(items) => {
+                    items.into_iter().for_each(|item| self.disk.store_item(item))
+                }
+                CatchUpEvent::QueryDisk(query) => {
                     self.inputs.push(StorageInput::Report(query.read_report(&self.disk)))
                 }
-                SyncEvent::Service(ServiceOutput::Status(status)) => {
+                CatchUpEvent::Service(ServiceOutput::Status(status)) => {
                     self.blocker = status.blocker;
                     self.is_only_archive = status.archive_peers == Some(MemberSet::EMPTY);
                 }
-                SyncEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
+                CatchUpEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
                 _ => {}
             }
         }

@@ -1,4 +1,4 @@
-//! What the sync accepts, rejects, requests and keeps.
+//! What the fetcher accepts, rejects, requests and keeps.
 
 use bytes::Bytes;
 use stockade_gossip::{Outcome, Urgency};
@@ -27,7 +27,7 @@ fn short_lag_ends_after_two_blocking_requests() {
         assert_eq!(follower.fetch_request(request), Outcome::Delivered);
     }
     follower.deliver_blocks();
-    assert_eq!((follower.height, follower.sync.get_certified_height()), (40, 40));
+    assert_eq!((follower.height, follower.history_fetcher.get_certified_height()), (40, 40));
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn follows_epochs_without_blaming_a_response_from_an_unknown_one() {
     }
     let mut follower = Follower::new(&history);
     assert_eq!(follower.fetch_request(HistoryRequest::Headers { first_height: 42 }), Outcome::Missing);
-    assert_eq!(follower.sync.get_certified_height(), 0);
+    assert_eq!(follower.history_fetcher.get_certified_height(), 0);
     assert!(follower.run_to_end() <= 8);
 }
 
@@ -101,7 +101,7 @@ fn rejects_real_history_that_answers_another_request() {
         let body = history.serve_request(other_request, MAX_FRAME_BYTES).unwrap();
         assert_eq!(follower.handle_response(request, body), Outcome::Invalid);
     }
-    assert_eq!(follower.sync.get_certified_height(), 32);
+    assert_eq!(follower.history_fetcher.get_certified_height(), 32);
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn false_height_claims_cause_one_request() {
     let peer_heights =
         [(1, u64::MAX), (2, 5), (3, 5)].map(|(index, height)| (ReplicaId::from_index(index), height));
     assert_eq!(follower.get_needs(&peer_heights).len(), 1);
-    assert_eq!(follower.sync.get_certified_height(), 5);
+    assert_eq!(follower.history_fetcher.get_certified_height(), 5);
 }
 
 #[test]
@@ -159,10 +159,10 @@ fn forked_lanes_with_understated_offsets_stay_within_the_memory_bound() {
             if !matches!(request, HistoryRequest::Batches { height: 1, .. }) {
                 assert_ne!(follower.fetch_request(request), Outcome::Invalid);
             }
-            assert!(follower.sync.chunks.get_buffered_bytes() <= MAX_BUFFERED_BYTES);
+            assert!(follower.history_fetcher.chunks.get_buffered_bytes() <= MAX_BUFFERED_BYTES);
         }
     }
-    assert!(follower.sync.chunks.get_buffered_bytes() > 20 << 20);
+    assert!(follower.history_fetcher.chunks.get_buffered_bytes() > 20 << 20);
     follower.run_to_end();
 }
 
@@ -270,7 +270,7 @@ fn blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestor
         }
         follower.deliver_blocks();
     }
-    assert_eq!((follower.height, follower.sync.get_certified_height()), (0, 0));
+    assert_eq!((follower.height, follower.history_fetcher.get_certified_height()), (0, 0));
     // Once the anchors are known, the fork is blamable.
     while let Some(&request) = follower.get_requests().first().filter(|&&request| request != FIRST_HEADERS) {
         assert_eq!(follower.fetch_request(request), Outcome::Delivered);
@@ -281,7 +281,7 @@ fn blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestor
 
 /// The epoch needs more anchors than are kept, and its certified blocks are not at the ends of the ranges.
 #[test]
-fn long_closed_epoch_is_synced_in_parallel_ranges_and_keeps_its_certificates() {
+fn long_closed_epoch_is_fetched_in_parallel_ranges_and_keeps_its_certificates() {
     let (history, _) = create_closed_epoch_and_fork(6_001, 32);
     let mut follower = Follower::new(&history);
     follower.epochs = history.group.epochs.clone();
@@ -303,7 +303,10 @@ fn detects_a_delivered_block_that_does_not_lead_to_the_closing_block() {
             follower.get_requests().into_iter().for_each(|request| _ = follower.fetch_request(request));
             follower.deliver_blocks();
         }
-        assert_eq!((follower.sync.is_log_contradicted(), follower.height == 1), (expected, expected));
+        assert_eq!(
+            (follower.history_fetcher.is_log_contradicted(), follower.height == 1),
+            (expected, expected)
+        );
     }
 }
 

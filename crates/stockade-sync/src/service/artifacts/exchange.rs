@@ -14,7 +14,7 @@ use crate::tuning::artifact_exchange::{
     ADVERT_BURST, ADVERTS_PER_S, FRAME_INTERVAL, MAX_ADVERTS_PER_FRAME, RELAY_FRAME_INTERVAL,
     RESTATE_INTERVAL, RESTATE_TIMEOUT, SERVING_FACTOR,
 };
-use crate::{MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, SlotId, SyncFrame};
+use crate::{CatchUpFrame, MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, SlotId};
 
 #[derive(Debug)]
 pub(super) struct PeerState {
@@ -117,7 +117,11 @@ impl ArtifactPool {
     }
 
     /// Passes each due frame to `send_frame`, which returns whether the peer's frame credit allowed it.
-    pub fn send_adverts(&mut self, now: Instant, mut send_frame: impl FnMut(ReplicaId, SyncFrame) -> bool) {
+    pub fn send_adverts(
+        &mut self,
+        now: Instant,
+        mut send_frame: impl FnMut(ReplicaId, CatchUpFrame) -> bool,
+    ) {
         let mut restated = Vec::new();
         for (&peer, state) in self.peers.iter_mut().filter(|(peer, _)| self.connected.contains(**peer)) {
             restated.extend(
@@ -125,7 +129,7 @@ impl ArtifactPool {
             );
             if state.subscribed_at.is_none_or(|at| now - at >= RESTATE_INTERVAL) {
                 let kinds = self.kinds.as_slice().iter().map(|kind| kind.id);
-                if !send_frame(peer, SyncFrame::Subscription(kinds.collect())) {
+                if !send_frame(peer, CatchUpFrame::Subscription(kinds.collect())) {
                     continue;
                 }
                 (state.subscribed_at, state.sent_version) = (Some(now), 0);
@@ -140,7 +144,7 @@ impl ArtifactPool {
                 .take(MAX_ADVERTS_PER_FRAME)
                 .collect();
             let adverts = changes.iter().map(|&(_, id)| (*id, self.slots[id].advertised));
-            if changes.is_empty() || send_frame(peer, SyncFrame::Adverts(adverts.collect())) {
+            if changes.is_empty() || send_frame(peer, CatchUpFrame::Adverts(adverts.collect())) {
                 let last_of_full_frame = changes.get(MAX_ADVERTS_PER_FRAME - 1);
                 state.has_backlog = last_of_full_frame.is_some();
                 state.sent_version = last_of_full_frame.map_or(self.version, |(version, _)| **version);

@@ -11,7 +11,7 @@ use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
 use super::{ArtifactContent, ArtifactPool, Stage};
 use crate::tuning::artifact_fetching::{FETCH_TIMEOUT, MAX_FETCHES_PER_URGENCY, MAX_URGENT_BYTES};
-use crate::{ArtifactKind, ArtifactPriority, MIN_ARTIFACT_CHARGE_BYTES, SlotId, SyncRequest};
+use crate::{ArtifactKind, ArtifactPriority, CatchUpRequest, MIN_ARTIFACT_CHARGE_BYTES, SlotId};
 
 pub(super) fn is_urgent(kind: &ArtifactKind, content: &ArtifactContent) -> bool {
     kind.priority == ArtifactPriority::High && content.size_bytes <= MAX_URGENT_BYTES
@@ -48,7 +48,7 @@ impl ArtifactPool {
     }
 
     /// Starts the fetches that the quotas allow, and returns all that are in progress.
-    pub fn collect_needs(&mut self, now: Instant) -> Vec<(SyncRequest, FetchSpec)> {
+    pub fn collect_needs(&mut self, now: Instant) -> Vec<(CatchUpRequest, FetchSpec)> {
         let (mut origins, mut ended, mut needs) = (std::mem::take(&mut self.origins), Vec::new(), Vec::new());
         for OriginState { queues, fetches } in origins.values_mut() {
             let is_over = |fetch: &mut Fetch| {
@@ -81,7 +81,7 @@ impl ArtifactPool {
                 let (holders, expected_bytes) = (self.get_holders(id, content), content.size_bytes.into());
                 let spec = FetchSpec { holders, fallback: MemberSet::EMPTY, urgency, expected_bytes };
                 let priority = self.kinds.check_artifact(id.kind, id.slot, 0).map(|kind| kind.priority).ok();
-                needs.push((priority, (SyncRequest::Artifact { slot: id, digest: content.digest }, spec)));
+                needs.push((priority, (CatchUpRequest::Artifact { slot: id, digest: content.digest }, spec)));
             }
         }
         self.origins = origins;

@@ -77,7 +77,7 @@ impl Slot {
     }
 
     /// A learner's or former member's advert is not among those of `relays`.
-    fn find_vouched_content(&self, relays: MemberSet, threshold: usize) -> Option<ArtifactContent> {
+    fn find_attested_content(&self, relays: MemberSet, threshold: usize) -> Option<ArtifactContent> {
         let mut counts = BTreeMap::new();
         let mut relayed =
             self.adverts.iter().filter(|(peer, _)| relays.contains(**peer)).map(|(_, advert)| advert.0);
@@ -197,7 +197,7 @@ impl ArtifactPool {
         let stated = slot.adverts.get(&id.origin).map(|advert| advert.0);
         // Relays advertise nothing during an overwrite, and the last advert of a lost link may be older than theirs.
         slot.target = (stated.filter(|_| self.connected.contains(id.origin)))
-            .or_else(|| slot.find_vouched_content(self.members.without(id.origin), self.threshold))
+            .or_else(|| slot.find_attested_content(self.members.without(id.origin), self.threshold))
             .or(stated.and(slot.get_accepted_content()))
             .or(stated);
         let is_obsolete = slot.target.is_none() || slot.target == slot.rejected;

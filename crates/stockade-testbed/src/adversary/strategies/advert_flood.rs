@@ -7,7 +7,7 @@ use rand::RngExt;
 use serde::Deserialize;
 use stockade_consensus::Vote;
 use stockade_replica::{
-    ArtifactContent, SlotId, SyncFrame,
+    ArtifactContent, CatchUpFrame, SlotId,
     wire::{Control, Frame, MAX_STATUS_VOTES, Status},
 };
 use stockade_types::{BatchStatement, Digest, Instant, LaneId, ReplicaId, Signature};
@@ -79,7 +79,7 @@ impl AdvertFlood {
                 (SlotId { kind: 1, origin: target, slot }, content)
             };
             return (
-                Control::Sync(SyncFrame::Adverts((0..count as u16).map(create_advert).collect())),
+                Control::CatchUp(CatchUpFrame::Adverts((0..count as u16).map(create_advert).collect())),
                 count,
             );
         }

@@ -66,7 +66,7 @@ impl ComplaintAbuse {
             .chain(self.first_complaint)
             .map(Record::Complaint);
         let records = complaints.chain(proofs).map(|record| Control::Record(encode(&record).into()));
-        records.chain([Control::Dissent { epoch, view, signer, vote: altered }]).collect()
+        records.chain([Control::ConflictingVote { epoch, view, signer, vote: altered }]).collect()
     }
 }
 

@@ -63,7 +63,7 @@ impl Strategy for Equivocation {
                 }
                 self.statement_count += 1;
             }
-            // The leader's own votes for the original chain would convict it at once.
+            // The leader's own votes for the original chain would prove it faulty at once.
             (Frame::Control { body: Control::Status(status), .. }, Kind::Proposals)
                 if context.is_leader_hostile() =>
             {

@@ -2,7 +2,7 @@
 //! round trips and processing delay.
 
 use serde::Deserialize;
-use stockade_replica::wire::{Position, SuspicionKind};
+use stockade_replica::wire::{PeerState, SuspicionKind};
 
 use super::{Achievement, Strategy};
 use crate::adversary::context::{Context, Outgoing};
@@ -19,7 +19,7 @@ pub(super) struct FalseReports {
 }
 
 /// Accuses the leader, and names the next view that a colluder leads.
-pub(super) fn accuse_leader(context: &Context, position: &mut Position) {
+pub(super) fn accuse_leader(context: &Context, position: &mut PeerState) {
     let mut views = (1..=context.membership.members.len() as u64).map(|step| position.view + step);
     let hostile_view = views.find(|&view| context.colluders.contains(context.membership.get_leader(view)));
     (position.suspected_until, position.suspicion_kind) =

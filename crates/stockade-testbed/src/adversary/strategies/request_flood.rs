@@ -3,7 +3,7 @@
 use rand::RngExt;
 use serde::Deserialize;
 use stockade_replica::{
-    BlockContent, BlockRequest, Purpose, SyncRequest,
+    BlockContent, BlockRequest, CatchUpRequest, Purpose,
     wire::{Artifact, BlockArtifact, Control},
 };
 use stockade_types::{Digest, HistoryRequest};
@@ -52,19 +52,21 @@ impl Strategy for RequestFlood {
             let old_height = rng.random_range(1..=height.max(1));
             let artifact = match (kind, rng.random_range(0..8)) {
                 (Kind::Queries, _) => None,
-                (Kind::History, index @ (0 | 1)) => Some(Artifact::Sync(SyncRequest::Blocks(BlockRequest {
-                    purpose: Purpose::Backfill,
-                    first_height: 1,
-                    last_height: old_height,
-                    content: [
-                        BlockContent::Listing { holder: target },
-                        BlockContent::Items { first_item: 0 },
-                    ][index],
-                }))),
+                (Kind::History, index @ (0 | 1)) => {
+                    Some(Artifact::CatchUp(CatchUpRequest::Blocks(BlockRequest {
+                        purpose: Purpose::Backfill,
+                        first_height: 1,
+                        last_height: old_height,
+                        content: [
+                            BlockContent::Listing { holder: target },
+                            BlockContent::Items { first_item: 0 },
+                        ][index],
+                    })))
+                }
                 (Kind::History, _) => {
                     let request =
                         HistoryRequest::Batches { height: old_height, first_entry: 0, entry_count: 1_000 };
-                    Some(Artifact::Sync(SyncRequest::History(request)))
+                    Some(Artifact::CatchUp(CatchUpRequest::History(request)))
                 }
                 (_, 0) => Some(Artifact::Block(BlockArtifact::Proposals { height, digest, count: u8::MAX })),
                 _ => Some(Artifact::Block(BlockArtifact::Batches { height, digest, ranges: ranges.clone() })),

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use stockade_replica::{
     Input, Protocol,
-    wire::{Frame, Position},
+    wire::{Frame, PeerState},
 };
 use stockade_types::{Batch, Instant, LaneId, ReplicaId};
 
@@ -50,7 +50,7 @@ pub(super) struct ThrottlingLeader {
 }
 
 /// Makes every statement with which a correct leader excuses waiting lanes. No other code here depends on which exist.
-fn claim_spent_budget(position: &mut Position) {
+fn claim_spent_budget(position: &mut PeerState) {
     position.is_limiting = true;
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use serde::Deserialize;
 use stockade_replica::{
-    Output, SyncRequest,
+    CatchUpRequest, Output,
     wire::{Artifact, Frame},
 };
 use stockade_types::{Channel, Instant, ReplicaId, encode};
@@ -121,8 +121,8 @@ impl Strategy for Withholding {
         {
             let kind = match artifact {
                 Artifact::Block(_) => FetchKind::Repair,
-                Artifact::Sync(SyncRequest::Artifact { .. }) => FetchKind::ServiceArtifact,
-                Artifact::Sync(_) => FetchKind::History,
+                Artifact::CatchUp(CatchUpRequest::Artifact { .. }) => FetchKind::ServiceArtifact,
+                Artifact::CatchUp(_) => FetchKind::History,
             };
             self.requests.insert((peer, *request_id), kind);
         }

@@ -200,7 +200,7 @@ impl Collector for Scrape {
 }
 
 pub fn encode_metrics(source: &StatusSource, sampler: &Sampler, latencies: &StageLatencies) -> String {
-    let (document, snapshot) = (source.build_status(), source.progress.get_snapshot());
+    let (document, node_status) = (source.build_status(), source.progress.get_node_status());
     let (latency_histogram, time_until_full_s) = {
         let samples = lock(&sampler.samples);
         (samples.get_latency_histogram(), samples.estimate_time_until_full_s())
@@ -227,7 +227,7 @@ pub fn encode_metrics(source: &StatusSource, sampler: &Sampler, latencies: &Stag
     );
     let peers = document.status.peers.iter().map(|peer| (vec![("peer", peer.replica.to_string())], peer));
     scrape.add_definitions(PEER_METRICS, &peers.collect::<Vec<_>>());
-    let links = snapshot.links.iter().map(|(peer, link)| (vec![("peer", peer.to_string())], link));
+    let links = node_status.links.iter().map(|(peer, link)| (vec![("peer", peer.to_string())], link));
     scrape.add_definitions(LINK_METRICS, &links.collect::<Vec<_>>());
     scrape.add_accountability(&document);
     scrape.add_process();

@@ -9,7 +9,7 @@ use std::{
 
 use serde::Serialize;
 
-use crate::{api::operations::latency_recorder::LatencyRecorder, snapshot::get_unix_ms};
+use crate::{api::operations::latency_recorder::LatencyRecorder, node_status::get_unix_ms};
 
 const MAX_SAMPLES: usize = 600;
 /// Twice the interval between samples.

@@ -29,12 +29,13 @@ impl Sampler {
             ticks.tick().await;
             let (latencies, summary) =
                 (submissions.take_latencies(), source.progress.get_delivered_summary());
-            let snapshot = source.progress.get_snapshot();
+            let node_status = source.progress.get_node_status();
             let counters = Counters {
-                is_ready: snapshot.get_health().problem.is_none(),
-                is_caught_up: snapshot.get_complete_height().is_some(),
+                is_ready: node_status.get_health().problem.is_none(),
+                is_caught_up: node_status.get_complete_height().is_some(),
                 time: std::time::Instant::now(),
-                message_count: summary.map_or(snapshot.status.message_count, |newest| newest.get_end_index()),
+                message_count: summary
+                    .map_or(node_status.status.message_count, |newest| newest.get_end_index()),
                 busy_count: source.quotas.refusals.get_count(ErrorCode::Busy),
                 disk_headroom_bytes: source.reader.get_disk_usage().headroom_bytes,
             };

@@ -18,7 +18,7 @@ use crate::{
         operations::log_progress::LogProgress,
     },
     health::Health,
-    snapshot::get_boot_time,
+    node_status::get_boot_time,
 };
 
 /// The transport's counters of one peer, in `GET /v1/status`.
@@ -122,10 +122,10 @@ pub struct StatusSource {
 
 impl StatusSource {
     pub fn build_status(&self) -> StatusDocument {
-        let (snapshot, reader) = (self.progress.get_snapshot(), &self.reader);
+        let (node_status, reader) = (self.progress.get_node_status(), &self.reader);
         let (mut status, membership, disk) =
-            (snapshot.status.clone(), snapshot.epochs.get_newest(), reader.get_disk_usage());
-        // The snapshot is older than the receipts that clients may hold.
+            (node_status.status.clone(), node_status.epochs.get_newest(), reader.get_disk_usage());
+        // The node status is older than the receipts that clients may hold.
         if let Some(summary) =
             self.progress.get_delivered_summary().filter(|summary| summary.height > status.height)
         {
@@ -133,35 +133,35 @@ impl StatusSource {
             status.block_timestamp_ms = summary.timestamp_ms;
             status.certified_height = status.certified_height.max(summary.height);
         }
-        let health = snapshot.get_health().into_owned();
+        let health = node_status.get_health().into_owned();
         status.is_ready = health.problem.is_none();
         StatusDocument {
             voters: status.list_voters().collect(),
             spare_vote_count: status.count_spare_votes(membership.thresholds.quorum),
-            complaints: snapshot.governance.list_complaint_tallies(),
-            sanctions: snapshot.governance.list_sanctions(),
-            links: snapshot.links.iter().map(LinkStatus::from_stats).collect(),
+            complaints: node_status.governance.list_complaint_tallies(),
+            sanctions: node_status.governance.list_sanctions(),
+            links: node_status.links.iter().map(LinkStatus::from_stats).collect(),
             settings: self.settings,
             health,
-            is_caught_up: snapshot.get_complete_height().is_some(),
-            has_service: snapshot.service.is_service_current.is_some(),
+            is_caught_up: node_status.get_complete_height().is_some(),
+            has_service: node_status.service.is_service_current.is_some(),
             certificate_expires_at_ms: self.tls.as_ref().map(|tls| tls.borrow().expires_at_ms),
             status,
-            group_id: snapshot.epochs.get_group_id(),
+            group_id: node_status.epochs.get_group_id(),
             group_name: membership.epoch.name.clone(),
             signing_id: membership.signing_id,
-            members: snapshot.governance.get_member_states(),
+            members: node_status.governance.get_member_states(),
             thresholds: membership.thresholds,
             first_index: reader.get_first_index(),
             held_ranges: reader.get_held_ranges(),
             damaged_ranges: reader.get_damaged_ranges(),
-            has_read_lease: snapshot.read_lease_expiry > get_boot_time(),
+            has_read_lease: node_status.read_lease_expiry > get_boot_time(),
             disk_used_bytes: disk.used_bytes,
             disk_free_bytes: disk.free_bytes,
-            is_space_low: snapshot.is_space_low,
-            service: snapshot.service.clone(),
+            is_space_low: node_status.is_space_low,
+            service: node_status.service.clone(),
             busy_count: self.quotas.refusals.get_count(ErrorCode::Busy),
-            damaged_block_count: snapshot.damaged_block_count,
+            damaged_block_count: node_status.damaged_block_count,
             version: crate::VERSION,
         }
     }

@@ -81,9 +81,9 @@ pub struct History {
     expiries: Mutex<VecDeque<(Digest, u64)>>,
 }
 
-/// Shortens a page while other clients' unread responses leave little room. JSON and proofs can double its size.
+/// Shortens a page while other clients' unread responses leave little capacity. JSON and proofs can double its size.
 pub fn choose_page_bytes(client: &ClientQuota) -> usize {
-    (client.unsent_bytes.get_shared_room() / 4).clamp(1, MAX_PAGE_BYTES)
+    (client.unsent_bytes.get_shared_capacity() / 4).clamp(1, MAX_PAGE_BYTES)
 }
 
 fn clamp_limit(limit: usize, maximum: usize) -> usize {
@@ -145,7 +145,7 @@ impl History {
         // The oldest blocks are not indexed while a ready archive fetches them.
         let is_later = |height| {
             expiry_ms.zip(self.reader.read_block(height).ok()).is_some_and(|(expiry_ms, block)| {
-                compute_max_expiry_ms(&self.progress.get_snapshot().epochs, block.header.timestamp_ms)
+                compute_max_expiry_ms(&self.progress.get_node_status().epochs, block.header.timestamp_ms)
                     < expiry_ms
             })
         };
@@ -202,10 +202,10 @@ impl History {
     /// Returns whether a block before the range with the head can have delivered a message with `expiry_ms`.
     /// Retention deletes only expired messages, but a restored snapshot also stands for live ones.
     fn may_be_pruned(&self, expiry_ms: u64, first_timestamp_ms: u64, final_timestamp_ms: u64) -> bool {
-        let snapshot = self.progress.get_snapshot();
-        let is_live = expiry_ms >= final_timestamp_ms.max(snapshot.status.block_timestamp_ms);
-        (!is_live || snapshot.status.has_restored_messages)
-            && compute_max_expiry_ms(&snapshot.epochs, first_timestamp_ms) >= expiry_ms
+        let node_status = self.progress.get_node_status();
+        let is_live = expiry_ms >= final_timestamp_ms.max(node_status.status.block_timestamp_ms);
+        (!is_live || node_status.status.has_restored_messages)
+            && compute_max_expiry_ms(&node_status.epochs, first_timestamp_ms) >= expiry_ms
     }
 
     /// `expires_at_ms` must be the one that `message_id` commits to, not a caller's claim.

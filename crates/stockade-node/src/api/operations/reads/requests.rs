@@ -110,7 +110,7 @@ impl Reads {
         }
     }
 
-    /// Like [`Self::read_history`], for a large response: it needs room in the client's unsent bytes.
+    /// Like [`Self::read_history`], for a large response: it needs capacity in the client's unsent bytes.
     pub async fn read_large<T: Send + 'static>(
         &self,
         client: &Arc<ClientQuota>,
@@ -119,13 +119,13 @@ impl Reads {
     ) -> Result<T, ApiError> {
         let unsent_bytes = client.unsent_bytes.clone();
         let read_within_limit = move |history: &History, evidence| {
-            unsent_bytes.check_room(0, 100).and_then(|()| read(history, evidence))
+            unsent_bytes.check_capacity(0, 100).and_then(|()| read(history, evidence))
         };
         self.read_history(client, mode, read_within_limit).await
     }
 
     /// Like [`Self::read_large`], for a page whose `max_bytes` is the last argument of `read`. If other clients take
-    /// its room during the read, it is read again at half that size or less.
+    /// its capacity during the read, it is read again at half that size or less.
     pub async fn read_fitting_page<T: Send + 'static>(
         &self,
         client: &Arc<ClientQuota>,
@@ -139,7 +139,7 @@ impl Reads {
                 .read_large(client, mode, move |history, evidence| read(history, evidence, max_bytes))
                 .await?;
             let next_max_bytes = choose_page_bytes(client);
-            match client.unsent_bytes.check_shared_room(get_size_bytes(&page)) {
+            match client.unsent_bytes.check_shared_capacity(get_size_bytes(&page)) {
                 Err(_) if next_max_bytes <= max_bytes / 2 => max_bytes = next_max_bytes,
                 result => return result.map(|()| page),
             }

@@ -30,7 +30,7 @@ use crate::{
         },
     },
     latency::StageLatencies,
-    snapshot::get_unix_ms,
+    node_status::get_unix_ms,
 };
 
 /// Of a message whose expiry the replica chooses.
@@ -74,7 +74,7 @@ impl Submissions {
         submit_timeout_ms: u64,
     ) -> Self {
         Self {
-            group_id: node.get_snapshot().epochs.get_group_id(),
+            group_id: node.get_node_status().epochs.get_group_id(),
             node,
             submit_timeout_ms,
             lane_bytes,
@@ -101,15 +101,15 @@ impl Submissions {
 
     fn queue_messages(&self, session: &Arc<Session>, messages: Vec<(u64, Message)>, is_after_barrier: bool) {
         let (client, now, mut refusals) = (&session.client, Instant::now(), Refusals::default());
-        let snapshot = self.node.get_snapshot();
-        let parameters = &snapshot.epochs.get_newest().epoch.parameters;
+        let node_status = self.node.get_node_status();
+        let parameters = &node_status.epochs.get_newest().epoch.parameters;
         let window_bytes = parameters.lane_window_bytes as usize;
         // The lock is held across the submission, so the events find the waiters registered.
         let mut waiters = lock(&self.waiters);
         let (token, client_count) = (waiters.next_serial, waiters.mark_active(now, client.key));
         let (mut new_waiters, mut admitted) =
             (Vec::with_capacity(messages.len()), Vec::with_capacity(messages.len()));
-        let used_percent = snapshot.status.deduplication_used_percent;
+        let used_percent = node_status.status.deduplication_used_percent;
         let mut refusal = waiters
             .live_counts
             .check_share(client.key, client_count, used_percent, parameters.max_live_messages)
@@ -124,7 +124,7 @@ impl Submissions {
                 } else {
                     Ok(())
                 };
-                share.and_then(|()| client.in_flight_bytes.check_room(size_bytes, WAITER_PERCENT)).err()
+                share.and_then(|()| client.in_flight_bytes.check_capacity(size_bytes, WAITER_PERCENT)).err()
             });
             if let Some(error) = &refusal {
                 refusals.add_refusal(session, tag, error);
@@ -212,9 +212,10 @@ impl Submissions {
     }
 
     fn choose_expiry_ms(&self) -> u64 {
-        let max_lifetime_ms = self.node.get_snapshot().epochs.get_newest().epoch.parameters.max_lifetime_ms;
+        let max_lifetime_ms =
+            self.node.get_node_status().epochs.get_newest().epoch.parameters.max_lifetime_ms;
         // A clock that is behind the block time would choose an expiry that has already passed.
-        get_unix_ms().max(self.node.get_snapshot().status.block_timestamp_ms)
+        get_unix_ms().max(self.node.get_node_status().status.block_timestamp_ms)
             + DEFAULT_LIFETIME_MS.min(max_lifetime_ms / 2)
     }
 
@@ -254,10 +255,10 @@ impl Submissions {
     fn handle_event(self: &Arc<Self>, time: Instant, event: NodeEvent) {
         match event {
             NodeEvent::Admissions { token, admissions } => {
-                let snapshot = self.node.get_snapshot();
+                let node_status = self.node.get_node_status();
                 let mut waiters = lock(&self.waiters);
                 waiters.time_admission(time, &admissions, &self.latencies);
-                let history_waiters = waiters.handle_admissions(token, admissions, &snapshot);
+                let history_waiters = waiters.handle_admissions(token, admissions, &node_status);
                 drop(waiters);
                 self.answer_from_history(history_waiters, identity);
             }

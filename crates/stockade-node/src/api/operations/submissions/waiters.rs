@@ -16,7 +16,7 @@ use stockade_types::{BlockProof, DeliveredBlock, DeliverySummary, Digest, Merkle
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
-    Cause, NodeSnapshot,
+    Cause, NodeStatus,
     api::{
         limits::{ApiError, Charge, ClientKey, ClientQuota, LiveCounts},
         operations::{latency_recorder::LatencyRecorder, reads::EncodedProof},
@@ -135,16 +135,16 @@ impl Drop for Refusals {
 }
 
 /// Returns the error for an admission after which no delivery or stored block can answer.
-fn describe_refusal(admission: Admission, snapshot: &NodeSnapshot) -> Option<ApiError> {
+fn describe_refusal(admission: Admission, node_status: &NodeStatus) -> Option<ApiError> {
     match admission {
         Admission::Admitted
         | Admission::Duplicate { .. }
         | Admission::PastExpiry
         | Admission::ExpiryTooFar { .. } => None,
         Admission::Busy { retry_after } => {
-            let error = match &snapshot.get_health().problem {
+            let error = match &node_status.get_health().problem {
                 Some(problem) => ApiError::from_problem(ErrorCode::Busy, problem),
-                None if snapshot.governance.get_limited().contains(snapshot.status.replica) => {
+                None if node_status.governance.get_limited().contains(node_status.status.replica) => {
                     let message = format!(
                         "services have reported this replica, so it holds at most {LIMITED_BYTES_PER_S} bytes of \
                          unordered messages; submit to another replica"
@@ -157,7 +157,7 @@ fn describe_refusal(admission: Admission, snapshot: &NodeSnapshot) -> Option<Api
             };
             Some(ApiError { retry_after: Some(retry_after), ..error })
         }
-        Admission::Unavailable => Some(ApiError::from_unready_snapshot(snapshot)),
+        Admission::Unavailable => Some(ApiError::from_unready_status(node_status)),
     }
 }
 
@@ -235,7 +235,7 @@ impl Waiters {
         &mut self,
         token: u64,
         admissions: Vec<(Digest, Admission)>,
-        snapshot: &NodeSnapshot,
+        node_status: &NodeStatus,
     ) -> Vec<HistoryWaiter> {
         let (mut refusals, mut history_waiters) = (Refusals::default(), Vec::new());
         let mut described = (Admission::Admitted, None);
@@ -246,7 +246,7 @@ impl Waiters {
             }
             let Some(waiter) = self.remove_waiter(id, token + position as u64) else { continue };
             if described.0 != admission {
-                described = (admission, describe_refusal(admission, snapshot));
+                described = (admission, describe_refusal(admission, node_status));
             }
             match (&described.1, admission) {
                 (Some(error), _) => refusals.add_refusal(&waiter.session, waiter.tag, error),

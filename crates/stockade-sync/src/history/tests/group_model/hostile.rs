@@ -6,7 +6,7 @@ use bytes::Bytes;
 use stockade_types::{Digest, FinalBlock, HistoryReader};
 
 use crate::{
-    SyncRequest,
+    CatchUpRequest,
     history::tests::fixture::{History, serve_body},
 };
 
@@ -34,9 +34,9 @@ impl Strategy {
     }
 
     /// Returns `None` for no response, and otherwise its body.
-    pub fn answer_request(self, history: &History, request: SyncRequest) -> Option<Option<Bytes>> {
+    pub fn answer_request(self, history: &History, request: CatchUpRequest) -> Option<Option<Bytes>> {
         let body = serve_body(&ForgedHistory(history, self), request);
-        let is_listing = matches!(request, SyncRequest::Blocks(request) if matches!(request.content, crate::BlockContent::Listing { .. }));
+        let is_listing = matches!(request, CatchUpRequest::Blocks(request) if matches!(request.content, crate::BlockContent::Listing { .. }));
         match self {
             Self::Silence => None,
             Self::Withholding => is_listing.then_some(body),

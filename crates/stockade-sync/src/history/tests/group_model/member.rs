@@ -18,12 +18,12 @@ use super::{
     network::{Network, Packet, Payload},
     process::Process,
 };
-use crate::{SnapshotId, SnapshotStanding, SnapshotUse, SyncFrame, history::tests::fixture::History};
+use crate::{CatchUpFrame, SnapshotCertification, SnapshotId, SnapshotUse, history::tests::fixture::History};
 
 /// What survives a restart.
 pub struct Disk {
     directory: TempDir,
-    pub snapshots: BTreeMap<SnapshotId, Option<SnapshotStanding>>,
+    pub snapshots: BTreeMap<SnapshotId, Option<SnapshotCertification>>,
     /// The readable items at the last check, without those that were damaged since.
     pub checked_items: BTreeSet<Item>,
     pub checkpoint_height: u64,
@@ -163,7 +163,7 @@ impl Member {
         let (Some(process), sender) = (&mut self.process, packet.sender) else { return false };
         match packet.payload {
             Payload::Head(height) => process.catch_up.record_claim(sender, height, 0),
-            Payload::Frame(SyncFrame::Inventory(inventory))
+            Payload::Frame(CatchUpFrame::Inventory(inventory))
                 if !history.group.membership.members.contains(sender) =>
             {
                 process.catch_up.handle_learner_inventory(sender, &inventory);
@@ -189,7 +189,8 @@ impl Member {
     pub fn run_step(&mut self, now: Instant, history: &History, network: &mut Network) {
         let Some(process) = &mut self.process else { return };
         for (peer, mut payload) in process.run_step(now, history, &mut self.disk) {
-            if let (Payload::Frame(SyncFrame::Inventory(inventory)), Some(_)) = (&mut payload, self.strategy)
+            if let (Payload::Frame(CatchUpFrame::Inventory(inventory)), Some(_)) =
+                (&mut payload, self.strategy)
             {
                 (inventory.held_ranges, inventory.unconfirmed_ranges) =
                     ((1..=u64::MAX).into(), Default::default());

@@ -5,15 +5,15 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use stockade_types::{Instant, ReplicaId};
 
-use crate::{SyncFrame, SyncRequest};
+use crate::{CatchUpFrame, CatchUpRequest};
 
 pub const DELAY: Duration = Duration::from_millis(20);
 const DEFAULT_BYTES_PER_S: u64 = 10_000_000;
 
 pub enum Payload {
     Head(u64),
-    Frame(SyncFrame),
-    Request(u64, SyncRequest),
+    Frame(CatchUpFrame),
+    Request(u64, CatchUpRequest),
     Response(u64, Option<Bytes>),
 }
 

@@ -27,7 +27,7 @@ pub struct Process {
     replica: ReplicaId,
     retained_block_count: Option<u64>,
     writer: Writer,
-    fetcher: Fetcher<SyncRequest>,
+    fetcher: Fetcher<CatchUpRequest>,
     linked: MemberSet,
     download: Option<Arc<SnapshotManifest>>,
     pub prunable_height: u64,
@@ -75,7 +75,7 @@ impl Process {
                 .unwrap();
         let replayed_height = replay.last().map(|block| block.header.height);
         let mut fetcher = Fetcher::new(replica.to_index() as u64);
-        fetcher.set_paced_keys(|request: &SyncRequest| request.is_paced());
+        fetcher.set_paced_keys(|request: &CatchUpRequest| request.is_paced());
         let mut process = Self {
             catch_up: CatchUp::new(replica),
             height: replayed_height
@@ -103,8 +103,12 @@ impl Process {
         let settings =
             SnapshotSettings { policy, has_retention: retained_block_count.is_some(), ..Default::default() };
         process.report_input(now, history, StorageInput::Settings(settings));
-        for (id, standing) in disk.snapshots.clone() {
-            process.report_input(now, history, StorageInput::SnapshotStored { id, size_bytes: 8, standing });
+        for (id, certification) in disk.snapshots.clone() {
+            process.report_input(
+                now,
+                history,
+                StorageInput::SnapshotStored { id, size_bytes: 8, certification },
+            );
         }
         process.report_input(now, history, StorageInput::Scrub { is_pending: false });
         process
@@ -114,13 +118,13 @@ impl Process {
         &mut self,
         now: Instant,
         history: &History,
-        operation: impl FnOnce(&mut CatchUp, &SyncContext) -> T,
+        operation: impl FnOnce(&mut CatchUp, &CatchUpContext) -> T,
     ) -> T {
         let (group, lane_tips) = (&history.group, history.compute_lane_tips(self.height));
         let digest = history
             .read_final_block(self.height)
             .map_or(group.epochs.get_group_id(), |block| block.summary.block);
-        let context = SyncContext {
+        let context = CatchUpContext {
             now,
             key: &group.keys[self.replica.to_index() % group.keys.len()],
             position: HistoryPosition {
@@ -152,8 +156,8 @@ impl Process {
         }
     }
 
-    pub fn serve_request(&self, request: SyncRequest, disk: &Disk) -> Option<Bytes> {
-        let SyncRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) = request else {
+    pub fn serve_request(&self, request: CatchUpRequest, disk: &Disk) -> Option<Bytes> {
+        let CatchUpRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) = request else {
             return serve_body(&self.reader, request);
         };
         let height = disk.snapshots.keys().find(|id| id.digest == digest)?.height;
@@ -254,15 +258,15 @@ impl Process {
     ) -> Vec<(ReplicaId, Payload)> {
         self.finish_due_snapshot(now, history, disk);
         self.execute_events(now, history, disk);
-        while let Some(synced) = self.call_catch_up(now, history, CatchUp::poll_block) {
+        while let Some(fetched) = self.call_catch_up(now, history, CatchUp::poll_block) {
             let block = &history.blocks[self.height as usize].0;
-            assert_eq!(synced.header, block.header);
-            self.writer.store_items(Vec::from_iter(synced.proof.map(Arc::new).map(HistoryItem::Proof)));
-            let batches: Vec<_> = synced.batches.iter().map(|batch| batch.encoding.clone()).collect();
+            assert_eq!(fetched.header, block.header);
+            self.writer.store_items(Vec::from_iter(fetched.proof.map(Arc::new).map(HistoryItem::Proof)));
+            let batches: Vec<_> = fetched.batches.iter().map(|batch| batch.encoding.clone()).collect();
             self.append_block(
                 now,
                 history,
-                FinalBlock { certificate: synced.certificate, ..FinalBlock::clone(block) },
+                FinalBlock { certificate: fetched.certificate, ..FinalBlock::clone(block) },
                 &batches,
                 disk,
             );
@@ -313,19 +317,19 @@ impl Process {
     fn execute_events(&mut self, now: Instant, history: &History, disk: &mut Disk) {
         while let Some(event) = self.catch_up.poll_event() {
             match event {
-                SyncEvent::Service(output) => self.execute_output(now, history, output, disk),
-                SyncEvent::StoreItems(items) => self.writer.store_items(items),
-                SyncEvent::QueryDisk(query) => {
+                CatchUpEvent::Service(output) => self.execute_output(now, history, output, disk),
+                CatchUpEvent::StoreItems(items) => self.writer.store_items(items),
+                CatchUpEvent::QueryDisk(query) => {
                     assert!(self.writer.flush_items());
                     self.report_input(now, history, StorageInput::Report(query.read_report(&self.reader)));
                 }
-                SyncEvent::Restored { checkpoint, .. } => {
+                CatchUpEvent::Restored { checkpoint, .. } => {
                     (self.height, disk.checkpoint_height) = (checkpoint.height, checkpoint.height);
                     let first_index = history.blocks[self.height as usize - 1].0.summary.get_end_index();
                     self.writer.install_checkpoint(Arc::new(checkpoint), Vec::new(), first_index);
                     assert!(self.writer.flush_items());
                 }
-                SyncEvent::EpochProof(_) | SyncEvent::HistoryAbandoned => {
+                CatchUpEvent::EpochProof(_) | CatchUpEvent::HistoryAbandoned => {
                     panic!("unexpected event {event:?}")
                 }
             }
@@ -335,8 +339,8 @@ impl Process {
     fn execute_output(&mut self, now: Instant, history: &History, output: ServiceOutput, disk: &mut Disk) {
         match output {
             ServiceOutput::DeleteSnapshot(id) => _ = disk.snapshots.remove(&id),
-            ServiceOutput::StoreStanding(standing) => {
-                _ = disk.snapshots.insert(standing.offer.id, Some(standing))
+            ServiceOutput::StoreCertification(certification) => {
+                _ = disk.snapshots.insert(certification.offer.id, Some(certification))
             }
             ServiceOutput::StoreInheritedInterval(interval_blocks) => {
                 disk.inherited_interval = interval_blocks

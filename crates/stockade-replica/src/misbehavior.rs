@@ -4,7 +4,7 @@
 //! - Only two verified signatures that no correct member produces together make a proof.
 //! - Observations of timing or silence yield only statistical complaints, which never expel.
 //!
-//! Memory: a few counters per replica id, and [`DISSENT_DELAY_BLOCKS`] block ids.
+//! Memory: a few counters per replica id, and [`CONFLICTING_VOTE_DELAY_BLOCKS`] block ids.
 
 use std::collections::VecDeque;
 
@@ -38,13 +38,13 @@ struct Observations {
 }
 
 #[derive(Debug)]
-pub(crate) struct Conduct {
+pub(crate) struct MisbehaviorDetector {
     /// Indexed by replica id.
     members: [Observations; MAX_MEMBERS],
-    /// Members whose dissenting vote was published in this watch interval.
-    published_dissenters: MemberSet,
+    /// Members whose conflicting vote was published in this watch interval.
+    published_signers: MemberSet,
     /// Members that were sent the leader's prepare vote in this watch interval.
-    answered_dissenters: MemberSet,
+    answered_peers: MemberSet,
     recent_blocks: VecDeque<BlockId>,
     /// The time and the final height of the last watch.
     watched: (Instant, u64),
@@ -52,7 +52,7 @@ pub(crate) struct Conduct {
 
 /// Returns whether `source`'s quota allows the two checks of a proof against `signer`, and one is still needed.
 fn charge_proof(group: &Group, gossip: &mut Gossip, source: ReplicaId, signer: ReplicaId) -> bool {
-    !group.convicted.contains(signer)
+    !group.proven_faulty.contains(signer)
         && gossip.charge_signature_checks(group.now.instant, source, CheckPurpose::Evidence, 2)
 }
 
@@ -68,12 +68,12 @@ pub(crate) fn compare_votes(
         .then(|| orderer.get_votes().create_proof(signer, votes, &group.membership))?
 }
 
-impl Conduct {
+impl MisbehaviorDetector {
     pub fn new() -> Self {
         Self {
             members: [Observations::default(); MAX_MEMBERS],
-            published_dissenters: MemberSet::EMPTY,
-            answered_dissenters: MemberSet::EMPTY,
+            published_signers: MemberSet::EMPTY,
+            answered_peers: MemberSet::EMPTY,
             recent_blocks: VecDeque::new(),
             watched: (Instant::default(), 0),
         }
@@ -136,7 +136,7 @@ impl Conduct {
     }
 
     /// An equivocator shows each member only one of its votes, so votes for a losing block are passed on.
-    pub fn publish_dissenting_votes(
+    pub fn publish_conflicting_votes(
         &mut self,
         group: &Group,
         orderer: &Orderer,
@@ -144,14 +144,14 @@ impl Conduct {
         block: &FinalBlock,
     ) {
         self.recent_blocks.push_back(BlockId { height: block.header.height, digest: block.summary.block });
-        let is_settled = self.recent_blocks.len() > DISSENT_DELAY_BLOCKS;
+        let is_settled = self.recent_blocks.len() > CONFLICTING_VOTE_DELAY_BLOCKS;
         let Some(block) = self.recent_blocks.pop_front_if(|_| is_settled) else { return };
         let (epoch, view) = (group.membership.epoch.number, orderer.get_view());
-        for (signer, vote) in orderer.get_votes().get_dissenting_votes(block.height, block.digest) {
-            if self.published_dissenters.insert(signer) {
-                let dissent = Control::Dissent { epoch, view, signer, vote };
+        for (signer, vote) in orderer.get_votes().get_conflicting_votes(block.height, block.digest) {
+            if self.published_signers.insert(signer) {
+                let conflicting_vote = Control::ConflictingVote { epoch, view, signer, vote };
                 group.peers.members.iter().for_each(|peer| {
-                    _ = gossip.send_control(group.now.instant, peer, Channel::Control, &dissent)
+                    _ = gossip.send_control(group.now.instant, peer, Channel::Control, &conflicting_vote)
                 });
             }
         }
@@ -172,13 +172,13 @@ impl Conduct {
         if vote.phase == Phase::Prepare
             && let Some(proposed) = orderer.get_votes().get_vote(signer, Phase::Prepare, vote.height)
             && proposed.digest != vote.digest
-            && self.answered_dissenters.insert(peer)
+            && self.answered_peers.insert(peer)
         {
             gossip.send_control(
                 group.now.instant,
                 peer,
                 Channel::Control,
-                &Control::Dissent { epoch, view, signer, vote: proposed },
+                &Control::ConflictingVote { epoch, view, signer, vote: proposed },
             );
         }
     }
@@ -197,7 +197,7 @@ impl Conduct {
             return Vec::new();
         }
         self.watched = (now, height);
-        (self.published_dissenters, self.answered_dissenters) = Default::default();
+        (self.published_signers, self.answered_peers) = Default::default();
         // A correct member signs its votes for the epoch and view that its status names.
         let mut reports: Vec<_> = (orderer.get_votes().get_distrusted().iter())
             .map(|forger| (forger, Reason::InvalidSignature))

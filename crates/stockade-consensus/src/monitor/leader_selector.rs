@@ -24,7 +24,7 @@ pub(super) enum Departure {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Succession {
+pub(super) struct LeaderSelector {
     /// Views that have ended since one last served for [`FAILURE_MEMORY`].
     short_view_count: usize,
     /// For how long the current view has certified blocks without a suspicion.
@@ -40,7 +40,7 @@ pub(super) struct Succession {
     replaced_leaders: VecDeque<(ReplicaId, Instant)>,
 }
 
-impl Succession {
+impl LeaderSelector {
     /// Failed leaders suggest that the group itself is slow. `f + 1` of them include an honest one, which proves it.
     pub fn get_slack(&self, context: &Context) -> Duration {
         let proved_slack = get_proved_slack(context, self.failed_leader_count);
@@ -89,10 +89,14 @@ impl Succession {
     }
 
     /// Returns the members that must not lead. A demotion ends by block time, so it must not exclude the last honest entry.
-    pub fn select_unfit_members(&self, context: &Context) -> MemberSet {
+    pub fn select_ineligible_members(&self, context: &Context) -> MemberSet {
         let needs_demoted = self.follows_plain_order(context)
             && count_fit_entries(context) <= context.membership.thresholds.max_faulty;
-        if needs_demoted { context.unfit_members - context.demoted_members } else { context.unfit_members }
+        if needs_demoted {
+            context.ineligible_members - context.demoted_members
+        } else {
+            context.ineligible_members
+        }
     }
 
     pub fn expire_entries(&mut self, context: &Context) {
@@ -140,7 +144,7 @@ impl Succession {
             // Colluders cannot make these conditions false for an honest member.
             find_view(
                 view % order_length + 1,
-                select_undrained_voters(context) - self.select_unfit_members(context),
+                select_undrained_voters(context) - self.select_ineligible_members(context),
             )
         } else if let Some(handover_view) = self.find_handover_view(context, orderer) {
             Some(handover_view)
@@ -196,12 +200,12 @@ fn count_fit_entries(context: &Context) -> usize {
         .epoch
         .leader_order
         .iter()
-        .filter(|&&entry| !context.unfit_members.contains(entry))
+        .filter(|&&entry| !context.ineligible_members.contains(entry))
         .count()
 }
 
 fn select_available_members(context: &Context) -> MemberSet {
-    select_undrained_voters(context) - context.unfit_members
+    select_undrained_voters(context) - context.ineligible_members
 }
 
 /// Returns the responsive voters that are not draining.

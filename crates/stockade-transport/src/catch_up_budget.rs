@@ -22,7 +22,7 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 /// The part of `sync_bytes_per_s` that history in place of slices may take first. The rest keeps repairs possible.
 const LIVE_SHARE_FRACTION: f64 = 0.75;
 
-pub(crate) struct SyncBudget {
+pub(crate) struct CatchUpBudget {
     bucket: TokenBucket,
     live_share: TokenBucket,
     /// Charged for both. Its debt is at most the burst of `live_share`.
@@ -35,9 +35,9 @@ pub(crate) struct SyncBudget {
     sent_bytes: usize,
 }
 
-impl SyncBudget {
+impl CatchUpBudget {
     pub fn new(limits: &Limits, now: Instant) -> Self {
-        let budget_bytes_per_s = limits.sync_budget_bytes_per_s.min(limits.sync_bytes_per_s);
+        let budget_bytes_per_s = limits.catch_up_budget_bytes_per_s.min(limits.sync_bytes_per_s);
         let bytes_per_s = budget_bytes_per_s as f64;
         let live_bytes_per_s = LIVE_SHARE_FRACTION * limits.sync_bytes_per_s as f64;
         Self {
@@ -95,7 +95,7 @@ mod tests {
     use super::*;
 
     /// Sends all that the budget allows for one second of iterations, and returns the megabytes.
-    fn send_for_one_second(budget: &mut SyncBudget, now: &mut Instant, loop_delay_ms: u64) -> usize {
+    fn send_for_one_second(budget: &mut CatchUpBudget, now: &mut Instant, loop_delay_ms: u64) -> usize {
         let sizes_bytes = (0..200).map(|_| {
             *now += Duration::from_millis(5);
             let size_bytes = budget.get_available_bytes(*now) as usize;
@@ -109,7 +109,7 @@ mod tests {
     #[test]
     fn slow_iterations_lower_the_rate_to_its_minimum_until_they_end() {
         let mut now = Instant::now();
-        let mut budget = SyncBudget::new(&Limits::default(), now);
+        let mut budget = CatchUpBudget::new(&Limits::default(), now);
         let megabytes = [1, 5, 1, 1, 1].map(|delay_ms| send_for_one_second(&mut budget, &mut now, delay_ms));
         assert_eq!(megabytes, [30, 3, 10, 25, 30]);
     }
@@ -117,7 +117,7 @@ mod tests {
     #[test]
     fn three_holders_together_keep_the_configured_rate() {
         let now = Instant::now();
-        let mut budget = SyncBudget::new(&Limits::default(), now);
+        let mut budget = CatchUpBudget::new(&Limits::default(), now);
         for _ in 0..10 {
             budget.charge_bytes(1);
             budget.record_iteration(Duration::from_millis(50), 3, now);
@@ -128,7 +128,7 @@ mod tests {
     #[test]
     fn slow_iterations_that_sent_no_response_keep_the_rate() {
         let mut now = Instant::now();
-        let mut budget = SyncBudget::new(&Limits::default(), now);
+        let mut budget = CatchUpBudget::new(&Limits::default(), now);
         (0..10).for_each(|_| budget.record_iteration(Duration::from_millis(50), 12, now));
         assert_eq!(send_for_one_second(&mut budget, &mut now, 1), 30);
     }

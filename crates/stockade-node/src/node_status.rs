@@ -1,6 +1,6 @@
 //! The state that the event loop publishes for other threads.
 //!
-//! Invariant: a snapshot supports a claim about the present only for [`MAX_SNAPSHOT_AGE`] after the protocol last
+//! Invariant: a status supports a claim about the present only for [`MAX_NODE_STATUS_AGE`] after the protocol last
 //! ran, so a replica that was paused, or whose event loop is blocked, is neither ready nor caught up.
 
 use std::{
@@ -20,8 +20,8 @@ use crate::{
     health::{Cause, Health, Problem},
 };
 
-/// Five times the interval between snapshots.
-const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(1);
+/// Five times the interval between status updates.
+const MAX_NODE_STATUS_AGE: Duration = Duration::from_secs(1);
 /// An idle group delivers a block every second. Without one, others may hold a certificate that this replica never sees.
 const MAX_DELIVERY_AGE: Duration = Duration::from_millis(2_500);
 
@@ -60,7 +60,7 @@ impl Timestamp {
 
 /// It is replaced a few times per second, so the newest delivered block may be ahead of it.
 #[derive(Clone, Debug)]
-pub(crate) struct NodeSnapshot {
+pub(crate) struct NodeStatus {
     /// `status.is_ready` covers only the protocol. [`Self::get_health`] has the node's readiness.
     pub status: ReplicaStatus,
     /// When the protocol last ran its timers.
@@ -81,8 +81,8 @@ pub(crate) struct NodeSnapshot {
     pub service: ServiceStatus,
 }
 
-impl NodeSnapshot {
-    /// Returns the snapshot of a replica whose event loop has not started.
+impl NodeStatus {
+    /// Returns the status of a replica whose event loop has not started.
     pub fn new(status: ReplicaStatus, epochs: EpochChain, governance: Arc<Governance>) -> Self {
         let observed_at = Timestamp::now();
         let message = "the replica is starting".into();
@@ -103,7 +103,7 @@ impl NodeSnapshot {
     }
 
     pub fn is_fresh(&self) -> bool {
-        self.observed_at.get_age() <= MAX_SNAPSHOT_AGE
+        self.observed_at.get_age() <= MAX_NODE_STATUS_AGE
     }
 
     pub fn get_health(&self) -> Cow<'_, Health> {
