@@ -18,5 +18,5 @@ The file extension `standing` and its digest's domain are stored data, so they s
 | `NodeSnapshot`, `SnapshotStanding`, `prompt` | `NodeStatus`, `SnapshotCertification`, `recovery_notification` |
 | `room` | `capacity`, or `space` for bytes and table entries |
 
-**Import cycles.** Those that one misplaced error type, constant or function caused are gone. The others join files that implement one struct, or an event
-enum and its producers, as in storage, the node and the simulator. Removing them needs a redesign, not a move.
+**Import cycles.** Moving shared error types, constants and functions reduced them from 25 to 19, by a textual count that ignores imports from a parent module.
+The large ones join files that implement one struct, or an event enum and its producers, as in storage, the node and the simulator. Those need a redesign, not a move.
