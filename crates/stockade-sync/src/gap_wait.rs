@@ -1,7 +1,7 @@
 //! Decides whether a replica's readiness waits for the required blocks that its log lacks.
 //!
 //! Invariant: it waits for every block that `f + 1` peers claim, since a correct one holds it. It waits for any other
-//! claimed block while verified data arrives at [`MIN_BYTES_PER_S`]. So false claims delay readiness by one
+//! claimed block while verified data arrives at [`MIN_BYTES_PER_S`]. So false claims alone delay readiness by one
 //! [`RATE_WINDOW`], plus the time that the missing data takes at that rate, and never end it again.
 //! Memory: constant.
 
