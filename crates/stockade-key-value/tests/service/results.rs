@@ -116,8 +116,10 @@ fn even_split_of_the_results_is_diverged_and_withdraws_none() {
     counters.services[2..].iter().for_each(|service| service.lock_state().offset = 9);
     let index = &counters.group.save_message(0, "add")["index"];
     (0..4).for_each(|replica| counters.wait_for_error(replica, CONTRADICTION));
-    (0..4).for_each(|replica| counters.reset_service(replica, 0));
+    // Until these two are reset, they are `f + 1` members that contradict the others.
+    (2..4).for_each(|replica| counters.reset_service(replica, 0));
     (2..4).for_each(|replica| counters.wait_for_error(replica, MISMATCH));
+    (0..2).for_each(|replica| counters.reset_service(replica, 0));
     assert_eq!(
         [0, 1, 2, 3].map(|replica| counters.group.wait_for_result(replica, index)),
         ["2", "2", "11", "11"]

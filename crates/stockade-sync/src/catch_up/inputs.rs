@@ -156,7 +156,7 @@ impl CatchUp {
             }
             ServiceInput::NeedSnapshot(height) => self.downloader.service_height = height,
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
-            ServiceInput::ServiceReset => self.divergence.reset_service(),
+            ServiceInput::ServiceReset => self.divergence.reset_service(context.peers),
             ServiceInput::ResultsLoaded { last_height } => self.divergence.restore_agreement(last_height),
             ServiceInput::ServiceDiverged { height, refuted_height } => {
                 self.divergence.restore_divergence(height, refuted_height)

@@ -67,9 +67,11 @@ impl DivergenceMonitor {
         self.refuted_height
     }
 
-    /// The service has lost or replaced its state, so the samples no longer describe it.
-    pub fn reset_service(&mut self) {
-        (self.own_samples, self.uninformed, self.diverged_height, self.refuted_height) = Default::default();
+    /// The service has lost or replaced its state, so the samples no longer describe it. The `peers` get the empty list,
+    /// or they would still count those samples against their own services.
+    pub fn reset_service(&mut self, peers: MemberSet) {
+        (self.own_samples, self.diverged_height, self.refuted_height) = Default::default();
+        self.uninformed = peers;
     }
 
     /// An earlier process has compared the results up to `height`. If it missed a difference, too few results are
@@ -168,7 +170,7 @@ mod tests {
         assert_eq!(compare_heads(monitor, 300, &[[1; 3], [1; 3], [1; 3], [1; 3], [2; 3]]), [Some(300), None]);
         assert_eq!(compare_heads(monitor, 400, &[[0, 1, 1]; 5]), [Some(300), Some(101)]);
         assert_eq!(compare_heads(monitor, 500, &[[0, 9, 9]; 6]), [Some(101), Some(101)]);
-        monitor.reset_service();
+        monitor.reset_service(MemberSet::EMPTY);
         assert_eq!(compare_heads(monitor, 600, &[[1, 9, 9]; 5]), [Some(600), Some(577)]);
     }
 
@@ -178,7 +180,7 @@ mod tests {
         monitor.restore_agreement(20_000);
         for height in [20_100, 20_200] {
             assert_eq!(compare_heads(monitor, height, &[[1; 3]; 5]), [Some(height), Some(20_001)]);
-            monitor.reset_service();
+            monitor.reset_service(MemberSet::EMPTY);
         }
     }
 

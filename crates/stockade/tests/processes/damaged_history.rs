@@ -380,7 +380,13 @@ fn archive_serves_both_sides_of_its_gap_and_names_the_next_index() {
     assert!(ranges[0][0] == 1 && ranges[0][1].as_u64() < error["first_height"].as_u64(), "{ranges}");
     assert!(ranges[1].is_array(), "{ranges}");
     assert_eq!(group.get(3, &format!("/v1/messages/{message_id}")).1["status"], "saved");
-    assert_eq!(group.get(3, &format!("/v1/messages/{}", Digest::ZERO)).1["error"]["code"], "pruned");
+    // An absence is established only once the fetched blocks are indexed.
+    let mut error = serde_json::Value::Null;
+    wait_until("the lookup covers every held block", || {
+        error = group.get(3, &format!("/v1/messages/{}", Digest::ZERO)).1["error"].clone();
+        !error["message"].to_string().contains("not indexed yet")
+    });
+    assert_eq!(error["code"], "pruned", "{error}");
 }
 
 #[test]
