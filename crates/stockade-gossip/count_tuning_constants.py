@@ -36,7 +36,7 @@ SCOPE = {
     "stockade-replica": [
         "cadence.rs",
         "overdue.rs",
-        "own_lanes.rs",
+        "own_lanes/*.rs",
         "status_sender.rs",
     ],
 }

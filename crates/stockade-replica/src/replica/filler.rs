@@ -11,6 +11,11 @@ impl Replica {
         self.group.now = now;
         let is_sanctioned = self.group.governance.get_limited().contains(self.group.id);
         !(is_sanctioned && self.exceeds_lane_limit(&message))
-            && self.own_lanes.admit_filler(&self.group.to_context(), &self.orderer, message)
+            && self.own_lanes.admission.admit_filler(
+                &self.group.to_context(),
+                &self.orderer,
+                &mut self.own_lanes.sealer,
+                message,
+            )
     }
 }

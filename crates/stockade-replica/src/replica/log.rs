@@ -109,7 +109,7 @@ impl Replica {
         for batch in &recovered.batches {
             replica.statements.record_batch(batch.to_statement(), batch.signature);
             if batch.header.lane.get_owner() == id {
-                replica.own_lanes.restore_batch(batch.clone());
+                replica.own_lanes.sealer.restore_batch(batch.clone());
             }
         }
         replica.orderer.restore_unfinalized(

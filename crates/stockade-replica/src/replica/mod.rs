@@ -32,7 +32,7 @@ use crate::{
     lag::SkippedMembers,
     misbehavior::MisbehaviorDetector,
     overdue::OverdueBatches,
-    own_lanes::OwnLanes,
+    own_lanes::{AdmissionControl, OwnLanes},
     proposal_latency::ProposalLatencies,
     read_barrier::ReadBarrier,
     read_lease::{ReadLease, has_signed_pending_recovery},
@@ -98,7 +98,8 @@ impl Replica {
     /// Returns whether the own lanes are limited, and would hold more than a second of their share with `message`.
     fn exceeds_lane_limit(&self, message: &Message) -> bool {
         self.is_lane_limited() && {
-            let [main_bytes, _] = self.own_lanes.get_unordered_bytes(&self.group.to_context(), &self.orderer);
+            let [main_bytes, _] =
+                self.own_lanes.sealer.get_unordered_bytes(&self.group.to_context(), &self.orderer);
             main_bytes + message.get_encoding().len() as u64 > LIMITED_BYTES_PER_S
         }
     }
@@ -226,7 +227,7 @@ impl Replica {
     fn watch_leader(&mut self) {
         if self.group.is_in_newest_epoch(&self.orderer) {
             let context = self.group.to_context();
-            self.own_lanes.relay_backlog(&context, &self.orderer, &mut self.gossip);
+            self.own_lanes.forwarder.relay_backlog(&context, &self.orderer, &mut self.gossip);
             let (relayed_at, observation) = (
                 self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
                 self.get_lane_observation(),
@@ -245,7 +246,11 @@ impl Replica {
         self.catch_up.set_departing_members(departing.unwrap_or_default());
         if self.group.is_in_newest_epoch(&self.orderer) {
             let has_lane_gap = self.readiness.get_barrier_sequence().is_some()
-                && self.own_lanes.has_gap(&self.group.to_context(), &self.orderer);
+                && self.own_lanes.sealer.has_gap(
+                    &self.group.to_context(),
+                    &self.orderer,
+                    &self.own_lanes.forwarder,
+                );
             match self.guard.choose_step(&self.group, &self.orderer, self.is_lagging(), has_lane_gap) {
                 RoleStep::Keep => {}
                 RoleStep::Confirm(peers, query) => {
@@ -294,7 +299,7 @@ impl Replica {
             &self.group,
             self.orderer.get_final_height(),
             self.catch_up.get_group_height(),
-            self.own_lanes.get_signed_tips().map(|tips| tips[0].sequence),
+            self.own_lanes.sealer.get_signed_tips().map(|tips| tips[0].sequence),
         );
     }
 
@@ -316,7 +321,7 @@ impl Replica {
 
     fn become_observer(&mut self) {
         self.group.role = Role::Observer;
-        self.own_lanes.stop_writing();
+        self.own_lanes.stop_writing(self.group.id);
         self.proposal_latencies = ProposalLatencies::default();
         self.statuses.stop_voting();
     }
@@ -343,9 +348,14 @@ impl Replica {
                 )
             })?
         };
-        let batches =
-            self.own_lanes.seal_batches(&group.to_context(), &self.orderer, barrier_sequence, poll_record);
-        if let Some((batch, tips)) = batches.first().zip(self.own_lanes.get_signed_tips()) {
+        let batches = self.own_lanes.sealer.seal_batches(
+            &group.to_context(),
+            &self.orderer,
+            &mut self.own_lanes.forwarder,
+            barrier_sequence,
+            poll_record,
+        );
+        if let Some((batch, tips)) = batches.first().zip(self.own_lanes.sealer.get_signed_tips()) {
             self.orderer.record_lanes(batch.header.incarnation, tips);
         }
         for batch in batches {
@@ -373,8 +383,11 @@ impl Replica {
     /// Passes every unordered own batch to the collector, if this replica has just become the leader.
     fn collect_own_batches(&mut self) {
         let tips = LaneId::both_of(self.group.id).map(|lane| self.orderer.get_final_tip(lane));
-        let batches: Vec<_> =
-            tips.into_iter().flat_map(|tip| self.own_lanes.get_batches_after(tip)).cloned().collect();
+        let batches: Vec<_> = tips
+            .into_iter()
+            .flat_map(|tip| self.own_lanes.forwarder.get_batches_after(tip))
+            .cloned()
+            .collect();
         batches.into_iter().for_each(|batch| self.collect_own_batch(batch));
     }
 
@@ -476,7 +489,7 @@ impl Replica {
                         "left view"
                     );
                     if matches!(cause, Some(Cause::SlowTurnaround | Cause::OmittedLane)) {
-                        self.own_lanes.reset_cadence();
+                        self.own_lanes.sealer.reset_cadence();
                     }
                     self.monitor.record_view_end(&self.group.to_context(), view);
                     self.start_view();
@@ -490,7 +503,7 @@ impl Replica {
         self.gossip.set_leader(self.get_leader());
         self.monitor.start_view(self.group.now.instant);
         self.statuses.start_view();
-        self.own_lanes.restart_sending(self.group.now.instant);
+        self.own_lanes.start_view(self.group.now.instant);
         self.overdue.clear_batches();
         self.collect_own_batches();
         self.handle_early_bodies();
@@ -681,7 +694,7 @@ impl Protocol for Replica {
             Input::ReadBarrier { token } => self.read_barrier.record_request(token),
             Input::Drain(is_draining) => self.group.is_draining = is_draining,
             Input::SpaceLow(is_space_low) => {
-                self.own_lanes.set_space_low(is_space_low);
+                self.own_lanes.admission.set_space_low(is_space_low);
                 self.catch_up.set_space_low(is_space_low);
             }
         }
@@ -691,16 +704,17 @@ impl Protocol for Replica {
         self.group.now = now;
         let (is_ready, is_large) = (self.get_unready_cause(now).is_none(), is_large_message(&message));
         let has_capacity = !self.exceeds_lane_limit(&message) && !self.group.space_limit.is_space_low();
-        match self.own_lanes.admit_message(
+        match self.own_lanes.admission.admit_message(
             &self.group.to_context(),
             &self.orderer,
+            &mut self.own_lanes.sealer,
             is_ready && has_capacity && !self.readiness.is_stalled(now.instant),
             message,
         ) {
             Admission::Unavailable if is_ready && !has_capacity => {
                 Admission::Busy { retry_after: Duration::from_secs(1) }
             }
-            Admission::Admitted if !is_large && self.own_lanes.has_unsealed_messages() => {
+            Admission::Admitted if !is_large && self.own_lanes.sealer.has_unsealed_messages() => {
                 self.proposal_latencies.record_admission(now.instant);
                 Admission::Admitted
             }
@@ -709,7 +723,7 @@ impl Protocol for Replica {
     }
 
     fn find_refusal(&self, now: Now, message: &Message) -> Option<Admission> {
-        OwnLanes::find_final_admission(&self.orderer, message)
+        AdmissionControl::find_final_admission(&self.orderer, message)
             .or_else(|| self.get_unready_cause(now).map(|_| Admission::Unavailable))
     }
 
@@ -731,7 +745,7 @@ impl Protocol for Replica {
         self.seal_batches();
         self.orderer.supply_anchor_batches(|lane, sequence| {
             if lane.get_owner() == self.group.id {
-                self.own_lanes.get_batch(lane, sequence)
+                self.own_lanes.forwarder.get_batch(lane, sequence)
             } else {
                 self.collector.get_batch(lane, sequence)
             }
@@ -753,7 +767,13 @@ impl Protocol for Replica {
             self.send_view_frames();
         }
         let resend_deadline = (!self.overdue.is_waiting_for_credit())
-            .then(|| self.own_lanes.send_batches(&self.group.to_context(), &self.orderer, &mut self.gossip))
+            .then(|| {
+                self.own_lanes.forwarder.send_batches(
+                    &self.group.to_context(),
+                    &self.orderer,
+                    &mut self.gossip,
+                )
+            })
             .flatten();
         self.send_statuses();
         self.group.request_wake_up(resend_deadline);
@@ -768,7 +788,7 @@ impl Protocol for Replica {
         let to_output = |Transmit { peer, channel, frame }| Output::Send { peer, channel, frame };
         self.outputs
             .pop_front()
-            .or_else(|| self.own_lanes.poll_dropped_messages())
+            .or_else(|| self.own_lanes.sealer.poll_dropped_messages())
             .or_else(|| self.gossip.poll_transmit().map(to_output))
     }
 
@@ -785,7 +805,7 @@ impl Protocol for Replica {
     }
 
     fn has_unsealed_messages(&self) -> bool {
-        self.own_lanes.has_unsealed_messages()
+        self.own_lanes.sealer.has_unsealed_messages()
     }
 
     fn take_proposal_latencies(&mut self) -> Vec<Duration> {

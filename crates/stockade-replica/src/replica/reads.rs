@@ -22,12 +22,13 @@ impl Replica {
 
     /// Returns the sequence that the own main lane must reach now, if the replica is a voter with a quorum.
     pub(super) fn choose_barrier_sequence(&mut self) -> Option<u64> {
-        let signed_sequence = self.own_lanes.get_signed_tips().map_or(0, |tips| tips[0].sequence);
+        let signed_sequence = self.own_lanes.sealer.get_signed_tips().map_or(0, |tips| tips[0].sequence);
         let final_sequence = self.orderer.get_final_tip(LaneId::main_of(self.group.id)).sequence;
         self.read_barrier.discard_lost_batches(final_sequence, signed_sequence);
         let readiness_sequence = self.readiness.get_barrier_sequence()?;
         let block_interval = Duration::from_millis(self.group.membership.epoch.parameters.block_interval_ms);
-        let deadline = match self.own_lanes.is_space_low() || self.group.space_limit.is_space_low() {
+        let deadline = match self.own_lanes.admission.is_space_low() || self.group.space_limit.is_space_low()
+        {
             true => self.read_barrier.get_aligned_seal_deadline(self.group.now),
             false => self.read_barrier.get_seal_deadline(block_interval),
         };

@@ -1,0 +1,110 @@
+//! The replica's own lanes: [`admission`] accepts or refuses a client's message, [`sealing`] puts it into a signed
+//! batch, and [`forwarding`] brings the batch to the leader. This module passes on the events that concern several.
+//!
+//! Memory: the bounds of the lane writer and the lane senders.
+
+mod admission;
+mod forwarding;
+mod sealing;
+
+use std::{sync::Arc, time::Duration};
+
+use stockade_consensus::{Context, LaneObservation, Orderer};
+use stockade_types::{Batch, Instant, LaneId, LaneTip, ReplicaId, SecretKey};
+
+pub(crate) use self::{admission::AdmissionControl, forwarding::LaneForwarder, sealing::LaneSealer};
+use crate::{durability::Synced, tuning::LEADER_LINK_TIMEOUT, wire::Gossip};
+
+#[derive(Debug, Default)]
+pub(crate) struct OwnLanes {
+    pub admission: AdmissionControl,
+    pub sealer: LaneSealer,
+    pub forwarder: LaneForwarder,
+}
+
+fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
+    LaneId::both_of(context.id).map(|lane| orderer.get_final_tip(lane))
+}
+
+/// Returns whether the leader was heard recently. Without its link, large messages get only a low rate.
+fn has_leader_link(context: &Context, orderer: &Orderer) -> bool {
+    let leader = orderer.get_leader(context.membership);
+    let is_recent = |heard_at: Instant| context.now.instant - heard_at < LEADER_LINK_TIMEOUT;
+    leader == context.id || context.peers[leader].heard_at.is_some_and(is_recent)
+}
+
+/// Returns the time from the admission of a small message until its proposal is normally seen.
+fn get_normal_wait(context: &Context, orderer: &Orderer) -> Duration {
+    // A proposal that has to be requested is seen late, although its batches did not wait.
+    let request_delay = if orderer.is_starved() { 2 * context.timing.round_trip } else { Duration::ZERO };
+    // One interval for the seal, and one for the block.
+    context.get_round_trip(orderer.get_leader(context.membership))
+        + 2 * orderer.get_paced_interval(context)
+        + 2 * context.timing.processing_delay
+        + request_delay
+}
+
+impl OwnLanes {
+    /// Continues the lanes from their signed `tips`.
+    pub fn start_writing(
+        &mut self,
+        context: &Context,
+        key: SecretKey,
+        incarnation: u64,
+        start_id: u32,
+        tips: [LaneTip; 2],
+    ) {
+        self.sealer.start_writing(context, &mut self.forwarder, key, incarnation, start_id, tips);
+        self.start_view(context.now.instant);
+    }
+
+    pub fn stop_writing(&mut self, id: ReplicaId) {
+        self.sealer.stop_writing();
+        LaneId::both_of(id).into_iter().for_each(|lane| self.forwarder.discard_batches(lane));
+    }
+
+    /// Call it when the leader changes.
+    pub fn start_view(&mut self, now: Instant) {
+        self.admission.start_view();
+        self.forwarder.start_view(now);
+    }
+
+    pub fn get_observation(&self, context: &Context, orderer: &Orderer) -> LaneObservation {
+        let [unordered_bytes, _] = self.sealer.get_unordered_bytes(context, orderer);
+        LaneObservation {
+            has_unordered_batches: unordered_bytes > 0,
+            omitted_since: self.forwarder.get_omission_time(),
+            largest_block_demand: self.sealer.get_largest_block_demand(unordered_bytes),
+            ..LaneObservation::default()
+        }
+    }
+
+    /// Returns `false` if the batch belongs to an incarnation that has ended.
+    pub fn publish_batch(&mut self, now: Instant, batch: &Synced<&Arc<Batch>>) -> bool {
+        let is_current = self.sealer.record_published_batch(batch);
+        if is_current {
+            self.forwarder.publish_batch(now, batch);
+        }
+        is_current
+    }
+
+    /// Call it for each new block. See [`LaneForwarder::record_proposed_block`] for `fair_round`.
+    pub fn record_proposed_block(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        fair_round: Option<Duration>,
+    ) {
+        self.admission.record_proposed_block(context, orderer, &mut self.sealer);
+        self.sealer.record_proposed_block(context, orderer);
+        self.forwarder.record_proposed_block(context, orderer, gossip, fair_round);
+    }
+
+    /// Call it after each final block, and after a snapshot.
+    pub fn record_final_block(&mut self, context: &Context, orderer: &Orderer, has_messages: bool) {
+        self.admission.record_table_use(context, orderer);
+        self.sealer.record_final_block(context, orderer, has_messages);
+        self.forwarder.finalize_batches(get_final_tips(context, orderer));
+    }
+}

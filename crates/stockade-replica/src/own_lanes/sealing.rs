@@ -1,0 +1,320 @@
+//! Seals admitted messages and records into the signed batches of the replica's own lanes.
+//!
+//! Invariant: an admitted message is sealed in time for the leader's next block, or is reported as dropped.
+//! Memory: the bounds of the lane writer.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use stockade_consensus::{Context, LaneWriter, Orderer, SealedMessage, is_large_message};
+use stockade_types::{Batch, BatchKind, Digest, Instant, LaneId, LaneTip, Message, Proposal, SecretKey};
+
+use super::{LaneForwarder, get_final_tips};
+use crate::{DropCause, Output, cadence::Cadence, durability::Synced, tuning::*};
+
+/// A batch is normally final within about this many block intervals.
+const COMMIT_INTERVALS: u64 = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct LaneSealer {
+    /// `None` unless the replica is a voter.
+    writer: Option<LaneWriter>,
+    /// The highest synced sequence of each lane.
+    synced_sequences: [u64; 2],
+    /// The own batches of the log, by digest, until the replica becomes a voter.
+    recovered: BTreeMap<Digest, Arc<Batch>>,
+    /// The charges of the empty batches since the main lane's last message or record.
+    trailing_empty_bytes: u64,
+    cadence: Cadence,
+    /// When pending messages were last sealed for a block, and when they are next unless they fill a batch earlier.
+    sealed_at: Instant,
+    seal_due_at: Instant,
+    /// When the main lane last sealed any batch.
+    probed_at: Instant,
+    /// When a final block last delivered a message.
+    delivered_at: Option<Instant>,
+    /// The bytes sealed in the main lane since `sealed_at`, and their recent peak with the sequence that ends it.
+    interval_bytes: u64,
+    peak_demand: (u64, u64),
+    /// A sealed message uses capacity even if another lane saves it first. So while clients retry large messages at other
+    /// replicas, one is sealed only if at most `max_unproposed_bulk_bytes` wait for a proposal.
+    late_sealing_until: Instant,
+    max_unproposed_bulk_bytes: u64,
+    /// Admitted messages that this replica will not save, until the end of the step.
+    dropped_ids: BTreeMap<DropCause, Vec<Digest>>,
+}
+
+impl LaneSealer {
+    pub fn restore_batch(&mut self, batch: Arc<Batch>) {
+        // A later copy comes from a leader's body, in which the signature may be altered.
+        self.recovered.entry(batch.digest).or_insert(batch);
+    }
+
+    /// Continues the lanes from their signed `tips`.
+    ///
+    /// A crash can leave a batch in the log that the signing state does not cover. It was never sent, and its sequence
+    /// is signed again, so only the ancestors of `tips` are sent.
+    pub(super) fn start_writing(
+        &mut self,
+        context: &Context,
+        forwarder: &mut LaneForwarder,
+        key: SecretKey,
+        incarnation: u64,
+        start_id: u32,
+        tips: [LaneTip; 2],
+    ) {
+        self.writer = Some(LaneWriter::new(context.membership.signing_id, key, incarnation, start_id, tips));
+        self.trailing_empty_bytes = 0;
+        self.synced_sequences = tips.map(|tip| tip.sequence);
+        let recovered = std::mem::take(&mut self.recovered);
+        for tip in tips {
+            let chain = std::iter::successors(recovered.get(&tip.digest), |child| {
+                recovered.get(&child.header.parent)
+            });
+            // The log may hold a leader's copy with an altered signature, for which the next leader would blame this replica.
+            chain
+                .filter(|batch| batch.verify_signature(context.membership))
+                .for_each(|batch| forwarder.restore_batch(batch.clone()));
+        }
+    }
+
+    /// Returns an [`Output::Dropped`], if messages were dropped since the last one.
+    pub fn poll_dropped_messages(&mut self) -> Option<Output> {
+        self.dropped_ids.pop_first().map(|(cause, message_ids)| Output::Dropped { cause, message_ids })
+    }
+
+    pub(super) fn stop_writing(&mut self) {
+        for id in self.writer.iter().flat_map(LaneWriter::list_unordered_ids) {
+            self.dropped_ids.entry(DropCause::NotVoter).or_default().push(id);
+        }
+        self.writer = None;
+    }
+
+    /// Returns `None` unless the replica is a voter.
+    pub fn get_writer(&self) -> Option<&LaneWriter> {
+        self.writer.as_ref()
+    }
+
+    pub(super) fn set_max_unproposed_bulk_bytes(&mut self, max_bytes: u64) {
+        self.max_unproposed_bulk_bytes = max_bytes;
+    }
+
+    pub fn get_signed_tips(&self) -> Option<[LaneTip; 2]> {
+        self.writer.as_ref().map(LaneWriter::get_tips)
+    }
+
+    pub fn has_unsealed_messages(&self) -> bool {
+        self.writer.as_ref().is_some_and(LaneWriter::has_pending_messages)
+    }
+
+    /// Returns the charged bytes of the main and the bulk lane that are admitted but not final.
+    pub fn get_unordered_bytes(&self, context: &Context, orderer: &Orderer) -> [u64; 2] {
+        get_final_tips(context, orderer)
+            .map(|tip| self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip)))
+    }
+
+    /// Returns the unordered bytes of both lanes, without the empty batches that end the main lane. A stop loses
+    /// nothing with those, and read barriers can keep adding them.
+    pub fn get_unordered_content_bytes(&self, context: &Context, orderer: &Orderer) -> u64 {
+        let [main_bytes, bulk_bytes] = self.get_unordered_bytes(context, orderer);
+        let is_pending = self.has_unsealed_messages();
+        bulk_bytes
+            + if is_pending { main_bytes } else { main_bytes.saturating_sub(self.trailing_empty_bytes) }
+    }
+
+    /// Returns the most bytes that the main lane has recently needed in one block.
+    pub(super) fn get_largest_block_demand(&self, unordered_bytes: u64) -> u64 {
+        self.peak_demand.0.max(unordered_bytes / COMMIT_INTERVALS)
+    }
+
+    /// Returns whether the batch after a final tip is signed, but is lost or does not extend that tip.
+    pub fn has_gap(&self, context: &Context, orderer: &Orderer, forwarder: &LaneForwarder) -> bool {
+        get_final_tips(context, orderer).into_iter().any(|tip| self.has_gap_after(forwarder, tip))
+    }
+
+    fn has_gap_after(&self, forwarder: &LaneForwarder, tip: LaneTip) -> bool {
+        let index = usize::from(tip.lane.is_bulk());
+        tip.sequence < self.synced_sequences[index]
+            && forwarder
+                .get_batch(tip.lane, tip.sequence + 1)
+                .is_none_or(|batch| batch.to_parent_tip() != tip)
+    }
+
+    /// Abandons the unordered batches of the bulk lane if both lanes have a gap, because no member may have another lane
+    /// for the rejoin requests. Does so again if a block orders the abandoned fork past the end of the new one.
+    fn rewind_bulk_lane(
+        &mut self,
+        orderer: &Orderer,
+        forwarder: &mut LaneForwarder,
+        [main_tip, bulk_tip]: [LaneTip; 2],
+    ) {
+        let has_both_gaps =
+            self.has_gap_after(forwarder, main_tip) && self.has_gap_after(forwarder, bulk_tip);
+        let Some(writer) = &mut self.writer else { return };
+        let signed_tip = writer.get_tips()[1];
+        if (has_both_gaps || (signed_tip != bulk_tip && signed_tip.sequence <= bulk_tip.sequence))
+            && orderer.get_signing_state().rejoin_nonce.is_some()
+            && orderer.get_proposed_tip(bulk_tip.lane) == bulk_tip
+            && self.synced_sequences[1] == signed_tip.sequence
+        {
+            writer.rewind_bulk_lane(bulk_tip);
+            forwarder.discard_batches(bulk_tip.lane);
+            self.synced_sequences[1] = bulk_tip.sequence;
+        }
+    }
+
+    pub(super) fn queue_message(&mut self, context: &Context, orderer: &Orderer, message: Message) {
+        let writer = self.writer.as_mut().expect("only a voter admits a message");
+        let is_first = !is_large_message(&message) && !writer.has_pending_messages();
+        writer.queue_message(message);
+        if is_first {
+            self.seal_due_at = self.choose_seal_time(context, orderer);
+        }
+    }
+
+    /// Returns the last moment that reaches a busy leader's next block, or the earliest one if the leader is idle.
+    fn choose_seal_time(&self, context: &Context, orderer: &Orderer) -> Instant {
+        let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
+        if leader == context.id {
+            return orderer.get_next_proposal_time(context);
+        }
+        let interval = orderer.get_paced_interval(context);
+        let slot = self.cadence.find_slot(
+            now,
+            now.max(self.sealed_at + interval / 2),
+            context.get_round_trip(leader),
+            interval,
+        );
+        slot.unwrap_or(self.sealed_at + interval)
+    }
+
+    /// Seals what is due: large messages, a record, full batches, the pending messages once per block interval, and an
+    /// empty batch if the lane is idle or has not reached `barrier_sequence`.
+    pub fn seal_batches(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        forwarder: &mut LaneForwarder,
+        barrier_sequence: Option<u64>,
+        mut poll_record: impl FnMut() -> Option<Bytes>,
+    ) -> Vec<Arc<Batch>> {
+        let (now, [main_tip, bulk_tip]) = (context.now.instant, get_final_tips(context, orderer));
+        self.rewind_bulk_lane(orderer, forwarder, [main_tip, bulk_tip]);
+        let has_main_gap = self.has_gap_after(forwarder, main_tip);
+        let max_bulk_offset = match now < self.late_sealing_until {
+            true => orderer.get_proposed_tip(bulk_tip.lane).offset + self.max_unproposed_bulk_bytes,
+            false => u64::MAX,
+        };
+        let Some(writer) = &mut self.writer else { return Vec::new() };
+        let seal_fragments = || {
+            writer.drop_expired_messages(orderer.get_ledger().get_head().timestamp_ms);
+            (writer.get_tips()[1].offset <= max_bulk_offset).then(|| writer.seal_fragments(bulk_tip))?
+        };
+        let mut batches: Vec<_> = std::iter::from_fn(seal_fragments).flatten().collect();
+        // Only a record can end a gap, and every member's main lane may have one.
+        while has_main_gap
+            && writer.has_capacity_for_batch(bulk_tip, context.get_parameters())
+            && let Some(record) = poll_record()
+        {
+            batches.push(writer.seal_bulk_record(record));
+        }
+        let is_group_active =
+            self.delivered_at.is_some_and(|delivered_at| now - delivered_at < 2 * PROBE_INTERVAL);
+        while writer.has_capacity_for_batch(main_tip, context.get_parameters()) {
+            let sequence = writer.get_tips()[0].sequence + 1;
+            let is_message_due = writer.has_pending_messages() && context.poll_deadline(self.seal_due_at);
+            let is_probe_due = barrier_sequence.is_some_and(|barrier| {
+                sequence <= barrier
+                    || (is_group_active
+                        && !writer.has_pending_messages()
+                        && now >= self.probed_at + PROBE_INTERVAL)
+            });
+            let batch = if let Some(record) = (!has_main_gap).then(&mut poll_record).flatten() {
+                writer.seal_record(record)
+            } else if writer.has_full_batch() || is_message_due || is_probe_due {
+                writer.seal_messages()
+            } else {
+                break;
+            };
+            let is_empty = batch.header.kind == BatchKind::Messages && batch.messages.is_empty();
+            self.trailing_empty_bytes =
+                if is_empty { self.trailing_empty_bytes + batch.charge_bytes } else { 0 };
+            self.interval_bytes += batch.charge_bytes;
+            if self.interval_bytes >= self.peak_demand.0 || self.peak_demand.1 <= main_tip.sequence {
+                self.peak_demand = (self.interval_bytes, sequence);
+            }
+            if !writer.has_pending_messages() {
+                self.interval_bytes = 0;
+                // Neither a probe nor a full batch delays the messages that follow it.
+                if is_message_due {
+                    self.sealed_at = now;
+                    self.cadence.expect_proposal(
+                        now,
+                        sequence,
+                        context.get_round_trip(orderer.get_leader(context.membership)),
+                    );
+                }
+            }
+            self.probed_at = now;
+            batches.push(batch);
+        }
+        batches
+    }
+
+    /// Returns `false` if the batch belongs to an incarnation that has ended.
+    pub(super) fn record_published_batch(&mut self, batch: &Synced<&Arc<Batch>>) -> bool {
+        let index = usize::from(batch.header.lane.is_bulk());
+        let is_current =
+            self.writer.as_ref().is_some_and(|writer| writer.get_incarnation() == batch.header.incarnation);
+        if is_current {
+            self.synced_sequences[index] = batch.header.sequence;
+        }
+        is_current
+    }
+
+    /// A slow leader's margin would delay the batches for a minute.
+    pub fn reset_cadence(&mut self) {
+        self.cadence = Cadence::default();
+    }
+
+    /// Learns the leader's cadence from a proposal that it sent directly.
+    pub fn record_proposal_arrival(&mut self, context: &Context, proposal: &Proposal) {
+        let round_trip = context.peers[context.membership.get_leader(proposal.view)].base_round_trip;
+        self.cadence.observe_proposal(
+            context.now.instant,
+            proposal.header.timestamp_ms,
+            round_trip,
+            context.get_block_interval(),
+        );
+    }
+
+    /// Call it for each new block.
+    pub(super) fn record_proposed_block(&mut self, context: &Context, orderer: &Orderer) {
+        let sequence = orderer.get_proposed_tip(LaneId::main_of(context.id)).sequence;
+        self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());
+    }
+
+    pub(super) fn record_final_block(&mut self, context: &Context, orderer: &Orderer, has_messages: bool) {
+        let (now, final_tips) = (context.now.instant, get_final_tips(context, orderer));
+        self.delivered_at = has_messages.then_some(now).or(self.delivered_at);
+        let (ledger, Some(writer)) = (orderer.get_ledger(), &mut self.writer) else { return };
+        let block_time_ms = ledger.get_head().timestamp_ms;
+        for tip in final_tips {
+            while let Some(SealedMessage { id, expires_at_ms, .. }) = writer.pop_final_message(tip) {
+                // Stored history answers for a message that has expired.
+                if expires_at_ms >= block_time_ms && ledger.find_final_index(id, expires_at_ms).is_none() {
+                    let is_too_far = expires_at_ms - block_time_ms > context.get_parameters().max_lifetime_ms;
+                    let cause =
+                        if is_too_far { DropCause::ExpiryTooFar } else { DropCause::DeduplicationFull };
+                    self.dropped_ids.entry(cause).or_default().push(id);
+                }
+            }
+        }
+        // The callers of a dropped message have their receipts from the other lane's copy.
+        if writer
+            .drop_saved_messages(|id, expires_at_ms| ledger.find_final_index(id, expires_at_ms).is_some())
+        {
+            self.late_sealing_until = now + LATE_SEALING_DURATION;
+        }
+    }
+}
