@@ -35,6 +35,7 @@ mod group_clock;
 mod id_map;
 mod lane_limit;
 mod lane_writer;
+mod leader;
 mod ledger;
 #[cfg(test)]
 mod load_control_tests;
@@ -62,6 +63,7 @@ pub use group_clock::GroupClock;
 pub use id_map::DEDUPLICATION_ENTRY_BYTES;
 pub use lane_limit::LIMITED_BYTES_PER_S;
 pub use lane_writer::{LaneWriter, MAX_PENDING_LARGE_BYTES, SealedMessage, is_large_message};
+pub use leader::Timeliness;
 pub use ledger::{Ledger, LedgerHead, LedgerState, PEAK_DEDUPLICATION_ENTRY_BYTES};
 pub use monitor::{Cause, LaneObservation, LeaderMonitor, Suspicion};
 pub use orderer::{

@@ -50,6 +50,8 @@ pub struct PeerState {
     pub is_starved: bool,
     /// The sender leads, and its budget has recently left batches waiting.
     pub is_limiting: bool,
+    /// The sender's own batches have missed their deadlines in `view`.
+    pub is_late: bool,
     /// The sender has irrevocably voted to leave every view below this one.
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub next_view: u64,

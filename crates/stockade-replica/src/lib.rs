@@ -80,6 +80,7 @@ pub use memory::get_max_data_path_bytes;
 pub use protocol::{Admission, DropCause, Input, Output, Protocol, RecordRejection, ReplicaConfig};
 pub use replica::Replica;
 pub use status::{KeyState, PeerStatus, ReplicaStatus, Role, UnreadyCause};
+pub use stockade_consensus::Timeliness;
 pub use stockade_sync::{
     ArtifactContent, ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict,
     BlockContent, BlockRequest, CatchUpBlocker, CatchUpFrame, CatchUpRequest, CatchUpStatus, DiskQuery,

@@ -1,6 +1,7 @@
 //! A replica's view of itself and its peers, for the API, metrics and diagnosis.
 
 use serde::{Deserialize, Serialize};
+use stockade_consensus::Timeliness;
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use crate::VoteGraph;
@@ -73,6 +74,8 @@ pub struct ReplicaStatus {
     pub has_restored_messages: bool,
     /// Charged bytes that this replica admitted and that are not ordered yet.
     pub unordered_bytes: u64,
+    /// How the leader serves this replica's batches.
+    pub timeliness: Timeliness,
     /// Why the replica suspects the leader, if it does.
     pub suspicion: Option<String>,
     /// What the replica suspected the previous leader of when its view ended, if anything.
@@ -103,6 +106,8 @@ pub struct PeerStatus {
     pub is_draining: bool,
     /// The peer's own claim that its service is not current.
     pub has_service_outage: bool,
+    /// The peer's own claim that its batches miss their deadlines.
+    pub is_late: bool,
     /// The members whose votes do not arrive at the peer, by its own claim.
     pub missing_voters: Vec<ReplicaId>,
     /// The peer's own claim that it holds all blocks that the group retains.

@@ -149,6 +149,10 @@ impl LeaderMonitor {
         self.suspicion
     }
 
+    pub fn get_timeliness(&self) -> crate::Timeliness {
+        crate::Timeliness::Timely
+    }
+
     /// Returns how long a correct leader may make a lane wait for its turn, if blocks are so large or slow that lanes wait.
     pub fn get_fair_round(&self, context: &Context) -> Option<Duration> {
         self.delays.get_contended_rate(context).map(|bytes_per_s| get_round_duration(context, bytes_per_s))

@@ -20,7 +20,7 @@ pub fn create_status(observer: usize, height: u64) -> Value {
             "replica": replica, "is_connected": true, "is_voter": true, "is_draining": false, "has_retained_history": true,
             "has_violated_protocol": false, "silence_ms": 5, "round_trip_ms": 1.0, "height": height,
             "vote_lag_blocks": 0, "rejected_frame_count": 0, "request_count": 0, "stalled_request_count": 0,
-            "hedged_request_count": 0, "has_service_outage": false, "missing_voters": [], "ordered_bytes": 0,
+            "hedged_request_count": 0, "has_service_outage": false, "is_late": false, "missing_voters": [], "ordered_bytes": 0,
             "is_skipping_votes": false,
         })
     };
@@ -30,6 +30,7 @@ pub fn create_status(observer: usize, height: u64) -> Value {
         "live_message_count": 0, "has_restored_messages": false, "unordered_bytes": 0, "suspicion": null,
         "is_caught_up": true, "links": [], "complaints": [],
         "sanctions": [], "is_space_low": false, "damaged_block_count": 0, "is_file_copy": false,
+        "timeliness": "timely",
         "is_deduplication_full": false, "is_group_space_low": false, "clock_offset_ms": 0, "block_interval_ms": 0,
         "ordered_bytes": 0, "warnings": [], "busy_count": 0, "has_service": false,
         "peers": (0..MEMBER_COUNT).map(create_peer).collect::<Vec<_>>(),

@@ -77,6 +77,7 @@ fn create_node_status(group: &TestGroup, is_ready: bool) -> NodeStatus {
         read_lease_expiry: Default::default(),
         unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
+        timeliness: Default::default(),
         is_deduplication_full: false,
         is_group_space_low: false,
         deduplication_used_percent: 0,
