@@ -32,7 +32,7 @@ impl Governance {
             |change: &Change| if let Change::Reinstate { replica } = change { Some(*replica) } else { None };
         let reinstated: MemberSet =
             approval.statement.proposal.changes.iter().filter_map(get_reinstated).collect();
-        self.has_current_rules() && (reinstated & membership.members).len() >= membership.thresholds.quorum
+        self.has_version_2_rules() && (reinstated & membership.members).len() >= membership.thresholds.quorum
     }
 
     /// Runs every check that takes constant time, including the lifetime check if `time_ms` is given.
@@ -45,7 +45,7 @@ impl Governance {
         let membership = epochs.require_membership(self.epoch)?;
         match record {
             Record::Proof(proof) => {
-                if self.has_current_rules() {
+                if self.has_version_2_rules() {
                     proof.check_view()?;
                 }
                 if !self.is_liable_after_rejoin(proof.get_culprit(), proof.get_epoch()) {
@@ -55,7 +55,7 @@ impl Governance {
             }
             Record::Complaint(complaint) => self.check_complaint(membership, &complaint.statement, time_ms),
             Record::Join(join) => self.check_join(epochs, &join.statement),
-            Record::Rejoin(_) if self.has_current_rules() => {
+            Record::Rejoin(_) if self.has_version_2_rules() => {
                 Err(RecordError::RulesVersion(self.rules_version))
             }
             Record::Rejoin(rejoin) => {
@@ -68,13 +68,13 @@ impl Governance {
                 }
                 time_ms.map_or(Ok(()), |time_ms| approval.statement.proposal.check_time(time_ms))?;
                 self.schedule.check_approval(membership, &approval.statement)?;
-                if self.has_current_rules() {
+                if self.has_version_2_rules() {
                     let newest = self.schedule.newest_learner_proposal;
                     check_proposal_is_current(&approval.statement.proposal, (epochs, membership), newest)?;
                 }
                 Ok(())
             }
-            Record::Confirmation(_) if !self.has_current_rules() => {
+            Record::Confirmation(_) if !self.has_version_2_rules() => {
                 Err(RecordError::RulesVersion(self.rules_version))
             }
             Record::Confirmation(confirmation) => {
@@ -98,7 +98,7 @@ impl Governance {
     /// Checks that the log needs a record of `statement`. Its age is checked when a block orders it.
     pub fn check_join(&self, epochs: &EpochChain, statement: &JoinStatement) -> Result<(), RecordError> {
         let membership = epochs.require_membership(self.epoch)?;
-        if !self.has_current_rules() {
+        if !self.has_version_2_rules() {
             return Err(RecordError::RulesVersion(self.rules_version));
         }
         if !self.find_learner_proposal().is_some_and(|open| open.get_learners().contains(statement.replica)) {
@@ -125,7 +125,7 @@ impl Governance {
         &self,
         ApprovalStatement { approver, proposal }: &ApprovalStatement,
     ) -> Option<PublicKey> {
-        let open = self.find_learner_proposal().filter(|_| !self.has_current_rules())?;
+        let open = self.find_learner_proposal().filter(|_| !self.has_version_2_rules())?;
         let learner = proposal.list_learners().find(|learner| learner.replica == *approver)?;
         (*open.proposal == *proposal && !open.approvers.contains(*approver)).then_some(learner.public_key)
     }
@@ -185,7 +185,7 @@ impl Governance {
                     Some(_) => return Err(RecordError::LearnerSignature(approver)),
                     None => membership.check_signature(approver, &signed.statement, &signed.signature)?,
                 }
-                if proposal.changes.is_empty() && !self.has_current_rules() {
+                if proposal.changes.is_empty() && !self.has_version_2_rules() {
                     return Err(ChangeError::NoEffect.into());
                 }
                 if approver == proposal.proposer {

@@ -135,7 +135,7 @@ fn apply_change(epochs: &EpochChain, next: &mut Epoch, change: &Change) -> Resul
             let member = get_member_mut(next, replica)?;
             (member.peer_address, member.api_address) = (peer_address, api_address);
         }
-        Change::SetParameters { parameters } => next.parameters = parameters,
+        Change::SetParameters { parameters } => next.set_parameters(parameters),
         Change::SetLeaderOrder { leader_order } => next.leader_order = leader_order,
     }
     Ok(())

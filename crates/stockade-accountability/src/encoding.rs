@@ -6,12 +6,12 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{FORMAT_VERSION, MemberSet, RULES_VERSION};
+use stockade_types::{FORMAT_VERSION, MemberSet, RULES_VERSION_2};
 
 use crate::Governance;
 
-/// Starts the encoding under [`RULES_VERSION`]. The earlier encoding starts with its epoch, which is never this high.
-const CURRENT_RULES_TAG: u64 = u64::MAX - RULES_VERSION as u64;
+/// Starts the encoding under [`RULES_VERSION_2`]. The earlier encoding starts with its epoch, which is never this high.
+const VERSION_2_TAG: u64 = u64::MAX - RULES_VERSION_2 as u64;
 
 impl BorshSerialize for Governance {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -28,11 +28,11 @@ impl BorshSerialize for Governance {
             signing_ids,
             limited: _,
         } = self;
-        if self.has_current_rules() {
-            CURRENT_RULES_TAG.serialize(writer)?;
+        if self.has_version_2_rules() {
+            VERSION_2_TAG.serialize(writer)?;
         }
         (epoch, members, removed, sanctions, schedule, check_budgets, deadline_ms).serialize(writer)?;
-        if self.has_current_rules() {
+        if self.has_version_2_rules() {
             (&schedule.joins, &schedule.newest_learner_proposal, liable_epochs, signing_ids)
                 .serialize(writer)?;
             schedule.rejoin_quota.serialize(writer)?;
@@ -45,7 +45,7 @@ impl BorshSerialize for Governance {
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (rules_version, epoch) = match u64::deserialize_reader(reader)? {
-            CURRENT_RULES_TAG => (RULES_VERSION, u64::deserialize_reader(reader)?),
+            VERSION_2_TAG => (RULES_VERSION_2, u64::deserialize_reader(reader)?),
             epoch => (FORMAT_VERSION, epoch),
         };
         let (members, removed, sanctions, schedule, check_budgets, deadline_ms) =
@@ -64,7 +64,7 @@ impl BorshDeserialize for Governance {
             signing_ids: Default::default(),
             limited,
         };
-        if state.has_current_rules() {
+        if state.has_version_2_rules() {
             (
                 state.schedule.joins,
                 state.schedule.newest_learner_proposal,

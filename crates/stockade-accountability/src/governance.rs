@@ -9,7 +9,7 @@ use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_types::{
     BlockHeader, Digest, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, Member, MemberSet, Membership,
-    PublicKey, RULES_VERSION, Record, ReplicaId, Thresholds, is_bug_planted,
+    PublicKey, RULES_VERSION_2, Record, ReplicaId, Thresholds, is_bug_planted,
 };
 
 use crate::{
@@ -24,7 +24,7 @@ type CheckBudget = RateLimit<100, 64>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Governance {
-    /// The highest `format_version` of the applied headers.
+    /// [`RULES_VERSION_2`] once an applied header has included it. Version 3 has no state of its own.
     pub(crate) rules_version: u16,
     pub(crate) epoch: u64,
     pub(crate) members: MemberSet,
@@ -62,9 +62,9 @@ impl Governance {
         }
     }
 
-    /// Returns whether records are applied under the rules of [`RULES_VERSION`], as they are from its first header on.
-    pub fn has_current_rules(&self) -> bool {
-        self.rules_version == RULES_VERSION
+    /// Returns whether records are applied under the rules of [`RULES_VERSION_2`], as they are from its first header on.
+    pub fn has_version_2_rules(&self) -> bool {
+        self.rules_version == RULES_VERSION_2
     }
 
     pub(crate) fn update_limited_members(&mut self) {
@@ -84,9 +84,9 @@ impl Governance {
     ) {
         let get_membership = |epoch| epochs.get_membership(epoch).expect("epochs holds the applied epochs");
         let time_ms = header.timestamp_ms;
-        if header.states_current_rules() && !this.has_current_rules() {
+        if header.states_version_2_rules() && !this.has_version_2_rules() {
             let state = Arc::make_mut(this);
-            (state.rules_version, state.deadline_ms) = (RULES_VERSION, time_ms);
+            (state.rules_version, state.deadline_ms) = (RULES_VERSION_2, time_ms);
             state.schedule.convert_version_1_backoffs(time_ms);
         }
         let mut is_evaluation_due = time_ms >= this.deadline_ms;
@@ -98,6 +98,8 @@ impl Governance {
         let digest = LazyCell::new(|| header.compute_digest());
         for (lane_owner, entry) in records {
             if let Some(record) = Record::decode_block_entry(entry, *digest)
+                && (!record.needs_later_rules(header.format_version)
+                    || is_bug_planted("extended_parameters_in_earlier_block"))
                 && (header.is_of_recovery()
                     || !this.needs_recovery_block(get_membership(this.epoch), &record))
             {
@@ -115,8 +117,8 @@ impl Governance {
             let membership = get_membership(state.epoch);
             state.sanctions.evaluate_thresholds(membership, time_ms);
             state.update_limited_members();
-            let has_current_rules = state.has_current_rules();
-            if has_current_rules {
+            let has_version_2_rules = state.has_version_2_rules();
+            if has_version_2_rules {
                 state.schedule.erase_outdated_consent(epochs, membership, &state.sanctions, time_ms);
             }
             let freeze_at_ms = state.schedule.plan_epoch(
@@ -125,9 +127,9 @@ impl Governance {
                 &state.sanctions,
                 leader_view,
                 time_ms,
-                has_current_rules,
+                has_version_2_rules,
             );
-            if header.is_of_recovery() && header.states_current_rules() {
+            if header.is_of_recovery() && header.states_version_2_rules() {
                 let kept_blocks = records.iter().find_map(|(_, entry)| KeptBlock::decode_entry(entry));
                 state.schedule.mark_recovered_epoch(kept_blocks.unwrap_or_default());
             }
@@ -190,7 +192,7 @@ impl Governance {
             self.sanctions.erase_complaints(member.replica);
             // A member's own rejoin request lifts no sanction and ends no liability; only operators do.
             match previous.epoch.get_member(member.replica).filter(|_| member.rejoin_nonce.is_some()) {
-                Some(rejoined) if self.has_current_rules() => {
+                Some(rejoined) if self.has_version_2_rules() => {
                     self.liable_epochs.entry(member.replica).or_insert(rejoined.incarnation);
                 }
                 Some(_) => {}
@@ -202,7 +204,7 @@ impl Governance {
         }
         self.liable_epochs.retain(|&replica, _| next.members.contains(replica));
         departed.iter().for_each(|replica| self.sanctions.erase_complaints(replica));
-        self.schedule.enter_epoch(next, departed, time_ms, self.has_current_rules());
+        self.schedule.enter_epoch(next, departed, time_ms, self.has_version_2_rules());
         self.removed = (self.removed | departed) - next.members;
         (self.epoch, self.members) = (next.epoch.number, next.members);
         if next.signing_id != previous.signing_id {

@@ -252,7 +252,7 @@ impl Governance {
             proposal: ChangeProposal::clone(&open.proposal),
             approvers: (open.approvers - open.get_learners()).iter().collect(),
             awaited_learners: (open.get_learners() - open.approvers).iter().collect(),
-            awaited_confirmations: match self.has_current_rules() {
+            awaited_confirmations: match self.has_version_2_rules() {
                 true => self.schedule.get_awaited_confirmations(open, quorum).iter().collect(),
                 false => Vec::new(),
             },

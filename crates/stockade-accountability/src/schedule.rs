@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     ApprovalStatement, CONFIRMATION_LIFETIME_MS, Change, ChangeProposal, ConfirmationStatement, Digest,
     Epoch, EpochChain, EvidenceError, JoinStatement, KeptBlock, MIN_MEMBERS, MemberSet, Membership,
-    PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement, ReplicaId, is_bug_planted,
+    PublicKey, RejoinStatement, ReplicaId, is_bug_planted,
 };
 
 use crate::{
@@ -191,8 +191,7 @@ impl Schedule {
     /// Gives the epoch that a recovery's block has frozen the version in which the signing id changes.
     pub fn mark_recovered_epoch(&mut self, kept_blocks: Vec<KeptBlock>) {
         if let Some(pending) = &mut self.pending {
-            let epoch = Arc::make_mut(&mut pending.epoch);
-            (epoch.format_version, epoch.kept_blocks) = (RECOVERED_EPOCH_VERSION, kept_blocks);
+            Arc::make_mut(&mut pending.epoch).mark_recovered(kept_blocks);
         }
     }
 
@@ -406,7 +405,7 @@ impl Schedule {
         next: &Membership,
         departed: MemberSet,
         time_ms: u64,
-        has_current_rules: bool,
+        has_version_2_rules: bool,
     ) {
         self.joins = JoinRequests::default();
         match self.pending.take().and_then(|pending| pending.proposal) {
@@ -426,10 +425,10 @@ impl Schedule {
             }
         }
         self.rejoin_requests.retain(|&replica, _| !departed.contains(replica));
-        if has_current_rules {
+        if has_version_2_rules {
             self.rejoin_quota.enter_epoch(next);
         }
-        let memory_ms = if has_current_rules { REJOIN_MEMORY_MS } else { VERSION_1_REJOIN_MEMORY_MS };
+        let memory_ms = if has_version_2_rules { REJOIN_MEMORY_MS } else { VERSION_1_REJOIN_MEMORY_MS };
         for member in next.epoch.members.iter().filter(|member| member.incarnation == next.epoch.number) {
             self.rejoin_requests.remove(&member.replica);
             let last_rejoin = self.last_rejoins.remove(&member.replica);
@@ -450,7 +449,7 @@ impl Schedule {
         sanctions: &Sanctions,
         view: u64,
         time_ms: u64,
-        has_current_rules: bool,
+        has_version_2_rules: bool,
     ) -> u64 {
         let eligible_members = membership.members - sanctions.proven_faults.keys().copied().collect();
         self.rejoin_requests.retain(|&replica, _| eligible_members.contains(replica));
@@ -467,8 +466,8 @@ impl Schedule {
             let mut learners = open.get_learners().iter();
             open.has_quorum(membership.thresholds.quorum)
                 && (open.get_learners() - open.approvers).is_empty()
-                && (!has_current_rules || open.get_unconfirmed_members().is_empty())
-                && (!has_current_rules || learners.all(|learner| confirmed_learners.contains_key(&learner)))
+                && (!has_version_2_rules || open.get_unconfirmed_members().is_empty())
+                && (!has_version_2_rules || learners.all(|learner| confirmed_learners.contains_key(&learner)))
         });
         let operator_change = approved.find_map(|open| {
             Some((

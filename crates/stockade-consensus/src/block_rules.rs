@@ -101,7 +101,7 @@ impl ChainEnd {
     pub fn validate_child(&self, header: &BlockHeader, membership: &Membership) -> Result<(), BlockError> {
         let parameters = &membership.epoch.parameters;
         let has_valid_version = header.format_version == FORMAT_VERSION
-            || (header.states_current_rules() && header.next_epoch.is_none());
+            || (header.states_version_2_rules() && header.next_epoch.is_none());
         let expected_context = (membership.group_id, membership.epoch.number, self.height + 1, self.digest);
         if !has_valid_version
             || (header.group_id, header.epoch, header.height, header.parent) != expected_context

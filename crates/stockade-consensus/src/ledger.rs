@@ -101,7 +101,7 @@ pub struct Ledger {
     state: LedgerState,
     dedup: DedupTable,
     /// Whether a final header states the current rules. A checkpoint has this in its governance state.
-    has_current_rules: bool,
+    has_version_2_rules: bool,
     /// Executed blocks above the final one, in order.
     executions: VecDeque<Execution>,
 }
@@ -119,12 +119,12 @@ fn is_entry_live(expires_at_ms: u64, timestamp_ms: u64) -> bool {
 
 impl Ledger {
     pub fn new(state: LedgerState) -> Self {
-        Self { state, dedup: DedupTable::new(), has_current_rules: false, executions: VecDeque::new() }
+        Self { state, dedup: DedupTable::new(), has_version_2_rules: false, executions: VecDeque::new() }
     }
 
     /// Starts from a snapshot. `entries` concatenates results of [`Self::encode_live_entries`].
-    pub fn restore(state: LedgerState, has_current_rules: bool, mut entries: &[u8]) -> Option<Self> {
-        let mut ledger = Self { has_current_rules, ..Self::new(state) };
+    pub fn restore(state: LedgerState, has_version_2_rules: bool, mut entries: &[u8]) -> Option<Self> {
+        let mut ledger = Self { has_version_2_rules, ..Self::new(state) };
         if !entries.is_empty() {
             ledger.dedup.set_time(ledger.state.head.timestamp_ms);
         }
@@ -178,15 +178,15 @@ impl Ledger {
         self.insert_entries(block);
         if block.header.height > self.state.head.height {
             self.state.advance(block);
-            self.has_current_rules |= block.header.states_current_rules();
+            self.has_version_2_rules |= block.header.states_version_2_rules();
         }
     }
 
     /// Returns whether `header`, the child of the newest executed block, is executed under the rules of
     /// [`stockade_types::RULES_VERSION`].
-    pub fn has_current_rules(&self, header: &BlockHeader) -> bool {
+    pub fn has_version_2_rules(&self, header: &BlockHeader) -> bool {
         let executed = self.executions.iter().map(|execution| &execution.block.header);
-        self.has_current_rules || executed.chain([header]).any(BlockHeader::states_current_rules)
+        self.has_version_2_rules || executed.chain([header]).any(BlockHeader::states_version_2_rules)
     }
 
     pub fn get_state(&self) -> &LedgerState {
@@ -264,7 +264,7 @@ impl Ledger {
     ) {
         let (parent, parameters) = (self.get_executed_head(), &membership.epoch.parameters);
         let shares = TableShares::from_epoch(&membership.epoch);
-        let has_capacity_for = if self.has_current_rules(header) {
+        let has_capacity_for = if self.has_version_2_rules(header) {
             DedupTable::has_capacity_for
         } else {
             DedupTable::has_unreserved_capacity_for
@@ -366,7 +366,7 @@ impl Ledger {
     ) -> Option<DeliveredBlock> {
         let Execution { block, tree, .. } = self.executions.pop_front()?;
         self.state.advance(&block);
-        self.has_current_rules |= block.header.states_current_rules();
+        self.has_version_2_rules |= block.header.states_version_2_rules();
         self.dedup.drop_expired(block.header.timestamp_ms);
         Some(DeliveredBlock { block: Arc::new(FinalBlock { certificate, next_epoch, ..block }), tree })
     }

@@ -12,8 +12,8 @@ use std::{
 
 use stockade_storage::{EMBEDDED_SERVICE_FILE, StorageError};
 use stockade_types::{
-    Digest, Epoch, EpochChain, EpochError, FORMAT_VERSION, GroupFile, Member, Parameters, PublicKey,
-    ReplicaId, ReplicaIdError, SecretKey, is_advertisable,
+    Digest, Epoch, EpochChain, EpochError, GroupFile, Member, Parameters, PublicKey, ReplicaId,
+    ReplicaIdError, SecretKey, is_advertisable,
 };
 
 use crate::{ConfigError, IdentityError, NodeConfig, generate_seed, identity::encode_key, load_identity};
@@ -106,7 +106,7 @@ impl GroupSpec {
             leader_order.extend(members.iter().map(|member| member.replica));
         }
         let genesis = Epoch {
-            format_version: FORMAT_VERSION,
+            format_version: self.parameters.get_min_epoch_version(),
             name: self.name,
             number: 0,
             previous: Digest(generate_seed()),

@@ -30,7 +30,7 @@ impl ChainState {
                 let mut unread = &checkpoint.state[..];
                 match BorshDeserialize::deserialize(&mut unread) {
                     Ok((CHECKPOINT_VERSION, state, governance)) => {
-                        Ledger::restore(state, Governance::has_current_rules(&governance), unread)
+                        Ledger::restore(state, Governance::has_version_2_rules(&governance), unread)
                             .zip(Some(governance))
                     }
                     _ => None,

@@ -19,8 +19,8 @@ use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
     ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, HeightRanges,
-    KeptBlock, LaneId, MAX_KEPT_BLOCKS, MAX_RECORD_BYTES, Member, MemberSet, Membership,
-    RECOVERED_EPOCH_VERSION, RECOVERY_VIEW, RULES_VERSION, Record, ReplicaId, SecretKey, Signature, encode,
+    KeptBlock, LaneId, MAX_KEPT_BLOCKS, MAX_RECORD_BYTES, Member, MemberSet, Membership, RECOVERY_VIEW,
+    RULES_VERSION, RULES_VERSION_2, Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -424,11 +424,13 @@ impl Recovery {
             Arc::new(Batch::seal(membership.signing_id, &placeholder_key, owner.incarnation, parent, content))
         };
         let batches: Vec<_> = entries.zip(&membership.epoch.members).map(seal_batch).collect();
-        let changes = self.create_proposal(membership.get_leader(0)).changes;
-        let expected_epoch = apply_changes(&self.state.epochs, &membership, &changes)?;
-        let expected_epoch = Epoch { format_version: RECOVERED_EPOCH_VERSION, kept_blocks, ..expected_epoch };
+        let proposal = self.create_proposal(membership.get_leader(0));
+        let mut expected_epoch = apply_changes(&self.state.epochs, &membership, &proposal.changes)?;
+        expected_epoch.mark_recovered(kept_blocks);
+        // The signatures of an earlier release's plan cover a header of version 2.
+        let format_version = if proposal.has_extended_parameters() { RULES_VERSION } else { RULES_VERSION_2 };
         let header = self.create_header(self.get_approval_timestamp_ms(), &batches);
-        self.execute_block(&BlockHeader { format_version: RULES_VERSION, ..header }, &batches);
+        self.execute_block(&BlockHeader { format_version, ..header }, &batches);
         self.finalize_block(None, batches)?;
         self.is_change_ordered = true;
         (self.state.governance.get_pending_epoch() == Some(&expected_epoch))

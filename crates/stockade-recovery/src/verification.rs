@@ -235,7 +235,7 @@ impl Backup {
             .filter_map(|height| self.read_block(height).ok());
         blocks
             .find(|block| block.header.next_epoch.is_none())
-            .is_some_and(|block| !block.header.states_current_rules())
+            .is_some_and(|block| !block.header.states_version_2_rules())
             || self.is_snapshot_certified(snapshot)
     }
 

@@ -56,7 +56,7 @@ pub(crate) fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(Ledger, Gove
     let mut unread = &checkpoint.state[..];
     read_state(&mut unread)
         .and_then(|(state, governance)| {
-            Ledger::restore(state, governance.has_current_rules(), unread).zip(Some(governance))
+            Ledger::restore(state, governance.has_version_2_rules(), unread).zip(Some(governance))
         })
         .ok_or(StartError::Checkpoint(checkpoint.height))
 }

@@ -10,7 +10,10 @@ use crate::{Digest, LaneId, Signature};
 /// The `format_version` of a header whose block is executed under this release's rules. Earlier releases refuse it, so
 /// their blocks keep their results. A closing header keeps [`crate::FORMAT_VERSION`], because clients decode it, and
 /// its block has the rules of its parent.
-pub const RULES_VERSION: u16 = 2;
+/// Version 3 only adds the approvals of [extended parameters](crate::Parameters::is_extended) to version 2.
+pub const RULES_VERSION: u16 = 3;
+/// The first version whose rules of delivery and governance differ from those of [`crate::FORMAT_VERSION`].
+pub const RULES_VERSION_2: u16 = 2;
 
 /// Names a batch and, through the hash chain, its ancestors.
 #[derive(
@@ -65,14 +68,14 @@ impl BlockHeader {
         Digest::of_value("stockade/block", self)
     }
 
-    /// Returns whether the header states [`RULES_VERSION`], which then applies to its block and to all later ones.
-    pub fn states_current_rules(&self) -> bool {
-        self.format_version == RULES_VERSION
+    /// Returns whether the header includes [`RULES_VERSION_2`], which then applies to its block and to all later ones.
+    pub fn states_version_2_rules(&self) -> bool {
+        (RULES_VERSION_2..=RULES_VERSION).contains(&self.format_version)
     }
 
     /// Returns whether a correct leader of this release may create the header.
     pub fn is_proposable(&self) -> bool {
-        self.next_epoch.is_some() || self.states_current_rules()
+        self.next_epoch.is_some() || self.format_version == RULES_VERSION
     }
 }
 

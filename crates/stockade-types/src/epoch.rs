@@ -5,11 +5,14 @@ use std::{collections::BTreeSet, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BULK_WINDOW_BYTES, Digest, FORMAT_VERSION, LaneId, MemberSet, PublicKey, ReplicaId, encode};
+use crate::{Digest, FORMAT_VERSION, MemberSet, Parameters, PublicKey, ReplicaId, encode};
 
 /// The `format_version` of the epochs from a recovery on. In them, each recovery changes
 /// [`crate::Membership::signing_id`]. Earlier releases, which would verify the wrong history, refuse this version.
 pub const RECOVERED_EPOCH_VERSION: u16 = 2;
+/// The `format_version` of the epochs from the first one on that [has extended parameters](Parameters::is_extended). It
+/// includes version 2. A group that never sets them keeps the versions that earlier clients read.
+pub const EXTENDED_EPOCH_VERSION: u16 = 3;
 
 /// Upper bound on [`Epoch::kept_blocks`]. It exceeds the depth of a voter's pipeline, below which a prepared chain is final.
 pub const MAX_KEPT_BLOCKS: usize = 256;
@@ -36,72 +39,6 @@ pub struct Member {
     /// Nonce of the rejoin request that started this incarnation, if one did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejoin_nonce: Option<Digest>,
-}
-
-/// Limits on which all members must agree.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Parameters {
-    /// Minimum time between blocks. A lower value reduces latency and increases CPU use.
-    pub block_interval_ms: u64,
-    /// Charged bytes that the group orders per second, divided max-min fairly among lanes.
-    pub capacity_bytes_per_s: u64,
-    /// Unordered charged bytes that a main lane may hold; beyond it the entry replica replies busy.
-    pub lane_window_bytes: u64,
-    /// A message whose expiry is further than this after its block's timestamp is not delivered.
-    pub max_lifetime_ms: u64,
-    /// Upper bound on delivered, unexpired messages, which is the size of the deduplication table.
-    pub max_live_messages: u64,
-}
-
-impl Default for Parameters {
-    fn default() -> Self {
-        Self {
-            block_interval_ms: 40,
-            capacity_bytes_per_s: 32_000_000,
-            lane_window_bytes: 2 << 20,
-            max_lifetime_ms: 180_000,
-            max_live_messages: 2_000_000,
-        }
-    }
-}
-
-impl Parameters {
-    /// Returns the values of a new group. [`Self::default`] is fixed, because it completes the group files that omit a key.
-    pub fn for_new_group() -> Self {
-        Self { lane_window_bytes: 4 << 20, ..Self::default() }
-    }
-
-    /// Returns the bound on the unordered charged bytes of `lane`.
-    pub fn get_window_bytes(&self, lane: LaneId) -> u64 {
-        if lane.is_bulk() { BULK_WINDOW_BYTES } else { self.lane_window_bytes }
-    }
-
-    /// Returns what remains of `backlog_bytes` after `elapsed_ms` at the group's capacity.
-    pub fn drain_backlog(&self, backlog_bytes: u64, elapsed_ms: u64) -> u64 {
-        backlog_bytes.saturating_sub(self.capacity_bytes_per_s.saturating_mul(elapsed_ms) / 1_000)
-    }
-
-    /// Returns the size of the largest frame that a correct member sends: a window of batches and its framing.
-    pub fn get_max_frame_bytes(&self) -> usize {
-        self.lane_window_bytes.max(BULK_WINDOW_BYTES) as usize + (768 << 10)
-    }
-
-    fn validate(&self) -> Result<(), EpochError> {
-        let ranges = [
-            ("block_interval_ms", self.block_interval_ms, 5, 1_000),
-            ("capacity_bytes_per_s", self.capacity_bytes_per_s, 100_000, 10_000_000_000),
-            ("lane_window_bytes", self.lane_window_bytes, 512 << 10, 64 << 20),
-            ("max_lifetime_ms", self.max_lifetime_ms, 10_000, 3_600_000),
-            ("max_live_messages", self.max_live_messages, 1_000, 1_000_000_000),
-        ];
-        match ranges.into_iter().find(|(_, value, minimum, maximum)| !(minimum..=maximum).contains(&value)) {
-            Some((name, value, minimum, maximum)) => {
-                Err(EpochError::OutOfRange { name, value, minimum, maximum })
-            }
-            None => Ok(()),
-        }
-    }
 }
 
 /// A block that a recovery has appended without a certificate. The lost history may have certified another at `height`.
@@ -139,7 +76,7 @@ pub struct Epoch {
     pub parameters: Parameters,
     /// In ascending order of `replica`.
     pub members: Vec<Member>,
-    /// Empty unless a recovery starts this epoch. Only [`RECOVERED_EPOCH_VERSION`] encodes it.
+    /// Empty unless a recovery starts this epoch. It is encoded from [`RECOVERED_EPOCH_VERSION`] on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_blocks: Vec<KeptBlock>,
 }
@@ -148,37 +85,43 @@ impl BorshSerialize for Epoch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { format_version, name, number, previous, leader_order, parameters, members, kept_blocks } =
             self;
+        let base_values = parameters.get_base_values();
         borsh::to_writer(
             &mut *writer,
-            &(format_version, name, number, previous, leader_order, parameters, members),
+            &(format_version, name, number, previous, leader_order, base_values, members),
         )?;
-        if *format_version == RECOVERED_EPOCH_VERSION {
-            borsh::to_writer(writer, kept_blocks)
-        } else {
-            Ok(())
+        if matches!(*format_version, RECOVERED_EPOCH_VERSION | EXTENDED_EPOCH_VERSION) {
+            borsh::to_writer(&mut *writer, kept_blocks)?;
         }
+        if *format_version == EXTENDED_EPOCH_VERSION {
+            borsh::to_writer(writer, &parameters.get_extended_values())?;
+        }
+        Ok(())
     }
 }
 
 impl BorshDeserialize for Epoch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (format_version, name, number, previous, leader_order, parameters, members) =
+        let (format_version, name, number, previous, leader_order, base_values, members) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let kept_blocks = if format_version == RECOVERED_EPOCH_VERSION {
-            Vec::deserialize_reader(reader)?
-        } else {
-            Vec::new()
+        let kept_blocks = match format_version {
+            RECOVERED_EPOCH_VERSION | EXTENDED_EPOCH_VERSION => Vec::deserialize_reader(reader)?,
+            _ => Vec::new(),
         };
+        let parameters =
+            Parameters::read_values(base_values, format_version == EXTENDED_EPOCH_VERSION, reader)?;
         Ok(Self { format_version, name, number, previous, leader_order, parameters, members, kept_blocks })
     }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EpochError {
-    #[error(
-        "format_version {0} is not supported; this release reads up to version {RECOVERED_EPOCH_VERSION}"
-    )]
+    #[error("format_version {0} is not supported; this release reads up to version {EXTENDED_EPOCH_VERSION}")]
     UnsupportedVersion(u16),
+    #[error(
+        "provisioned_bytes_per_s and service_version need format_version {EXTENDED_EPOCH_VERSION}, not {0}"
+    )]
+    ExtendedParameters(u16),
     #[error("member count {0} is below the minimum {MIN_MEMBERS}")]
     TooFewMembers(usize),
     #[error("replica {0} is repeated or out of order; members must be in ascending order of replica")]
@@ -204,6 +147,18 @@ impl Epoch {
         Digest::of_value("stockade/epoch", self)
     }
 
+    /// Replaces the parameters, and raises `format_version` if they need that.
+    pub fn set_parameters(&mut self, parameters: Parameters) {
+        self.format_version = self.format_version.max(parameters.get_min_epoch_version());
+        self.parameters = parameters;
+    }
+
+    /// Makes this the epoch that a recovery starts, whose version changes the signing id.
+    pub fn mark_recovered(&mut self, kept_blocks: Vec<KeptBlock>) {
+        self.format_version = self.format_version.max(RECOVERED_EPOCH_VERSION);
+        self.kept_blocks = kept_blocks;
+    }
+
     pub fn get_member(&self, replica: ReplicaId) -> Option<&Member> {
         self.members.iter().find(|member| member.replica == replica)
     }
@@ -225,11 +180,15 @@ impl Epoch {
 
     /// Checks everything except the keys' encoding, which [`crate::Membership::new`] checks.
     pub(crate) fn validate(&self) -> Result<(), EpochError> {
-        if ![FORMAT_VERSION, RECOVERED_EPOCH_VERSION].contains(&self.format_version) {
+        if !(FORMAT_VERSION..=EXTENDED_EPOCH_VERSION).contains(&self.format_version) {
             return Err(EpochError::UnsupportedVersion(self.format_version));
         }
+        // The digest of an earlier version does not cover the extended parameters.
+        if self.format_version < self.parameters.get_min_epoch_version() {
+            return Err(EpochError::ExtendedParameters(self.format_version));
+        }
         // The digest of version 1 does not cover `kept_blocks`.
-        let maximum = if self.format_version == RECOVERED_EPOCH_VERSION { MAX_KEPT_BLOCKS as u64 } else { 0 };
+        let maximum = if self.format_version >= RECOVERED_EPOCH_VERSION { MAX_KEPT_BLOCKS as u64 } else { 0 };
         let value = self.kept_blocks.len() as u64;
         if value > maximum {
             return Err(EpochError::OutOfRange { name: "length of kept_blocks", value, minimum: 0, maximum });

@@ -38,6 +38,7 @@ mod batch_verification;
 mod block;
 mod bulk_hash;
 mod certificate;
+mod change_encoding;
 mod complaint;
 mod crypto;
 mod epoch;
@@ -52,6 +53,7 @@ mod membership;
 mod merkle;
 mod message;
 mod multiproof;
+mod parameters;
 mod planted_bugs;
 mod proof;
 mod receipt;
@@ -68,7 +70,7 @@ pub use batch::{
     BatchKind, BatchStatement, MAX_BATCH_BODY_BYTES, MAX_INLINE_MESSAGE_BYTES, MIN_MESSAGE_CHARGE_BYTES,
     MIN_RECORD_CHARGE_BYTES, TipSignature, assemble_message, get_message_charge,
 };
-pub use block::{BlockHeader, BlockRef, LaneTip, Proposal, RULES_VERSION};
+pub use block::{BlockHeader, BlockRef, LaneTip, Proposal, RULES_VERSION, RULES_VERSION_2};
 pub use bulk_hash::hash_inputs;
 pub use certificate::{
     Certificate, CertificateError, CommitSignature, CommitStatement, PrepareCertificate, PrepareStatement,
@@ -76,8 +78,8 @@ pub use certificate::{
 pub use complaint::{Class, Complaint, ComplaintCertificate, ComplaintStatement, MAX_RECORD_SKEW_MS, Reason};
 pub use crypto::{Digest, PublicKey, SecretKey, Signature, Statement};
 pub use epoch::{
-    Epoch, EpochError, KeptBlock, MAX_KEPT_BLOCKS, MAX_NAME_BYTES, MIN_MEMBERS, Member, Parameters,
-    RECOVERED_EPOCH_VERSION,
+    EXTENDED_EPOCH_VERSION, Epoch, EpochError, KeptBlock, MAX_KEPT_BLOCKS, MAX_NAME_BYTES, MIN_MEMBERS,
+    Member, RECOVERED_EPOCH_VERSION,
 };
 pub use epoch_chain::{CheckpointHead, EpochChain, EpochChainError, EpochProof, RECOVERY_VIEW, RecoveryId};
 pub use evidence::{Evidence, EvidenceDocument, Verdict};
@@ -100,6 +102,7 @@ pub use message::{
     read_message_prefix,
 };
 pub use multiproof::PartialTree;
+pub use parameters::{INITIAL_SERVICE_VERSION, Parameters};
 pub use planted_bugs::is_bug_planted;
 pub use proof::Proof;
 pub use receipt::{BlockProof, DeliverySummary, Inclusion, Receipt, ReceiptError};

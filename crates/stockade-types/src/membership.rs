@@ -80,7 +80,7 @@ impl Membership {
         if closing_header.is_of_recovery() {
             last_recovery =
                 Some(RecoveryId { timestamp_ms: closing_header.timestamp_ms, epoch: epoch.number });
-            if epoch.format_version == RECOVERED_EPOCH_VERSION {
+            if epoch.format_version >= RECOVERED_EPOCH_VERSION {
                 signing_id =
                     Digest::of_value("stockade/signing-id", &(signing_id, closing_header.compute_digest()));
             }

@@ -33,9 +33,9 @@ pub enum Record {
     RemovalRequest {
         epoch: u64,
     },
-    /// Counts only from [`crate::RULES_VERSION`] on.
+    /// Counts only from rules version 2 on.
     Join(Join),
-    /// Counts only from [`crate::RULES_VERSION`] on.
+    /// Counts only from rules version 2 on.
     Confirmation(Confirmation),
 }
 
@@ -85,6 +85,12 @@ impl Record {
             Some(encoding) => Self::decode(encoding).ok(),
             None => Self::decode(entry).ok().filter(|record| !record.is_extension()),
         }
+    }
+
+    /// Returns whether the record is without effect in a block whose header has `rules_version`.
+    pub fn needs_later_rules(&self, rules_version: u16) -> bool {
+        matches!(self, Self::Approval(approval) if approval.statement.proposal.has_extended_parameters())
+            && rules_version < crate::RULES_VERSION
     }
 
     /// Creates a request that is valid only in the epoch of `membership`.
@@ -162,7 +168,7 @@ pub struct Join {
 }
 
 /// One step of an operator change.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Change {
     Add {
@@ -267,6 +273,13 @@ impl ChangeProposal {
             | Change::SetLeaderOrder { .. }
             | Change::AddLearner { .. } => incoming,
         })
+    }
+
+    /// Returns whether only a block of rules version 3 can carry an approval of the proposal. Earlier releases could not
+    /// decode one, so it has no effect in their blocks.
+    pub fn has_extended_parameters(&self) -> bool {
+        (self.changes.iter())
+            .any(|change| matches!(change, Change::SetParameters { parameters } if parameters.is_extended()))
     }
 
     /// Returns the id by which operators refer to the proposal.

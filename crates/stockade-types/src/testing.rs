@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    BlockRef, Certificate, CommitSignature, CommitStatement, Digest, Epoch, EpochChain, FORMAT_VERSION,
-    Member, Membership, Parameters, ReplicaId, SecretKey,
+    BlockRef, Certificate, CommitSignature, CommitStatement, Digest, Epoch, EpochChain, Member, Membership,
+    Parameters, ReplicaId, SecretKey,
 };
 
 pub struct TestGroup {
@@ -34,7 +34,7 @@ impl TestGroup {
             rejoin_nonce: None,
         });
         let genesis = Epoch {
-            format_version: FORMAT_VERSION,
+            format_version: parameters.get_min_epoch_version(),
             name: "test".into(),
             number: 0,
             previous: Digest::ZERO,

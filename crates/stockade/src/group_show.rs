@@ -1,5 +1,7 @@
 //! `group show`.
 
+use std::collections::BTreeMap;
+
 use serde_json::json;
 use stockade_types::Thresholds;
 
@@ -34,18 +36,19 @@ pub async fn run_group_show(arguments: GroupShowArguments) -> anyhow::Result<()>
             [&member.peer_address, &member.api_address].map(|text| text.escape_debug().to_string());
         [[member.replica.to_string(), member.public_key.to_string()], addresses].concat()
     });
+    let parameters = BTreeMap::from(epoch.parameters.list_values());
     let text = format!(
         "{}: group {group_id}, epoch {}\n{member_count} members: tolerates {max_faulty} faulty, quorum {quorum}\n\
          Leader order: {}\n\n{}\n{}",
         epoch.name.escape_debug(),
         epoch.number,
         format_replicas(&epoch.leader_order),
-        toml::to_string(&epoch.parameters)?,
+        toml::to_string(&parameters)?,
         format_table(&["REPLICA", "KEY", "PEER", "API"], members),
     );
     let result = json!({
         "name": epoch.name, "group_id": group_id, "epoch": epoch.number, "is_refreshed": refresh.is_ok(),
-        "thresholds": membership.thresholds, "parameters": epoch.parameters, "leader_order": epoch.leader_order,
+        "thresholds": membership.thresholds, "parameters": parameters, "leader_order": epoch.leader_order,
         "members": epoch.members,
     });
     arguments.format.print_result(&result, text)

@@ -4,7 +4,7 @@ from stockade_checker import crypto, formats
 from stockade_checker.durability import verify_inclusion
 from stockade_checker.epochs import parse_group_file
 from stockade_checker.evidence import verify_evidence_document
-from stockade_checker.json_encoding import encode_epoch_proof
+from stockade_checker.json_encoding import encode_epoch, encode_epoch_proof
 
 
 def verify_cases(cases, verify_case):
@@ -77,6 +77,12 @@ def test_receipts_at_the_heights_of_kept_blocks(vectors):
     recovery = vectors["recovery"]
     assert encode_epoch_proof(recovery["proof"]).hex() == recovery["encoding"]
     verify_receipt_cases(recovery["group_file"], recovery["receipts"])
+
+
+def test_epochs_with_extended_parameters(vectors):
+    for case in vectors["extended_parameters"]:
+        assert encode_epoch(case["epoch"]).hex() == case["encoding"]
+        assert parse_group_file(case["group_file"]).signing_ids[-1].hex() == case["signing_id"]
 
 
 def test_evidence(vectors):

@@ -71,6 +71,12 @@ def test_receipts_at_the_heights_of_kept_blocks(vectors):
     verify_receipt_cases(vectors["recovery"]["group_file"], vectors["recovery"]["receipts"])
 
 
+def test_epochs_with_extended_parameters(vectors):
+    for case in vectors["extended_parameters"]:
+        epoch = Group.from_toml(case["group_file"]).get_newest_epoch()
+        assert epoch.parameters == case["epoch"]["parameters"]
+
+
 def test_rejects_every_truncation_and_changed_byte_of_receipt(vectors):
     group = Group.from_toml(vectors["group"]["file_with_epochs"])
     encoding, generator = bytes.fromhex(vectors["receipts"][0]["receipt"]), random.Random(1)

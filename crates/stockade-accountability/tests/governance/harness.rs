@@ -14,7 +14,7 @@ pub struct Log {
     /// The block time of each epoch change.
     pub closing_times_ms: Vec<u64>,
     height: u64,
-    rules_version: u16,
+    pub rules_version: u16,
     pub keys: BTreeMap<PublicKey, SecretKey>,
 }
 

@@ -29,7 +29,7 @@ fn create_records(log: &Log, history: &[Record], (kind, author, subject): (u8, u
                 log.create_complaint(accuser.to_index(), subject, Reason::Withholding, log.time_ms)
             })
             .collect(),
-        4 if is_member && log.governance.has_current_rules() => {
+        4 if is_member && log.governance.has_version_2_rules() => {
             let (epoch, nonce) = (log.get_epoch().number, Some(Digest([subject as u8 / 8; 32])));
             let statement =
                 JoinStatement { epoch, replica: to_replica(author), nonce, block_time_ms: log.time_ms };

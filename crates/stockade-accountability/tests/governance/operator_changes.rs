@@ -40,6 +40,25 @@ fn approvals_survive_rejoins_and_removals_except_those_of_the_removed_member() {
 }
 
 #[test]
+fn extended_parameters_count_only_in_blocks_of_rules_version_3() {
+    let mut log = Log::new(7);
+    log.rules_version = RULES_VERSION_2;
+    let parameters = Parameters { service_version: 2, ..Parameters::default() };
+    let proposal = log.create_proposal(0, vec![Change::SetParameters { parameters: parameters.clone() }]);
+    let (approvals, before) = (log.create_approvals(0..5, &proposal), log.governance.clone());
+    log.append_records(&approvals);
+    assert_eq!(log.governance, before);
+
+    log.rules_version = RULES_VERSION;
+    log.append_records(&approvals);
+    log.close_epoch();
+    assert_eq!((&log.get_epoch().parameters, log.get_epoch().format_version), (&parameters, 3));
+    log.advance_time(60_000);
+    log.adopt_changes(vec![Change::SetParameters { parameters: Parameters::default() }]);
+    assert_eq!((&log.get_epoch().parameters, log.get_epoch().format_version), (&Parameters::default(), 3));
+}
+
+#[test]
 fn adopted_approvals_cannot_be_replayed() {
     let mut log = Log::new(7);
     let approvals = log.adopt_changes(vec![Change::Remove { replica: to_replica(6) }]);

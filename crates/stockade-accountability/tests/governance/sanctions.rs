@@ -277,7 +277,7 @@ fn check_forged_records(mut log: Log) {
         nonce: Some(Digest::ZERO),
         block_time_ms: log.time_ms,
     };
-    let rejoin = match log.governance.has_current_rules() {
+    let rejoin = match log.governance.has_version_2_rules() {
         true => Record::create_join(log.get_key(1), log.epochs.get_group_id(), statement),
         false => log.create_rejoin(1),
     };

@@ -14,7 +14,7 @@ use crate::{Disk, HostId, Violation};
 pub(crate) struct DeliveryChecker {
     indexes: HashMap<Digest, u64>,
     message_counts: BTreeMap<ReplicaId, u64>,
-    has_current_rules: bool,
+    has_version_2_rules: bool,
     lane_tips: BTreeMap<LaneId, LaneTip>,
 }
 
@@ -36,7 +36,7 @@ impl DeliveryChecker {
             summary.timestamp_ms..=summary.timestamp_ms + membership.epoch.parameters.max_lifetime_ms;
         let mut expected_ids = Vec::new();
         let actual_ids: Vec<_> = block.messages.iter().map(|message| message.id).collect();
-        self.has_current_rules |= block.header.states_current_rules();
+        self.has_version_2_rules |= block.header.states_version_2_rules();
         for (owner, message) in self.collect_messages(membership.group_id, disk, block)? {
             let is_beyond_share = self.may_exceed_share(membership, owner)
                 && actual_ids.get(expected_ids.len()) != Some(&message.get_id());
@@ -69,7 +69,7 @@ impl DeliveryChecker {
         let (max_count, total_count) =
             (membership.epoch.parameters.max_live_messages, self.indexes.len() as u64);
         let own_count = self.message_counts.get(&owner).copied().unwrap_or(0);
-        if !self.has_current_rules {
+        if !self.has_version_2_rules {
             return own_count + total_count >= max_count;
         }
         let member_count = membership.members.len() as u64;

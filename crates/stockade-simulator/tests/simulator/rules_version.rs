@@ -53,7 +53,7 @@ fn start_upgraded_group(is_closing: bool) -> Result<(Simulation, BlockHeader, Di
     let mut governance = Arc::new(Governance::new(&group.membership));
     Governance::apply_block(&mut governance, &group.epochs, &final_block.header, &final_block.records);
     let next_epoch = governance.get_pending_epoch().map(Epoch::compute_digest);
-    assert_eq!((next_epoch.is_some(), governance.has_current_rules()), (is_closing, false));
+    assert_eq!((next_epoch.is_some(), governance.has_version_2_rules()), (is_closing, false));
 
     let (header, block, summary) = execute_block(&mut ledger, &messages, next_epoch);
     let sign_prepare = |host: usize| group.keys[host].sign_statement(group_id, &PrepareStatement { block });
@@ -91,8 +91,8 @@ fn block_prepared_before_the_upgrade_keeps_its_result_and_the_rules_change_after
         assert_eq!(save_message(&mut simulation, 1)?, 1);
         let blocks = simulation.get_blocks();
         assert_eq!((&blocks[1].header, blocks[1].summary.compute_digest()), (&header, summary));
-        assert!(blocks[2..].iter().all(|block| block.header.states_current_rules()));
-        assert!(simulation.get_protocol(1).unwrap().get_governance().has_current_rules());
+        assert!(blocks[2..].iter().all(|block| block.header.states_version_2_rules()));
+        assert!(simulation.get_protocol(1).unwrap().get_governance().has_version_2_rules());
         assert_eq!(get_epoch_number(&simulation), u64::from(is_closing));
     }
     Ok(())
@@ -100,9 +100,12 @@ fn block_prepared_before_the_upgrade_keeps_its_result_and_the_rules_change_after
 
 #[test]
 fn voters_refuse_a_new_header_with_the_earlier_rules() -> TestResult {
-    for (format_version, expected) in
-        [(FORMAT_VERSION, false), (RULES_VERSION, true), (RULES_VERSION + 1, false)]
-    {
+    for (format_version, expected) in [
+        (FORMAT_VERSION, false),
+        (RULES_VERSION - 1, false),
+        (RULES_VERSION, true),
+        (RULES_VERSION + 1, false),
+    ] {
         let mut simulation = start_group(create_idle_config(4))?;
         let frames =
             FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));

@@ -12,7 +12,7 @@ use anyhow::{Context, bail};
 use serde::Deserialize;
 use stockade_client::{Client, ClientConfig};
 use stockade_node::{NodeConfig, initialize_replica, write_group_file, write_key_file};
-use stockade_types::{Digest, Epoch, EpochChain, FORMAT_VERSION, GroupFile, Member, MemberSet, ReplicaId};
+use stockade_types::{Digest, Epoch, EpochChain, GroupFile, Member, MemberSet, ReplicaId};
 
 use super::{
     POLL_INTERVAL, Run, Timeline, disk, faults, hostile,
@@ -80,7 +80,7 @@ fn create_genesis(run: &Run, placement: &GroupPlacement) -> Epoch {
     // Each run has its own group id, so a process of an earlier run cannot join it.
     let run_id = run.options.fleet.as_ref().map_or_else(rand::random, |fleet| fleet.start_unix_ms);
     Epoch {
-        format_version: FORMAT_VERSION,
+        format_version: scenario.parameters.get_min_epoch_version(),
         name: format!("testbed-{group}"),
         number: 0,
         previous: Digest::of_value("stockade/testbed-run", &run_id),

@@ -22,6 +22,7 @@ fn committed_vectors_match_the_implementation() {
         "epoch_chains": receipts::create_epoch_chain_vectors(&fixture),
         "receipts": receipts::create_receipt_vectors(&fixture),
         "recovery": receipts::create_recovery_vector(&fixture),
+        "extended_parameters": receipts::create_extended_parameter_vectors(&fixture),
         "evidence": evidence::create_evidence_vectors(&fixture),
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/test-vectors.json");

@@ -222,6 +222,41 @@ pub fn create_recovery_vector(fixture: &Fixture) -> Value {
            "group_file": GroupFile { epochs }.to_toml()})
 }
 
+/// A group that starts with extended parameters, and a group to which a recovery gives them.
+pub fn create_extended_parameter_vectors(fixture: &Fixture) -> Vec<Value> {
+    let parameters =
+        Parameters { provisioned_bytes_per_s: 9_000_000, service_version: 2, ..Parameters::default() };
+    let (mut genesis, mut epoch) = (fixture.epochs.get_genesis().epoch.clone(), fixture.create_successor(1));
+    genesis.set_parameters(parameters.clone());
+    epoch.set_parameters(parameters);
+    epoch.mark_recovered(vec![KeptBlock { height: 6, digest: Digest([6; 32]) }]);
+    let next_epoch = Some(epoch.compute_digest());
+    let closing_header = BlockHeader { view: RECOVERY_VIEW, next_epoch, ..fixture.create_header(1, 12) };
+    let block =
+        BlockRef { epoch: 1, view: RECOVERY_VIEW, height: 12, digest: closing_header.compute_digest() };
+    let certificate = fixture.create_certificate(block, Digest([9; 32]), &[1, 2, 3, 4, 5], 3);
+    let mut recovered = fixture.genesis_chain.clone();
+    recovered.append_proof(fixture.epochs.get_proofs()[0].clone()).unwrap();
+    recovered.append_proof(Arc::new(EpochProof { closing_header, certificate, epoch })).unwrap();
+    assert_ne!(recovered.get_newest().signing_id, fixture.group_id);
+    let describe_chain = |epochs: EpochChain| {
+        let newest = epochs.get_newest().clone();
+        assert_eq!(newest.epoch.format_version, EXTENDED_EPOCH_VERSION);
+        let group_file = GroupFile { epochs }.to_toml();
+        assert_eq!(GroupFile::from_toml(&group_file).unwrap().epochs.get_newest().epoch, newest.epoch);
+        json!({"group_file": group_file, "epoch": newest.epoch, "encoding": hex::encode(encode(&newest.epoch)),
+               "signing_id": newest.signing_id})
+    };
+    [EpochChain::from_genesis(genesis).unwrap(), recovered].map(describe_chain).into()
+}
+
+#[test]
+fn epoch_of_an_earlier_version_cannot_have_extended_parameters() {
+    let mut genesis = Fixture::new().epochs.get_genesis().epoch.clone();
+    genesis.parameters.service_version = 2;
+    assert_eq!(EpochChain::from_genesis(genesis).unwrap_err(), EpochError::ExtendedParameters(1));
+}
+
 #[test]
 fn refuses_kept_blocks_that_the_digest_of_version_1_does_not_cover() {
     let fixture = Fixture::new();

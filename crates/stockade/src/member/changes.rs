@@ -122,10 +122,9 @@ pub fn describe_change(change: &Change, current: &Epoch) -> String {
             format!("change the addresses of replica {replica}: peer {peer_address:?}, API {api_address:?}")
         }
         Change::SetParameters { parameters } => {
-            let (old_values, new_values) = (json!(current.parameters), json!(parameters));
-            let differences = (new_values.as_object().into_iter().flatten())
-                .filter(|(name, value)| old_values[name] != **value)
-                .map(|(name, value)| format!("{name} {} -> {value}", old_values[name]));
+            let differences = (current.parameters.list_values().into_iter().zip(parameters.list_values()))
+                .filter(|(old, new)| old != new)
+                .map(|((name, old_value), (_, new_value))| format!("{name} {old_value} -> {new_value}"));
             format!("change parameters: {}", differences.collect::<Vec<_>>().join(", "))
         }
         Change::SetLeaderOrder { leader_order } => {

@@ -12,6 +12,7 @@ from itertools import pairwise
 
 from .crypto import VerificationError, build_signed_bytes, compute_hash, is_valid_public_key, is_valid_signature
 from .formats import (
+    EXTENDED_PARAMETERS,
     PARAMETERS,
     RECOVERED_EPOCH_VERSION,
     RECOVERY_VIEW,
@@ -43,7 +44,7 @@ def validate_epoch(epoch: Epoch) -> None:
         raise VerificationError(f"epoch {epoch.number}: public keys are not distinct curve points of large order")
     if not (compute_max_faulty(len(replicas)) < len(leaders) == len(epoch.leader_order) and leaders <= set(replicas)):
         raise VerificationError(f"epoch {epoch.number}: leader_order {epoch.leader_order} is invalid")
-    for name, (minimum, maximum, _) in PARAMETERS.items():
+    for name, (minimum, maximum, _) in (PARAMETERS | EXTENDED_PARAMETERS).items():
         if not minimum <= epoch.parameters[name] <= maximum:
             raise VerificationError(f"epoch {epoch.number}: {name} {epoch.parameters[name]} is out of range")
 
@@ -134,7 +135,7 @@ class EpochChain:
         self.verify_certificate(certificate)
         validate_epoch(epoch)
         signing_id = self.signing_ids[-1]
-        if header.view >= RECOVERY_VIEW and epoch.format_version == RECOVERED_EPOCH_VERSION:
+        if header.view >= RECOVERY_VIEW and epoch.format_version >= RECOVERED_EPOCH_VERSION:
             signing_id = compute_hash("stockade/signing-id", signing_id + header.digest)
         self.signing_ids.append(signing_id)
         self.epochs.append(epoch)

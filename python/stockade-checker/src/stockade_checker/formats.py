@@ -10,6 +10,7 @@ T = TypeVar("T")
 
 FORMAT_VERSION = 1
 RECOVERED_EPOCH_VERSION = 2
+EXTENDED_EPOCH_VERSION = 3
 RECOVERY_VIEW = 1 << 52
 MAX_KEPT_BLOCKS = 256
 MAX_NONCE_BYTES = 32
@@ -22,6 +23,10 @@ PARAMETERS = {
     "lane_window_bytes": (524_288, 67_108_864, 2_097_152),
     "max_lifetime_ms": (10_000, 3_600_000, 180_000),
     "max_live_messages": (1000, 1_000_000_000, 2_000_000),
+}
+EXTENDED_PARAMETERS = {
+    "provisioned_bytes_per_s": (100_000, 10_000_000_000, 4_500_000),
+    "service_version": (1, 4_294_967_295, 1),
 }
 
 
@@ -153,16 +158,18 @@ def read_member(reader: Reader) -> Member:
 
 def read_epoch(reader: Reader) -> Epoch:
     start = reader.offset
-    version = reader.check_version(RECOVERED_EPOCH_VERSION)
+    version = reader.check_version(EXTENDED_EPOCH_VERSION)
     reader.skip_string()
     number, previous = reader.read_fields("<Q32s")
     leader_order = list(reader.read_bytes(reader.read_integer(4)))
     parameters = {name: reader.read_integer(8) for name in PARAMETERS}
     members = [read_member(reader) for _ in range(reader.read_integer(4))]
-    kept_block_count = reader.read_integer(4) if version == RECOVERED_EPOCH_VERSION else 0
+    kept_block_count = reader.read_integer(4) if version >= RECOVERED_EPOCH_VERSION else 0
     if kept_block_count > MAX_KEPT_BLOCKS:
         raise VerificationError(f"epoch {number} has {kept_block_count} kept_blocks, limit is {MAX_KEPT_BLOCKS}")
     kept_blocks = [reader.read_fields("<Q32s") for _ in range(kept_block_count)]
+    for name, (_, _, default) in EXTENDED_PARAMETERS.items():
+        parameters[name] = reader.read_integer(8) if version == EXTENDED_EPOCH_VERSION else default
     digest = reader.hash_since("stockade/epoch", start)
     return Epoch(digest, version, number, previous, leader_order, parameters, members, kept_blocks)
 

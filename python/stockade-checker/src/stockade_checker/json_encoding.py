@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .crypto import VerificationError
-from .formats import PARAMETERS, RECOVERED_EPOCH_VERSION
+from .formats import EXTENDED_EPOCH_VERSION, EXTENDED_PARAMETERS, PARAMETERS, RECOVERED_EPOCH_VERSION
 
 Json = dict[str, Any]
 # What a missing field, or a value of the wrong type or range, raises. It includes VerificationError.
@@ -46,19 +46,29 @@ def encode_kept_block(block: Json) -> bytes:
     return struct.pack("<Q32s", block["height"], decode_hex(block["digest"]))
 
 
+def encode_parameters(values: Json, ranges: dict[str, tuple[int, int, int]]) -> bytes:
+    return b"".join(struct.pack("<Q", values.get(name, default)) for name, (_, _, default) in ranges.items())
+
+
 def encode_epoch(epoch: Json) -> bytes:
     parameters, kept_blocks = epoch.get("parameters", {}), epoch.get("kept_blocks", [])
-    has_kept_blocks = epoch["format_version"] == RECOVERED_EPOCH_VERSION
+    has_kept_blocks = epoch["format_version"] >= RECOVERED_EPOCH_VERSION
     if kept_blocks and not has_kept_blocks:
         raise VerificationError(f"an epoch of format_version {epoch['format_version']} has no kept_blocks")
+    is_extended = epoch["format_version"] == EXTENDED_EPOCH_VERSION
+    if not is_extended and encode_parameters(parameters, EXTENDED_PARAMETERS) != encode_parameters(
+        {}, EXTENDED_PARAMETERS
+    ):
+        raise VerificationError(f"an epoch of format_version {epoch['format_version']} has no extended parameters")
     return (
         struct.pack("<H", epoch["format_version"])
         + encode_string(epoch["name"])
         + struct.pack("<Q32s", epoch["number"], decode_hex(epoch["previous"]))
         + encode_vector(lambda replica: bytes([replica]), epoch["leader_order"])
-        + b"".join(struct.pack("<Q", parameters.get(name, default)) for name, (_, _, default) in PARAMETERS.items())
+        + encode_parameters(parameters, PARAMETERS)
         + encode_vector(encode_member, epoch["members"])
         + (encode_vector(encode_kept_block, kept_blocks) if has_kept_blocks else b"")
+        + (encode_parameters(parameters, EXTENDED_PARAMETERS) if is_extended else b"")
     )
 
 

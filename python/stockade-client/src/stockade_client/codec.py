@@ -11,6 +11,8 @@ from .hashing import BLOCK_DOMAIN, EPOCH_DOMAIN, SUMMARY_DOMAIN
 FORMAT_VERSION = 1
 # The version of the epochs from a recovery on, and the lowest view of a header that a recovery creates.
 RECOVERED_EPOCH_VERSION = 2
+# The version of the epochs that encode EXTENDED_PARAMETER_RANGES.
+EXTENDED_EPOCH_VERSION = 3
 MAX_KEPT_BLOCKS = 256
 RECOVERY_VIEW = 1 << 52
 LANE_TIP_BYTES = 49
@@ -24,13 +26,18 @@ class ParameterRange(NamedTuple):
     default: int
 
 
-PARAMETER_RANGES = {
+BASE_PARAMETER_RANGES = {
     "block_interval_ms": ParameterRange(5, 1000, 40),
     "capacity_bytes_per_s": ParameterRange(10**5, 10**10, 32_000_000),
     "lane_window_bytes": ParameterRange(2**19, 2**26, 2**21),
     "max_lifetime_ms": ParameterRange(10_000, 3_600_000, 180_000),
     "max_live_messages": ParameterRange(1000, 10**9, 2_000_000),
 }
+EXTENDED_PARAMETER_RANGES = {
+    "provisioned_bytes_per_s": ParameterRange(10**5, 10**10, 4_500_000),
+    "service_version": ParameterRange(1, 2**32 - 1, 1),
+}
+PARAMETER_RANGES = BASE_PARAMETER_RANGES | EXTENDED_PARAMETER_RANGES
 
 
 @dataclass(frozen=True)
@@ -147,16 +154,18 @@ class Decoder:
 
     def read_epoch(self) -> Epoch:
         start = self._offset
-        version = self.check_version(RECOVERED_EPOCH_VERSION)
+        version = self.check_version(EXTENDED_EPOCH_VERSION)
         name = self.read_string()
         number, previous = self.read_struct("<Q32s")
         leader_order = self.read_bytes(self.read_count())
-        parameters = dict(zip(PARAMETER_RANGES, self.read_struct(f"<{len(PARAMETER_RANGES)}Q"), strict=True))
+        parameters = {name: self.read_struct("<Q")[0] for name in BASE_PARAMETER_RANGES}
         members = [self.read_member() for _ in range(self.read_count())]
-        kept_block_count = self.read_count() if version == RECOVERED_EPOCH_VERSION else 0
+        kept_block_count = self.read_count() if version >= RECOVERED_EPOCH_VERSION else 0
         if kept_block_count > MAX_KEPT_BLOCKS:
             raise VerificationError(f"epoch {number} has {kept_block_count} kept_blocks, limit is {MAX_KEPT_BLOCKS}")
         kept_blocks = [self.read_struct("<Q32s") for _ in range(kept_block_count)]
+        for key, limits in EXTENDED_PARAMETER_RANGES.items():
+            parameters[key] = self.read_struct("<Q")[0] if version == EXTENDED_EPOCH_VERSION else limits.default
         digest = self._compute_digest(EPOCH_DOMAIN, start)
         return Epoch(digest, name, number, previous, leader_order, parameters, members, version, kept_blocks)
 
@@ -193,19 +202,21 @@ def parse_digest(table: dict[str, Any], name: str) -> bytes:
 
 def encode_genesis(table: dict[str, Any]) -> bytes:
     """Encode the [genesis] table of a group file."""
-    parameters = table.get("parameters", {})
+    parameters = {name: limits.default for name, limits in PARAMETER_RANGES.items()} | table.get("parameters", {})
     parts = [struct.pack("<H", table["format_version"]), prefix_length(table["name"].encode())]
     parts += [struct.pack("<Q", table["number"]), parse_digest(table, "previous")]
     parts += [prefix_length(bytes(list(table["leader_order"])))]
-    parts += [struct.pack("<Q", parameters.get(name, limits.default)) for name, limits in PARAMETER_RANGES.items()]
+    parts += [struct.pack("<Q", parameters[name]) for name in BASE_PARAMETER_RANGES]
     parts += [struct.pack("<I", len(table["members"]))]
     for member in table["members"]:
         parts += [struct.pack("<B", member["replica"]), parse_digest(member, "public_key")]
         parts += [prefix_length(member[key].encode()) for key in ("peer_address", "api_address")]
         parts += [struct.pack("<Q", member.get("incarnation", 0))]
         parts += [b"\x01" + parse_digest(member, "rejoin_nonce") if "rejoin_nonce" in member else b"\x00"]
-    if table["format_version"] == RECOVERED_EPOCH_VERSION:
+    if table["format_version"] >= RECOVERED_EPOCH_VERSION:
         blocks = table.get("kept_blocks", [])
         parts += [struct.pack("<I", len(blocks))]
         parts += [struct.pack("<Q", block["height"]) + parse_digest(block, "digest") for block in blocks]
+    if table["format_version"] == EXTENDED_EPOCH_VERSION:
+        parts += [struct.pack("<Q", parameters[name]) for name in EXTENDED_PARAMETER_RANGES]
     return b"".join(parts)

@@ -154,7 +154,7 @@ class Group:
             self.verify_certificate(certificate)
             validate_epoch(epoch)
             signing_id = self._epochs[-1][2]
-            if header.view >= RECOVERY_VIEW and epoch.format_version == RECOVERED_EPOCH_VERSION:
+            if header.view >= RECOVERY_VIEW and epoch.format_version >= RECOVERED_EPOCH_VERSION:
                 signing_id = sha256(SIGNING_ID_DOMAIN + signing_id + header.digest).digest()
             self._kept_blocks.update(epoch.kept_blocks)
             self._closing_summaries[header.digest] = certificate.summary
