@@ -47,13 +47,13 @@
 
 mod cadence;
 mod checkpoint;
-mod durability;
 mod file_copy;
 mod group;
 mod join_sender;
 mod lag;
 mod memory;
 mod misbehavior;
+mod outbox;
 mod overdue;
 mod own_lanes;
 mod proposal_latency;

@@ -11,7 +11,7 @@ use stockade_types::{Batch, BatchStatement, Channel, Instant, MAX_MEMBERS, Membe
 
 use crate::{
     cadence::get_tolerance,
-    durability::Synced,
+    outbox::Synced,
     tuning::*,
     wire::{Control, Gossip, Status},
 };

@@ -12,7 +12,7 @@ use stockade_types::{Batch, Channel, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BY
 use super::{get_normal_wait, has_leader_link};
 use crate::{
     cadence::get_tolerance,
-    durability::Synced,
+    outbox::Synced,
     overdue::{encode_chain, encode_forwarded_batch, get_chain_interval, select_chain},
     tuning::*,
     wire::Gossip,

@@ -13,7 +13,7 @@ use stockade_consensus::{Context, LaneObservation, Orderer};
 use stockade_types::{Batch, Instant, LaneId, LaneTip, ReplicaId, SecretKey};
 
 pub(crate) use self::{admission::AdmissionControl, forwarding::LaneForwarder, sealing::LaneSealer};
-use crate::{durability::Synced, tuning::LEADER_LINK_TIMEOUT, wire::Gossip};
+use crate::{outbox::Synced, tuning::LEADER_LINK_TIMEOUT, wire::Gossip};
 
 #[derive(Debug, Default)]
 pub(crate) struct OwnLanes {

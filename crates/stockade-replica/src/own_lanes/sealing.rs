@@ -10,7 +10,7 @@ use stockade_consensus::{Context, LaneWriter, Orderer, SealedMessage, is_large_m
 use stockade_types::{Batch, BatchKind, Digest, Instant, LaneId, LaneTip, Message, Proposal, SecretKey};
 
 use super::{LaneForwarder, get_final_tips};
-use crate::{DropCause, Output, cadence::Cadence, durability::Synced, tuning::*};
+use crate::{DropCause, Output, cadence::Cadence, outbox::Synced, tuning::*};
 
 /// A batch is normally final within about this many block intervals.
 const COMMIT_INTERVALS: u64 = 8;

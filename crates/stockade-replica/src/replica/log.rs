@@ -57,7 +57,7 @@ impl Replica {
         let mut replica = Self {
             ticked_at: now.instant,
             outputs: [Output::SetEpochs(epochs.clone())].into(),
-            durability: Default::default(),
+            outbox: Default::default(),
             gossip: Gossip::new(id, membership.members, get_gossip_limits(&membership), fetcher_seed)
                 .with_paced_artifacts(
                     |artifact| matches!(artifact, Artifact::CatchUp(request) if request.is_paced()),

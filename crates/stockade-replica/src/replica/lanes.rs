@@ -1,0 +1,103 @@
+//! Connects the own lanes to the clients, the log and the leader's collector.
+
+use std::{sync::Arc, time::Duration};
+
+use stockade_consensus::{LIMITED_BYTES_PER_S, is_large_message};
+use stockade_types::{LaneId, LogRecord, Message, Now};
+
+use super::Replica;
+use crate::{Admission, Output, outbox::Action};
+
+impl Replica {
+    pub(super) fn is_lane_limited(&self) -> bool {
+        self.group.to_context().limited_members.contains(self.group.id)
+    }
+
+    /// Returns whether the own lanes are limited, and would hold more than a second of their share with `message`.
+    pub(super) fn exceeds_lane_limit(&self, message: &Message) -> bool {
+        self.is_lane_limited() && {
+            let [main_bytes, _] =
+                self.own_lanes.sealer.get_unordered_bytes(&self.group.to_context(), &self.orderer);
+            main_bytes + message.get_encoding().len() as u64 > LIMITED_BYTES_PER_S
+        }
+    }
+
+    pub(super) fn admit_message(&mut self, now: Now, message: Message) -> Admission {
+        let (is_ready, is_large) = (self.get_unready_cause(now).is_none(), is_large_message(&message));
+        let has_capacity = !self.exceeds_lane_limit(&message) && !self.group.space_limit.is_space_low();
+        match self.own_lanes.admission.admit_message(
+            &self.group.to_context(),
+            &self.orderer,
+            &mut self.own_lanes.sealer,
+            is_ready && has_capacity && !self.readiness.is_stalled(now.instant),
+            message,
+        ) {
+            Admission::Unavailable if is_ready && !has_capacity => {
+                Admission::Busy { retry_after: Duration::from_secs(1) }
+            }
+            Admission::Admitted if !is_large && self.own_lanes.sealer.has_unsealed_messages() => {
+                self.proposal_latencies.record_admission(now.instant);
+                Admission::Admitted
+            }
+            admission => admission,
+        }
+    }
+
+    pub(super) fn seal_batches(&mut self) {
+        let (barrier_sequence, group) = (self.choose_barrier_sequence(), &self.group);
+        let record_time = self.get_record_time();
+        let may_seal_record = self.ticked_at == group.now.instant && barrier_sequence.is_some();
+        let poll_record = || {
+            may_seal_record.then(|| {
+                self.reporter.poll_record(
+                    record_time,
+                    &group.governance,
+                    &group.delivered_epochs,
+                    group.id,
+                    &group.key,
+                )
+            })?
+        };
+        let batches = self.own_lanes.sealer.seal_batches(
+            &group.to_context(),
+            &self.orderer,
+            &mut self.own_lanes.forwarder,
+            barrier_sequence,
+            poll_record,
+        );
+        if let Some((batch, tips)) = batches.first().zip(self.own_lanes.sealer.get_signed_tips()) {
+            self.orderer.record_lanes(batch.header.incarnation, tips);
+        }
+        for batch in batches {
+            self.proposal_latencies.record_sealed_batch(&batch);
+            self.guard.record_sealed_batch(&self.orderer, batch.to_tip());
+            self.read_barrier.record_sealed_batch(self.group.now.instant, batch.to_tip());
+            self.outputs.push_back(Output::Append(LogRecord::Batch(batch.clone())));
+            // The leader may propose its own batch at once, because the proposal waits for the same sync or a later one.
+            self.collect_own_batch(batch.clone());
+            self.outbox.push_action(Action::OwnBatch(batch));
+        }
+    }
+
+    pub(super) fn collect_own_batch(&mut self, batch: Arc<stockade_types::Batch>) {
+        if self.get_leader() == self.group.id {
+            let lane = batch.header.lane;
+            self.collector.insert_batch(
+                batch,
+                self.orderer.get_proposed_tip(lane),
+                self.group.membership.epoch.parameters.get_window_bytes(lane),
+            );
+        }
+    }
+
+    /// Passes every unordered own batch to the collector, if this replica has just become the leader.
+    pub(super) fn collect_own_batches(&mut self) {
+        let tips = LaneId::both_of(self.group.id).map(|lane| self.orderer.get_final_tip(lane));
+        let batches: Vec<_> = tips
+            .into_iter()
+            .flat_map(|tip| self.own_lanes.forwarder.get_batches_after(tip))
+            .cloned()
+            .collect();
+        batches.into_iter().for_each(|batch| self.collect_own_batch(batch));
+    }
+}

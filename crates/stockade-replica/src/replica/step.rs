@@ -1,0 +1,77 @@
+//! The phases of a step, in their fixed order.
+//!
+//! 1. *Ingest*: [`crate::Protocol::handle_input`] and the submissions record facts.
+//! 2. *Decide*: the rules derive actions from the current state. Whatever they sign enters the [`crate::outbox`].
+//! 3. *Persist*: a sync is requested if an action waits for one.
+//! 4. *Send*: the frames that are due leave, with the signatures that the outbox has released.
+
+use stockade_types::{LaneId, is_bug_planted};
+
+use super::Replica;
+use crate::{Output, tuning::*};
+
+impl Replica {
+    pub(super) fn decide_actions(&mut self) {
+        let now = self.group.now;
+        let lateness = now.instant - self.group.deadline.replace(now.instant + MAX_TICK_INTERVAL);
+        self.group.timing.record_delay(now.instant, lateness);
+        if now.instant - self.ticked_at >= MIN_TICK_INTERVAL {
+            self.run_tick();
+        } else if self.monitor.get_deadline().is_some_and(|deadline| deadline <= now.instant) {
+            self.watch_leader();
+        }
+        self.deliver_fetched_blocks();
+        self.seal_batches();
+        self.orderer.supply_anchor_batches(|lane, sequence| {
+            if lane.get_owner() == self.group.id {
+                self.own_lanes.forwarder.get_batch(lane, sequence)
+            } else {
+                self.collector.get_batch(lane, sequence)
+            }
+        });
+        self.order_blocks();
+        let final_sequence = self.orderer.get_final_tip(LaneId::main_of(self.group.id)).sequence;
+        self.readiness.record_progress(final_sequence, self.catch_up.has_retained_history());
+        self.request_artifacts();
+        self.handle_order_events();
+    }
+
+    pub(super) fn persist_state(&mut self) {
+        if let Some(token) = self.outbox.start_sync(self.group.now.instant) {
+            let signing_state =
+                self.orderer.take_changed_state().filter(|_| !is_bug_planted("unsaved_signing_state"));
+            self.outputs.push_back(Output::Sync { token, signing_state });
+            if is_bug_planted("publish_before_sync") {
+                self.finish_sync(token);
+            }
+        }
+    }
+
+    pub(super) fn finish_sync(&mut self, token: u64) {
+        let now = self.group.now.instant;
+        let Some(requested_at) = self.outbox.finish_sync(token) else { return };
+        self.group.timing.record_delay(now, now - requested_at);
+        while let Some(action) = self.outbox.poll_action() {
+            self.publish_action(action);
+        }
+    }
+
+    pub(super) fn send_frames(&mut self) {
+        let now = self.group.now;
+        if self.group.is_in_newest_epoch(&self.orderer) {
+            self.send_view_frames();
+        }
+        let resend_deadline = (!self.overdue.is_waiting_for_credit())
+            .then(|| {
+                self.own_lanes.forwarder.send_batches(
+                    &self.group.to_context(),
+                    &self.orderer,
+                    &mut self.gossip,
+                )
+            })
+            .flatten();
+        self.send_statuses();
+        self.group.request_wake_up(resend_deadline);
+        self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
+    }
+}

@@ -1,0 +1,95 @@
+//! The rules that scan all peers, and so run once per tick instead of once per step.
+
+use stockade_consensus::LaneObservation;
+
+use super::Replica;
+use crate::{UnreadyCause, group::Group, tuning::*};
+
+impl Replica {
+    /// Runs the rules that scan all peers.
+    pub(super) fn run_tick(&mut self) {
+        let (now, group) = (self.group.now, &mut self.group);
+        self.ticked_at = now.instant;
+        let needed_relays =
+            self.gossip.take_needed_relays().without(self.orderer.get_leader(&group.membership));
+        group.timing.record_needed_relays(now.instant, &group.peers, needed_relays);
+        group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
+        group.clock.record_block_time(now, self.orderer.get_base_timestamp_ms());
+        group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
+        self.catch_up.run_tick(&self.group.to_catch_up_context(&self.orderer));
+        self.handle_catch_up_events();
+        let (group_space, is_lagging) = (self.catch_up.get_group_space(), self.is_lagging());
+        let Group { id, membership, space_limit, .. } = &mut self.group;
+        space_limit.update_limits(now.instant, (*id, membership), &self.orderer, group_space, is_lagging);
+        if self.group.learners != self.group.list_learners() {
+            self.update_linked_members();
+        }
+        self.update_role();
+        self.gossip
+            .set_lagging(self.skipped_members.update_members(&self.group, self.orderer.get_final_height()));
+        self.watch_leader();
+        self.watch_votes();
+        // What a replica misses while it suspects the leader may be the leader's doing.
+        let can_observe = self.get_unready_cause(now).is_none()
+            && !self.readiness.may_be_skipped(now.instant)
+            && self.monitor.get_suspicion().cause.is_none();
+        for (member, reason) in
+            self.misbehavior_detector.watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
+        {
+            self.report_member(member, reason);
+        }
+        if !self.may_lead_soon() {
+            self.collector.clear_lanes();
+        }
+        self.reporter.set_spacing(self.group.timing.round_trip.max(MIN_RECORD_SPACING).as_millis() as u64);
+    }
+
+    fn watch_votes(&mut self) {
+        let now = self.group.now;
+        let is_live = matches!(self.get_unready_cause(now), None | Some(UnreadyCause::Draining));
+        self.vote_monitor.record_final_height(now.instant, self.orderer.get_final_height(), is_live);
+        let missing_voters = self.build_peer_statuses(now).filter(|peer| !peer.is_voting());
+        self.missing_voters = missing_voters.map(|peer| peer.replica).collect();
+    }
+
+    /// Owners may reach the next view or epoch, and send their batches, just before its leader does.
+    pub(super) fn may_lead_soon(&self) -> bool {
+        self.get_leader() == self.group.id
+            || self.orderer.get_next_view() > self.orderer.get_view()
+            || self
+                .group
+                .governance
+                .get_pending_epoch()
+                .is_some_and(|epoch| epoch.leader_order.first() == Some(&self.group.id))
+    }
+
+    pub(super) fn get_lane_observation(&self) -> LaneObservation {
+        // A correct leader makes limited lanes wait, so their delays say nothing about it.
+        let observation = match self.is_lane_limited() {
+            true => LaneObservation::default(),
+            false => self.own_lanes.get_observation(&self.group.to_context(), &self.orderer),
+        };
+        LaneObservation {
+            is_current: !self.is_lagging(),
+            proven_faulty: self.group.proven_faulty,
+            ..observation
+        }
+    }
+
+    pub(super) fn watch_leader(&mut self) {
+        if self.group.is_in_newest_epoch(&self.orderer) {
+            let context = self.group.to_context();
+            self.own_lanes.forwarder.relay_backlog(&context, &self.orderer, &mut self.gossip);
+            let (relayed_at, observation) = (
+                self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
+                self.get_lane_observation(),
+            );
+            let omitted_since = relayed_at.into_iter().chain(observation.omitted_since).min();
+            self.monitor.watch_leader(
+                &context,
+                &self.orderer,
+                &LaneObservation { omitted_since, ..observation },
+            );
+        }
+    }
+}
