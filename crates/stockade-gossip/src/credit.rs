@@ -1,4 +1,4 @@
-//! The standing requests of one link: cumulative credit for control frames, batches and symbols.
+//! The cumulative credit of one link, for control frames, requests, batches and symbols.
 //!
 //! Invariant: a correct sender never exceeds its credit, under any delay, loss, reordering or pause, because an
 //! overrun is judged by the amounts that the receiver granted and never by the rate of arrival. Credit is never
@@ -6,7 +6,7 @@
 //! Memory: O(1).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::Instant;
+use stockade_types::{Instant, read_varint, write_varint};
 
 use crate::TokenBucket;
 
@@ -17,8 +17,10 @@ pub(crate) struct CreditOverrun;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
     /// What the sender has spent on this link.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub spent: u64,
     /// What the receiver may spend on this link.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub granted: u64,
 }
 
@@ -27,66 +29,75 @@ pub struct Grant {
 pub struct CreditHeader {
     /// `frames.spent` is also the frame's serial number.
     pub frames: Grant,
+    pub requests: Grant,
     pub batch_bytes: Grant,
     pub symbol_bytes: Grant,
 }
 
-/// How fast credit is granted, and how much of it may be unspent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct CreditLimit {
-    pub rate_per_s: u64,
-    pub window: u64,
+impl CreditHeader {
+    /// Returns the grants in the order of [`CreditKind`].
+    pub fn to_grants(self) -> [Grant; CREDIT_KIND_COUNT] {
+        [self.frames, self.requests, self.batch_bytes, self.symbol_bytes]
+    }
+
+    pub fn from_grants([frames, requests, batch_bytes, symbol_bytes]: [Grant; CREDIT_KIND_COUNT]) -> Self {
+        Self { frames, requests, batch_bytes, symbol_bytes }
+    }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CreditKind {
+    Frames,
+    Requests,
+    BatchBytes,
+    SymbolBytes,
+}
+
+pub const CREDIT_KIND_COUNT: usize = CreditKind::SymbolBytes as usize + 1;
+
+/// One kind of credit on one link, in both directions.
 #[derive(Debug)]
 pub(crate) struct Credit {
     spent: u64,
     spending_limit: u64,
     granted: u64,
-    grants: TokenBucket,
-    window: u64,
     /// The most that the peer has shown to have spent, lost frames included.
     peer_spent: u64,
     received: u64,
 }
 
 impl Credit {
-    pub fn new(initial: u64, limit: CreditLimit) -> Self {
-        Self {
-            spent: 0,
-            spending_limit: initial,
-            granted: initial,
-            grants: TokenBucket::new(limit.rate_per_s, limit.window),
-            window: limit.window,
-            peer_spent: 0,
-            received: 0,
-        }
+    pub fn new(initial: u64) -> Self {
+        Self { spent: 0, spending_limit: initial, granted: initial, peer_spent: 0, received: 0 }
     }
 
-    /// Applies to further grants. Credit that was granted stays valid.
-    pub fn set_limit(&mut self, limit: CreditLimit) {
-        self.grants = TokenBucket::new(limit.rate_per_s, limit.window);
-        self.window = limit.window;
+    /// Returns what this member may still spend.
+    pub fn get_available(&self) -> u64 {
+        self.spending_limit - self.spent
     }
 
-    pub fn can_spend(&self, amount: u64) -> bool {
-        amount <= self.spending_limit - self.spent
+    pub fn get_peer_spent(&self) -> u64 {
+        self.peer_spent
     }
 
-    /// Spends `amount` if all of it is available, and returns whether it was.
-    pub fn try_spend(&mut self, amount: u64) -> bool {
-        let is_available = self.can_spend(amount);
+    /// Returns what the peer may still spend.
+    pub fn get_outstanding(&self) -> u64 {
+        self.granted - self.peer_spent
+    }
+
+    /// Spends `amount` if `reserved` remains afterwards, and returns whether it did.
+    pub fn try_spend(&mut self, amount: u64, reserved: u64) -> bool {
+        let is_available = amount + reserved <= self.get_available();
         if is_available {
             self.spent += amount;
         }
         is_available
     }
 
-    /// Grants the credit that has accrued.
-    pub fn issue_grant(&mut self, now: Instant) -> Grant {
-        let added =
-            (self.peer_spent + self.window).saturating_sub(self.granted).min(self.grants.get_available(now));
-        self.grants.consume_with_debt(now, added);
+    /// Grants from `tokens` until `window` is outstanding. A smaller window than before revokes nothing.
+    pub fn issue_grant(&mut self, now: Instant, window: u64, tokens: &mut TokenBucket) -> Grant {
+        let added = window.saturating_sub(self.get_outstanding()).min(tokens.get_available(now));
+        tokens.consume_with_debt(now, added);
         self.granted += added;
         Grant { spent: self.spent, granted: self.granted }
     }
@@ -119,40 +130,39 @@ mod tests {
 
     use super::*;
 
-    const LIMIT: CreditLimit = CreditLimit { rate_per_s: 400, window: 1_000 };
-
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 32, ..ProptestConfig::default() })]
 
         #[test]
         fn a_greedy_correct_sender_never_overruns(steps in prop::collection::vec((0..5u8, 0..3_000usize), 1..60)) {
-            let mut now = Instant(0);
-            let (mut sender, mut receiver, mut in_flight) = (Credit::new(500, LIMIT), Credit::new(500, LIMIT), Vec::new());
+            let (mut now, mut window, mut tokens) = (Instant(0), 1_000, TokenBucket::new(400, 1_000));
+            let mut no_tokens = TokenBucket::new(0, 0);
+            let (mut sender, mut receiver, mut in_flight) = (Credit::new(500), Credit::new(500), Vec::new());
             for (operation, amount) in steps {
                 match operation {
-                    0 => in_flight.extend((0..amount).map_while(|_| sender.try_spend(3).then(|| sender.issue_grant(now)))),
+                    0 => in_flight.extend((0..amount).map_while(|_| sender.try_spend(3, 0).then(|| sender.issue_grant(now, 0, &mut no_tokens)))),
                     1 => in_flight.truncate(amount),
                     2 => for grant in in_flight.drain(..).rev() {
                         prop_assert_eq!(receiver.receive_amount(3).and(receiver.receive_grant(grant)), Ok(()));
                     },
-                    3 => receiver.set_limit(CreditLimit { window: 3 + amount as u64, ..LIMIT }),
+                    3 => window = 3 + amount as u64,
                     _ => {
                         now = now + Duration::from_millis(amount as u64);
-                        prop_assert_eq!(sender.receive_grant(receiver.issue_grant(now)), Ok(()));
+                        prop_assert_eq!(sender.receive_grant(receiver.issue_grant(now, window, &mut tokens)), Ok(()));
                     }
                 }
             }
             // Credit returns even if every frame in flight is lost.
-            prop_assert_eq!(receiver.receive_grant(sender.issue_grant(now)), Ok(()));
+            prop_assert_eq!(receiver.receive_grant(sender.issue_grant(now, 0, &mut no_tokens)), Ok(()));
             now = now + Duration::from_secs(1);
-            prop_assert_eq!(sender.receive_grant(receiver.issue_grant(now)), Ok(()));
-            prop_assert!(sender.try_spend(3));
+            prop_assert_eq!(sender.receive_grant(receiver.issue_grant(now, window, &mut tokens)), Ok(()));
+            prop_assert!(sender.try_spend(3, 0));
         }
     }
 
     #[test]
     fn detects_a_flood_that_understates_what_it_spent() {
-        let mut receiver = Credit::new(500, LIMIT);
+        let mut receiver = Credit::new(500);
         assert_eq!((0..5_000).filter(|_| receiver.receive_amount(1).is_ok()).count(), 500);
         assert_eq!(receiver.receive_grant(Grant { spent: 501, granted: 0 }), Err(CreditOverrun));
     }

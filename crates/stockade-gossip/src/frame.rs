@@ -25,7 +25,7 @@ pub enum Frame<C, A> {
     Batch(Bytes),
     /// `body` is `None` if the holder lacks the artifact or the requester's quota is spent.
     Response { request_id: u64, body: Option<Bytes> },
-    /// Spends frame credit.
+    /// Spends request credit.
     Request { credit: CreditHeader, request_id: u64, artifact: A },
     /// Sent instead of a control frame by a member that has no frame credit.
     Credit(CreditHeader),

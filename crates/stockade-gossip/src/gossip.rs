@@ -15,10 +15,11 @@ use stockade_types::{
 };
 
 use crate::{
-    CodedBody, CreditHeader, FetchSpec, Fetcher, Frame, HolderCounters, Limits, Outcome, ResponseError,
-    Symbol, TokenBucket,
+    CodedBody, FetchSpec, Fetcher, Frame, HolderCounters, Limits, Outcome, ResponseError, Symbol,
+    TokenBucket,
     assembly::Assembler,
-    credit::{Credit, CreditOverrun},
+    credit::{CreditKind, CreditOverrun},
+    links::{LaneAllowances, Links, get_charge},
     tuning::*,
 };
 
@@ -65,30 +66,6 @@ pub enum CheckPurpose {
 }
 
 #[derive(Debug)]
-struct Link {
-    frames: Credit,
-    batch_bytes: Credit,
-    symbol_bytes: Credit,
-}
-
-impl Link {
-    fn issue_header(&mut self, now: Instant) -> CreditHeader {
-        CreditHeader {
-            frames: self.frames.issue_grant(now),
-            batch_bytes: self.batch_bytes.issue_grant(now),
-            symbol_bytes: self.symbol_bytes.issue_grant(now),
-        }
-    }
-
-    fn receive_header(&mut self, header: CreditHeader, frame_count: u64) -> Result<(), CreditOverrun> {
-        self.frames.receive_amount(frame_count)?;
-        self.frames.receive_grant(header.frames)?;
-        self.batch_bytes.receive_grant(header.batch_bytes)?;
-        self.symbol_bytes.receive_grant(header.symbol_bytes)
-    }
-}
-
-#[derive(Debug)]
 struct Quotas {
     responses: TokenBucket,
     /// Indexed by [`CheckPurpose`].
@@ -113,10 +90,6 @@ fn create_small_symbol_quota(limits: &Limits) -> TokenBucket {
     TokenBucket::new(limits.small_symbols_per_s, limits.small_symbols_per_s)
 }
 
-fn get_charge(encoding: &[u8]) -> u64 {
-    (encoding.len() as u64).max(MIN_FRAME_CHARGE_BYTES)
-}
-
 /// The gossip state of one member. `A` names the artifacts that can be requested.
 #[derive(Debug)]
 pub struct Gossip<A> {
@@ -127,8 +100,8 @@ pub struct Gossip<A> {
     /// The members that get no slices.
     lagging: MemberSet,
     limits: Limits,
-    /// Both are indexed by replica id.
-    links: Vec<Option<Link>>,
+    links: Links,
+    /// Indexed by replica id.
     quotas: Vec<Quotas>,
     shared_responses: TokenBucket,
     fetcher: Fetcher<A>,
@@ -150,7 +123,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             leader: id,
             lagging: MemberSet::EMPTY,
             limits,
-            links: (0..MAX_MEMBERS).map(|_| None).collect(),
+            links: Links::new(&limits),
             quotas: (0..MAX_MEMBERS).map(|_| Quotas::new(&limits)).collect(),
             shared_responses: TokenBucket::new(
                 limits.shared_response_bytes_per_s,
@@ -181,11 +154,17 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         self.quotas
             .iter_mut()
             .for_each(|quotas| quotas.responses.set_rate(limits.assured_response_bytes_per_s));
-        for link in self.links.iter_mut().flatten() {
-            link.frames.set_limit(limits.frames);
-            link.batch_bytes.set_limit(limits.batch_bytes);
-            link.symbol_bytes.set_limit(limits.symbol_bytes);
-        }
+    }
+
+    /// Adapts the credit of the other members to the load. Call it a few times per block, with the lanes' `allowances` while this
+    /// member leads or may lead soon.
+    pub fn update_credit(&mut self, now: Instant, allowances: Option<&LaneAllowances>) {
+        self.links.update_accounts(
+            now,
+            (self.members.without(self.id), self.leader),
+            &self.limits,
+            allowances,
+        );
     }
 
     pub fn set_leader(&mut self, leader: ReplicaId) {
@@ -202,12 +181,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     /// Starts a new link or ends the link. Frames of the old link would be violations on the new one, and are dropped.
     pub fn replace_link(&mut self, peer: ReplicaId, is_connected: bool) {
         self.transmits.retain(|transmit| transmit.peer != peer);
-        let link = is_connected.then(|| Link {
-            frames: Credit::new(INITIAL_FRAME_CREDIT, self.limits.frames),
-            batch_bytes: Credit::new(INITIAL_BYTE_CREDIT, self.limits.batch_bytes),
-            symbol_bytes: Credit::new(INITIAL_BYTE_CREDIT, self.limits.symbol_bytes),
-        });
-        if std::mem::replace(&mut self.links[peer.to_index()], link).is_some() {
+        if self.links.replace_link(peer, is_connected) {
             self.fetcher.handle_disconnected(peer);
         }
         if is_connected {
@@ -223,6 +197,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     }
 
     pub fn set_round_trip(&mut self, peer: ReplicaId, round_trip: Duration) {
+        self.links.set_round_trip(peer, round_trip);
         self.fetcher.set_round_trip(peer, round_trip);
     }
 
@@ -233,20 +208,13 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         peer: ReplicaId,
         frame: Bytes,
     ) -> Result<Option<Received<C, A>>, Reason> {
-        let Some(link) = &mut self.links[peer.to_index()] else { return Ok(None) };
+        if self.links.get_available(peer, CreditKind::Frames).is_none() {
+            return Ok(None);
+        }
         // Both ends of a link have one wire version, so a correct member's frame decodes.
         let frame = Frame::<C, A>::decode(frame).map_err(|_| Reason::MalformedFrame)?;
         // A correct member spends only what this link has granted, and the transport delivers a frame at most once.
-        match &frame {
-            Frame::Control { credit, .. } | Frame::Request { credit, .. } => link.receive_header(*credit, 1),
-            Frame::Credit(credit) => link.receive_header(*credit, 0),
-            Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => {
-                link.batch_bytes.receive_amount(get_charge(encoding))
-            }
-            Frame::Symbol(symbol) => link.symbol_bytes.receive_amount(get_charge(&symbol.frame)),
-            Frame::Response { .. } => Ok(()),
-        }
-        .map_err(|CreditOverrun| Reason::CreditOverrun)?;
+        self.links.receive_frame(peer, &frame).map_err(|CreditOverrun| Reason::CreditOverrun)?;
         Ok(match frame {
             Frame::Control { credit, body } => Some(Received::Control { serial: credit.frames.spent, body }),
             Frame::Request { request_id, artifact, .. } => Some(Received::Request { request_id, artifact }),
@@ -288,22 +256,12 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         channel: Channel,
         body: &C,
     ) -> bool {
-        self.send_with_credit(now, peer, channel, |credit| Frame::<&C, A>::Control { credit, body }.encode())
-    }
-
-    fn send_with_credit(
-        &mut self,
-        now: Instant,
-        peer: ReplicaId,
-        channel: Channel,
-        encode_frame: impl FnOnce(CreditHeader) -> Bytes,
-    ) -> bool {
-        let Some(link) = &mut self.links[peer.to_index()] else { return false };
         let reserved_credit = if channel == Channel::Control { RESERVED_FRAME_CREDIT } else { 0 };
-        let has_credit = link.frames.can_spend(1 + reserved_credit) && link.frames.try_spend(1);
-        let credit = link.issue_header(now);
+        let has_credit = self.links.try_spend(peer, CreditKind::Frames, 1, reserved_credit);
+        let Some(credit) = self.links.issue_header(now, peer) else { return false };
         if has_credit {
-            self.transmits.push_back(Transmit { peer, channel, frame: encode_frame(credit) });
+            let frame = Frame::<&C, A>::Control { credit, body }.encode();
+            self.transmits.push_back(Transmit { peer, channel, frame });
         } else if matches!(channel, Channel::Datagram | Channel::Duplicated) {
             // Two members that both lack credit would otherwise wait for each other.
             let frame = Frame::<(), A>::Credit(credit).encode();
@@ -320,8 +278,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         encoding: &Bytes,
         is_overdue: bool,
     ) -> bool {
-        let link = self.links[peer.to_index()].as_mut();
-        let has_credit = link.is_some_and(|link| link.batch_bytes.try_spend(get_charge(encoding)));
+        let reserved_credit = if channel == Channel::Bulk { RESERVED_BATCH_CREDIT } else { 0 };
+        let has_credit =
+            self.links.try_spend(peer, CreditKind::BatchBytes, get_charge(encoding), reserved_credit);
         if has_credit {
             let frame: Frame<(), A> = if is_overdue {
                 Frame::OverdueBatch(encoding.clone())
@@ -335,17 +294,14 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
 
     /// Returns whether [`Self::send_batch`] would send `encoding` to `peer`.
     pub fn has_batch_credit(&self, peer: ReplicaId, encoding: &Bytes) -> bool {
-        self.links[peer.to_index()]
-            .as_ref()
-            .is_some_and(|link| link.batch_bytes.can_spend(get_charge(encoding)))
+        self.links.get_available(peer, CreditKind::BatchBytes) >= Some(get_charge(encoding))
     }
 
     /// Omits the symbols for which the peer has granted no credit.
     fn send_symbols(&mut self, peer: ReplicaId, symbols: &[Symbol]) {
-        let Some(link) = &mut self.links[peer.to_index()] else { return };
-        for symbol in
-            symbols.iter().take_while(|symbol| link.symbol_bytes.try_spend(get_charge(&symbol.frame)))
-        {
+        for symbol in symbols.iter().take_while(|symbol| {
+            self.links.try_spend(peer, CreditKind::SymbolBytes, get_charge(&symbol.frame), 0)
+        }) {
             let channel = if symbol.frame.len() <= MAX_DATAGRAM_FRAME_BYTES {
                 Channel::Datagram
             } else {
@@ -426,10 +382,14 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     pub fn request_artifacts(&mut self, now: Instant, needs: Vec<(A, FetchSpec)>, demoted: MemberSet) {
         self.fetcher.set_demoted(demoted);
         self.fetcher.set_needs(now, needs);
+        self.fetcher
+            .set_request_credit(|peer| self.links.get_available(peer, CreditKind::Requests).unwrap_or(0));
         while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(now) {
-            let encode_frame = |credit| Frame::<(), A>::Request { credit, request_id, artifact }.encode();
-            if !self.send_with_credit(now, peer, Channel::Control, encode_frame) {
-                self.fetcher.record_outcome(now, peer, request_id, Outcome::Missing);
+            if self.links.try_spend(peer, CreditKind::Requests, 1, 0)
+                && let Some(credit) = self.links.issue_header(now, peer)
+            {
+                let frame = Frame::<(), A>::Request { credit, request_id, artifact }.encode();
+                self.transmits.push_back(Transmit { peer, channel: Channel::Control, frame });
             }
         }
     }

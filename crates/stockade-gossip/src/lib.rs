@@ -71,19 +71,21 @@ mod gossip;
 mod lane_collector;
 mod lane_sender;
 mod limits;
+mod links;
 mod token_bucket;
 mod tuning;
 
 pub use coding::{BodyId, CodedBody, Layout, Symbol, decode_body, verify_paths};
-pub use credit::{CreditHeader, Grant};
+pub use credit::{CREDIT_KIND_COUNT, CreditHeader, CreditKind, Grant};
 pub use fetcher::{FetchSpec, Fetcher, HolderCounters, Outcome, ResponseError, Urgency};
 pub use frame::{Frame, MalformedFrame};
 pub use gossip::{CheckPurpose, Gossip, Received, Transmit};
 pub use lane_collector::LaneCollector;
 pub use lane_sender::LaneSender;
 pub use limits::Limits;
+pub use links::{LaneAllowances, get_frame_charge};
 pub use token_bucket::TokenBucket;
 pub use tuning::{
-    INITIAL_BYTE_CREDIT, INITIAL_FRAME_CREDIT, MAX_BODY_BYTES, MAX_HOLDER_BYTES, MAX_NEEDS_PER_URGENCY,
-    MAX_REQUEST_BURST, MAX_REQUESTS_PER_S, MAX_WINDOW_BYTES, REQUEST_TIMEOUT, SLOTS_PER_HOLDER,
+    INITIAL_CREDIT, MAX_BODY_BYTES, MAX_HOLDER_BYTES, MAX_NEEDS_PER_URGENCY, MAX_REQUEST_BURST,
+    MAX_REQUESTS_PER_S, MAX_WINDOW_BYTES, REQUEST_TIMEOUT, SLOTS_PER_HOLDER,
 };

@@ -2,14 +2,24 @@
 
 use std::time::Duration;
 
-use stockade_types::{BULK_WINDOW_BYTES, MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
+use stockade_types::{MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
 
-use crate::{Layout, credit::CreditLimit, tuning::*};
+use crate::{Layout, credit::CREDIT_KIND_COUNT, tuning::*};
 
 /// The encoding of a proposal with a tip for each of 256 lanes, and of a batch's prefix.
 const MAX_BODY_HEADER_BYTES: u64 = 17 << 10;
 /// A body also has the batch that crosses its byte limit.
 const BODY_OVERHEAD_BYTES: u64 = MAX_BODY_HEADER_BYTES + MAX_BATCH_BODY_BYTES as u64;
+
+/// How fast credit is granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CreditLimit {
+    pub rate_per_s: u64,
+    /// The most that accrues while the window is full.
+    pub burst: u64,
+    /// The most that may be unspent.
+    pub window: u64,
+}
 
 /// What a member grants to each other member, and what it keeps for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,9 +32,11 @@ pub struct Limits {
     pub(crate) bodies_per_s: u64,
     pub(crate) max_forwarding_delay: Duration,
     pub(crate) small_symbols_per_s: u64,
-    pub(crate) frames: CreditLimit,
-    pub(crate) batch_bytes: CreditLimit,
-    pub(crate) symbol_bytes: CreditLimit,
+    /// What every member gets, indexed by [`crate::CreditKind`]. [`crate::links`] adds to it.
+    pub(crate) credit: [CreditLimit; CREDIT_KIND_COUNT],
+    pub(crate) leader_symbol_bytes_per_s: u64,
+    /// The time from a frame's arrival until a status renews its credit.
+    pub(crate) grant_delay: Duration,
     pub(crate) assured_response_bytes_per_s: u64,
     pub(crate) shared_response_bytes_per_s: u64,
 }
@@ -50,7 +62,11 @@ impl Limits {
             + bodies_per_s * get_slice_bytes(0);
         let response_rate = parameters.capacity_bytes_per_s.max(Parameters::default().capacity_bytes_per_s)
             / CAPACITY_PER_RESPONSE_RATE;
-        let batch_window = parameters.lane_window_bytes + BULK_WINDOW_BYTES;
+        let frames_per_s = BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s;
+        let requests_per_s = MAX_REQUESTS_PER_S.div_ceil(thresholds.max_faulty.max(1) as u64);
+        let symbol_window =
+            symbol_rate * MAX_CREDITED_ROUND_TRIP.as_millis() as u64 / 1_000 + largest_slice_bytes;
+        let [frame_window, request_window, batch_window, _] = INITIAL_CREDIT;
         Self {
             max_body_bytes: (max_payload_bytes + BODY_OVERHEAD_BYTES).min(MAX_BODY_BYTES as u64),
             symbol_buffer_bytes: BUFFERED_SLICES * largest_slice_bytes,
@@ -58,20 +74,22 @@ impl Limits {
             max_forwarding_delay: Duration::from_millis(parameters.block_interval_ms)
                 / INTERVAL_PER_FORWARDING_DELAY,
             small_symbols_per_s: SMALL_SYMBOLS_PER_BLOCK * blocks_per_s,
-            frames: CreditLimit {
-                rate_per_s: MAX_REQUESTS_PER_S + BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s,
-                window: INITIAL_FRAME_CREDIT,
-            },
-            // One window per second lets an owner send everything again to each new leader.
-            batch_bytes: CreditLimit {
-                rate_per_s: parameters.capacity_bytes_per_s.max(batch_window),
-                window: batch_window,
-            },
-            // The window covers a round trip of half a second at the capacity.
-            symbol_bytes: CreditLimit {
-                rate_per_s: symbol_rate,
-                window: symbol_rate / 2 + largest_slice_bytes,
-            },
+            credit: [
+                CreditLimit {
+                    rate_per_s: frames_per_s,
+                    burst: frames_per_s / 2,
+                    window: frame_window.max(frames_per_s),
+                },
+                CreditLimit { rate_per_s: requests_per_s, burst: MAX_REQUEST_BURST, window: request_window },
+                CreditLimit { rate_per_s: BASE_BATCH_BYTES_PER_S, burst: batch_window, window: batch_window },
+                CreditLimit {
+                    rate_per_s: symbol_window / SYMBOL_WINDOW_REFILL_S,
+                    burst: symbol_window,
+                    window: symbol_window,
+                },
+            ],
+            leader_symbol_bytes_per_s: symbol_rate,
+            grant_delay: Duration::from_millis(parameters.block_interval_ms) + GRANT_MARGIN,
             assured_response_bytes_per_s: response_rate / thresholds.max_faulty.max(1) as u64,
             shared_response_bytes_per_s: response_rate,
         }

@@ -1,7 +1,7 @@
 //! A token bucket with exact integer arithmetic.
 //!
-//! Invariant: over any interval, `try_consume` grants at most `burst + rate_per_s * interval` tokens, however
-//! often it is called. A `now` that is earlier than a previous one adds no tokens.
+//! Invariant: over any interval, `try_consume` grants at most `burst + rate_per_s * interval` tokens and the added
+//! ones, however often it is called. A `now` that is earlier than a previous one adds no tokens.
 
 use stockade_types::Instant;
 
@@ -29,6 +29,18 @@ impl TokenBucket {
     /// The new rate also applies to the time since the last refill.
     pub fn set_rate(&mut self, rate_per_s: u64) {
         self.rate_per_s = rate_per_s;
+    }
+
+    /// Applies from `now` on. A larger `burst` adds no tokens.
+    pub fn set_limit(&mut self, now: Instant, rate_per_s: u64, burst: u64) {
+        self.refill_tokens(now);
+        (self.rate_per_s, self.burst) = (rate_per_s, burst);
+    }
+
+    /// Adds `amount`, up to the burst.
+    pub fn add_tokens(&mut self, amount: u64) {
+        self.microtokens =
+            self.microtokens.saturating_add(to_microtokens(amount)).min(to_microtokens(self.burst));
     }
 
     /// Consumes `amount` if all of it is available, and returns whether it was.

@@ -5,10 +5,11 @@
 use std::time::Duration;
 
 use stockade_types::{
-    BATCH_CHARGE_BYTES, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MAX_PROTECTED_FRAME_BYTES, MIN_MEMBERS,
+    BATCH_CHARGE_BYTES, MAX_BATCH_BODY_BYTES, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS,
+    MAX_PROTECTED_FRAME_BYTES, MIN_MEMBERS,
 };
 
-use crate::coding::get_max_symbol_bytes;
+use crate::{coding::get_max_symbol_bytes, credit::CREDIT_KIND_COUNT};
 
 // Coding. All members need the same values.
 
@@ -42,8 +43,23 @@ pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
 // Credit and quotas.
 
-/// The frames that a member may send at once, which a socket buffer absorbs. Both ends of a link need the same value.
-pub const INITIAL_FRAME_CREDIT: u64 = 1_000;
+/// What a member may send on a new link, indexed by [`crate::CreditKind`]. Both ends of a link need the same values.
+pub const INITIAL_CREDIT: [u64; CREDIT_KIND_COUNT] =
+    [INITIAL_FRAME_CREDIT, 2 * MAX_REQUEST_BURST, INITIAL_BYTE_CREDIT, INITIAL_BYTE_CREDIT];
+/// Two fragments beside the reserve of the main lane.
+const INITIAL_BYTE_CREDIT: u64 = 3 * RESERVED_BATCH_CREDIT;
+/// Four seconds of statuses at the default block interval. With 1,000, the onset of a flood made batches miss their blocks.
+const INITIAL_FRAME_CREDIT: u64 = 200;
+/// The time constant of a link's usage: about the round trip in which its credit returns.
+pub(crate) const USAGE_DECAY: Duration = MAX_CREDITED_ROUND_TRIP.checked_div(2).unwrap();
+/// A link is granted this fraction more than it is expected to need, for retransmissions and for lost frames.
+pub(crate) const AMOUNT_PER_CREDIT_MARGIN: u64 = 4;
+/// Windows cover a round trip up to this. A batch window also covers a longer one that `f + 1` links have.
+pub(crate) const MAX_CREDITED_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A grant waits for the next status, which a slow host or a stretched interval delays by about this.
+pub(crate) const GRANT_MARGIN: Duration = Duration::from_millis(100);
+/// A link that spends more symbols than the typical one regains its window in this many seconds.
+pub(crate) const SYMBOL_WINDOW_REFILL_S: u64 = 30;
 /// Control frames that are granted per second for heartbeats and adverts, and per block for statuses and proposals.
 pub(crate) const BASE_FRAMES_PER_S: u64 = 50;
 pub(crate) const FRAMES_PER_BLOCK: u64 = 4;
@@ -53,19 +69,22 @@ pub(crate) const CAPACITY_PER_RESPONSE_RATE: u64 = 8;
 pub(crate) const SIGNATURE_CHECKS_PER_S: u64 = 100;
 
 /// The frame credit that stream frames leave to statuses, proposals and view changes. Third parties can raise the
-/// rate of requests, adverts and inventories.
+/// rate of adverts and inventories.
 pub(crate) const RESERVED_FRAME_CREDIT: u64 = INITIAL_FRAME_CREDIT / 4;
+/// The batch credit that fragments leave to the main lane: the largest frame of batches.
+pub(crate) const RESERVED_BATCH_CREDIT: u64 = MAX_BATCH_BODY_BYTES as u64 + 2 * BATCH_CHARGE_BYTES;
+/// Covers an overdue chain, and a forwarded batch of each lane, per interval of those.
+pub(crate) const BASE_BATCH_BYTES_PER_S: u64 = INITIAL_BYTE_CREDIT + RESERVED_BATCH_CREDIT;
 /// A data frame spends at least the charge of an empty batch, which bounds the number of frames.
 pub(crate) const MIN_FRAME_CHARGE_BYTES: u64 = BATCH_CHARGE_BYTES;
-pub const INITIAL_BYTE_CREDIT: u64 = INITIAL_FRAME_CREDIT * MIN_FRAME_CHARGE_BYTES;
 /// A longer burst of batches goes on a stream, which the transport paces.
-pub(crate) const MAX_UNPACED_BATCH_BYTES: u64 = INITIAL_BYTE_CREDIT;
+pub(crate) const MAX_UNPACED_BATCH_BYTES: u64 = 1_000 * MIN_FRAME_CHARGE_BYTES;
 /// The start of a view has a report and a certificate's signature from each member.
 pub(crate) const SIGNATURE_CHECK_BURST: u64 = 2 * MAX_MEMBERS as u64;
 
 // Requests.
 
-/// The sustained rate of requests to one holder, which grants frame credit for them.
+/// The highest sustained rate of requests to one holder. Its credit allows `f` members that rate together.
 pub const MAX_REQUESTS_PER_S: u64 = 100;
 /// The open requests of one urgency at one holder. They sustain that rate up to a round trip of 160 ms.
 pub const SLOTS_PER_HOLDER: usize = 16;

@@ -38,6 +38,7 @@ pub(super) struct Holder<K> {
     /// Below this id, an id that is in neither list may still be unanswered.
     first_tracked_id: u64,
     request_rate: TokenBucket,
+    pub request_credit: u64,
     /// Smoothed response times, indexed by `is_bulk`.
     response_times: [Duration; 2],
     /// When the last delivery was recorded.
@@ -59,6 +60,7 @@ impl<K: Clone> Holder<K> {
             expired_requests: VecDeque::new(),
             first_tracked_id: 1,
             request_rate: TokenBucket::new(MAX_REQUESTS_PER_S, MAX_REQUEST_BURST),
+            request_credit: u64::MAX,
             response_times: [Duration::ZERO; 2],
             measured_at: Instant::default(),
             is_proven: false,
@@ -154,12 +156,13 @@ impl<K: Clone> Holder<K> {
     /// Lower urgencies leave enough tokens to fill the slots of blocking requests.
     pub fn has_request_token(&mut self, now: Instant, urgency: Urgency) -> bool {
         let reserved_count = if urgency == Urgency::Blocking { 0 } else { SLOTS_PER_HOLDER as u64 };
-        self.request_rate.get_available(now) > reserved_count
+        self.request_rate.get_available(now).min(self.request_credit) > reserved_count
     }
 
     /// Charges one request to the holder and returns its id.
     pub fn allocate_request_id(&mut self, now: Instant) -> u64 {
         self.request_rate.consume_with_debt(now, 1);
+        self.request_credit -= 1;
         self.counters.request_count += 1;
         self.counters.request_count
     }

@@ -211,6 +211,15 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.holders[peer.to_index()].round_trip = round_trip.min(REQUEST_TIMEOUT);
     }
 
+    /// States how many more requests each connected peer allows. Without a call, only the request rate limits them.
+    pub fn set_request_credit(&mut self, get_credit: impl Fn(ReplicaId) -> u64) {
+        if !self.needs.is_empty() {
+            self.connected
+                .iter()
+                .for_each(|peer| self.holders[peer.to_index()].request_credit = get_credit(peer));
+        }
+    }
+
     /// Forgets the rank of the previous holder of `peer`'s id.
     pub fn reset_rank(&mut self, peer: ReplicaId) {
         self.holders[peer.to_index()].reset_rank();

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stockade_gossip::{
-    CheckPurpose, CodedBody, CreditHeader, FetchSpec, Frame, Gossip, Grant, INITIAL_BYTE_CREDIT,
-    INITIAL_FRAME_CREDIT, Limits, Outcome, Received, Transmit, Urgency,
+    CheckPurpose, CodedBody, CreditHeader, CreditKind, FetchSpec, Frame, Gossip, Grant, INITIAL_CREDIT,
+    Limits, Outcome, Received, Transmit, Urgency,
 };
 use stockade_types::{Channel, MemberSet, Parameters, Reason, ReplicaId, Thresholds};
 
@@ -16,6 +16,9 @@ use crate::{
 };
 
 pub type Member = Gossip<()>;
+pub const INITIAL_SYMBOL_CREDIT: u64 = INITIAL_CREDIT[CreditKind::SymbolBytes as usize];
+const INITIAL_BATCH_CREDIT: u64 = INITIAL_CREDIT[CreditKind::BatchBytes as usize];
+const INITIAL_FRAME_CREDIT: u64 = INITIAL_CREDIT[CreditKind::Frames as usize];
 const PEER: ReplicaId = ReplicaId::from_index(1);
 
 pub fn create_limits(parameters: &Parameters, max_payload_bytes: u64) -> Limits {
@@ -58,9 +61,12 @@ fn blames_the_first_frame_beyond_the_credit() {
     let credit = CreditHeader::default();
     for (frame, allowed_count) in [
         (Frame::Control { credit, body: () }, INITIAL_FRAME_CREDIT),
-        (Frame::Request { credit, request_id: 1, artifact: () }, INITIAL_FRAME_CREDIT),
-        (Frame::Batch(Bytes::new()), INITIAL_FRAME_CREDIT),
-        (Frame::OverdueBatch(vec![0; 1_000].into()), INITIAL_BYTE_CREDIT / 1_000),
+        (
+            Frame::Request { credit, request_id: 1, artifact: () },
+            INITIAL_CREDIT[CreditKind::Requests as usize],
+        ),
+        (Frame::Batch(Bytes::new()), INITIAL_BATCH_CREDIT / 512),
+        (Frame::OverdueBatch(vec![0; 1_000].into()), INITIAL_BATCH_CREDIT / 1_000),
     ] {
         let mut member = create_member(0);
         (0..allowed_count).for_each(|_| receive_frame(&mut member, frame.clone()).unwrap());
@@ -83,32 +89,6 @@ fn blames_an_unrequested_response_and_a_malformed_frame() {
 }
 
 #[test]
-fn grants_one_window_at_a_time_and_at_the_capacity() {
-    let (mut member, parameters) = (create_member(0), Parameters::default());
-    let window = issue_header(&mut member, 0).batch_bytes.granted;
-    assert_eq!(issue_header(&mut member, 10_000).batch_bytes.granted, window);
-    receive_frame(&mut member, Frame::Batch(vec![0; 1_000].into())).unwrap();
-    let mut granted = issue_header(&mut member, 20_000).batch_bytes.granted;
-    assert_eq!(granted, window + 1_000);
-    for time_ms in 20_001..=21_000 {
-        receive_frame(&mut member, create_batch_header(Grant { spent: granted, granted: 0 })).unwrap();
-        granted = issue_header(&mut member, time_ms).batch_bytes.granted;
-    }
-    // The first of these grants empties a full bucket.
-    assert_eq!(granted, 2 * window + 1_000 + 999 * parameters.capacity_bytes_per_s / 1_000);
-}
-
-#[test]
-fn grants_follow_new_limits() {
-    let mut member = create_member(0);
-    let window = issue_header(&mut member, 0).batch_bytes.granted;
-    let mut parameters = Parameters::default();
-    parameters.lane_window_bytes += 1_000;
-    member.set_members(create_set(0..13), create_limits(&parameters, 4_000_000));
-    assert_eq!(issue_header(&mut member, 0).batch_bytes.granted, window + 1_000);
-}
-
-#[test]
 fn spends_the_highest_grant_and_no_more() {
     let mut member = create_member(0);
     for granted in [900_000, 800_000] {
@@ -120,11 +100,11 @@ fn spends_the_highest_grant_and_no_more() {
     let coded = member.encode_body(create_body(1_000_000, 0)).unwrap();
     (0..10).for_each(|_| member.disperse_body(&coded));
     let sent_count = drain_transmits(&mut member).iter().filter(|transmit| transmit.peer == PEER).count();
-    assert_eq!(sent_count, INITIAL_BYTE_CREDIT as usize / coded.symbols[0].frame.len());
+    assert_eq!(sent_count, INITIAL_SYMBOL_CREDIT as usize / coded.symbols[0].frame.len());
 }
 
 #[test]
-fn member_without_frame_credit_still_grants_and_asks_another_holder() {
+fn member_without_frame_credit_still_grants() {
     check_exhausted_frame_credit(Channel::Protected, INITIAL_FRAME_CREDIT);
     // `Channel::Control` cannot spend the reserved quarter, but the datagram of `issue_header` can.
     check_exhausted_frame_credit(Channel::Control, INITIAL_FRAME_CREDIT * 3 / 4 + 1);
@@ -135,9 +115,27 @@ fn check_exhausted_frame_credit(channel: Channel, expected_spent_count: u64) {
     while member.send_control(at_ms(0), PEER, channel, &()) {}
     drain_transmits(&mut member);
     assert_eq!(issue_header(&mut member, 0).frames.spent, expected_spent_count);
+}
+
+#[test]
+fn member_without_request_credit_asks_another_holder() {
+    let mut member = create_member(0);
+    let mut request_count = 0;
+    for time_ms in (0..10_000).step_by(20) {
+        member.request_artifacts(
+            at_ms(time_ms),
+            vec![((), create_spec(create_set(1..2), Urgency::Blocking))],
+            MemberSet::EMPTY,
+        );
+        for _ in drain_transmits(&mut member) {
+            request_count += 1;
+            member.record_outcome(at_ms(time_ms), PEER, request_count, Outcome::Delivered);
+        }
+    }
+    assert_eq!(request_count, INITIAL_CREDIT[CreditKind::Requests as usize]);
 
     let spec = FetchSpec { fallback: create_set(2..3), ..create_spec(create_set(1..2), Urgency::Early) };
-    member.request_artifacts(at_ms(0), vec![((), spec)], MemberSet::EMPTY);
+    member.request_artifacts(at_ms(10_000), vec![((), spec)], MemberSet::EMPTY);
     let recipients: MemberSet = drain_transmits(&mut member).iter().map(|transmit| transmit.peer).collect();
     assert_eq!(recipients, create_set(2..3));
 }
@@ -160,6 +158,7 @@ fn symbol_credit_covers_bodies_at_the_capacity() {
     }
     let bodies = [40_000, 1].map(|size_bytes| source.encode_body(create_body(size_bytes, 0)).unwrap());
     for time_ms in (0..40_000).step_by(40) {
+        relay.update_credit(at_ms(time_ms), None);
         relay.send_control(at_ms(time_ms), SOURCE, Channel::Datagram, &());
         source.handle_frame::<()>(at_ms(time_ms), PEER, relay.poll_transmit().unwrap().frame).unwrap();
         bodies.iter().for_each(|body| source.disperse_body(body));
@@ -186,12 +185,22 @@ fn count_forwarded_symbols(body_bytes: usize, interval_ms: usize) -> (u64, u64) 
                 receiver.handle_frame::<()>(now, sender_id, transmit.frame).unwrap();
             }
         };
+        relay.update_credit(now, None);
+        other.update_credit(now, None);
         relay.send_control(now, SOURCE, Channel::Datagram, &());
         deliver_frames(relay, PEER, source, SOURCE);
+        other.send_control(now, SOURCE, Channel::Datagram, &());
+        deliver_frames(other, other_id, source, SOURCE);
         other.send_control(now, PEER, Channel::Datagram, &());
         deliver_frames(other, other_id, relay, PEER);
         source.disperse_body(&coded);
-        deliver_frames(source, SOURCE, relay, PEER);
+        for Transmit { peer, frame, .. } in drain_transmits(source) {
+            let receiver =
+                [(PEER, &mut *relay), (other_id, &mut *other)].into_iter().find(|(id, _)| *id == peer);
+            receiver
+                .into_iter()
+                .for_each(|(_, member)| _ = member.handle_frame::<()>(now, SOURCE, frame.clone()).unwrap());
+        }
         relay.forward_slices();
         deliver_frames(relay, PEER, other, other_id);
     }

@@ -6,6 +6,7 @@ mod fetcher_background;
 mod fetcher_model;
 mod fetcher_ranking;
 mod fetcher_timers;
+mod grants;
 mod lane_memory;
 mod lane_rules;
 mod lanes;

@@ -57,6 +57,7 @@ impl Network {
         let member_count = self.members.len();
         self.now = self.now + Duration::from_secs(1);
         for member in &mut self.members {
+            member.update_credit(self.now, None);
             (0..member_count).for_each(|peer| {
                 _ = member.send_control(self.now, ReplicaId::from_index(peer), Channel::Datagram, &())
             });

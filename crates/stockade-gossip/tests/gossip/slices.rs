@@ -1,7 +1,7 @@
 //! The two-hop dissemination of bodies, and the limits on what members can make each other do.
 
 use bytes::Bytes;
-use stockade_gossip::{CodedBody, INITIAL_BYTE_CREDIT};
+use stockade_gossip::CodedBody;
 use stockade_types::{Reason, ReplicaId};
 
 use crate::network::{Network, SOURCE};
@@ -87,7 +87,7 @@ fn symbols_of_one_member_evict_only_its_own_and_end_at_its_credit() {
         .enumerate();
     assert_eq!(
         results.find(|result| result.1.is_some()),
-        Some((INITIAL_BYTE_CREDIT as usize / 512, Some(Reason::CreditOverrun)))
+        Some((crate::links::INITIAL_SYMBOL_CREDIT as usize / 512, Some(Reason::CreditOverrun)))
     );
     for (sender, slice) in slices {
         slice

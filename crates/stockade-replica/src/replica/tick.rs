@@ -2,6 +2,8 @@
 
 use stockade_consensus::LaneObservation;
 
+use stockade_gossip::LaneAllowances;
+
 use super::Replica;
 use crate::{UnreadyCause, group::Group, tuning::*};
 
@@ -27,6 +29,8 @@ impl Replica {
         self.update_role();
         self.gossip
             .set_lagging(self.skipped_members.update_members(&self.group, self.orderer.get_final_height()));
+        let allowances = self.may_lead_soon().then(|| self.get_lane_allowances());
+        self.gossip.update_credit(now.instant, allowances.as_ref());
         self.watch_leader();
         self.watch_votes();
         // What a replica misses while it suspects the leader may be the leader's doing.
@@ -42,6 +46,14 @@ impl Replica {
             self.collector.clear_lanes();
         }
         self.reporter.set_spacing(self.group.timing.round_trip.max(MIN_RECORD_SPACING).as_millis() as u64);
+    }
+
+    fn get_lane_allowances(&self) -> LaneAllowances {
+        let membership = &self.group.membership;
+        let limit_bytes_per_s = membership.epoch.parameters.capacity_bytes_per_s;
+        let rate = limit_bytes_per_s / membership.thresholds.member_count as u64;
+        let guaranteed_bytes_per_s = membership.members.iter().map(|member| (member, rate)).collect();
+        LaneAllowances { limit_bytes_per_s, guaranteed_bytes_per_s }
     }
 
     fn watch_votes(&mut self) {

@@ -263,9 +263,7 @@ fn keeps_an_honest_leader_whose_host_alone_is_short_of_cpu() {
     assert_eq!(get_highest_view(&simulation), 0, "an honest leader was replaced");
 }
 
-/// A burst ends before the leader has shrunk its blocks.
 #[test]
-#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
 fn simultaneous_hostile_bursts_stay_within_the_bound() {
     let mut simulation = start_sized_group();
     let baseline = measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap();

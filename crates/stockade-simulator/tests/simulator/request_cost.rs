@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stockade_gossip::{CreditKind, INITIAL_CREDIT};
 use stockade_replica::wire::{Artifact, BatchRange, BlockArtifact, Frame};
 use stockade_types::{Batch, BatchContent, LaneId};
 
@@ -15,7 +16,8 @@ fn charges_a_request_for_a_long_chain_whose_lowest_batch_is_absent() -> TestResu
     let mut tip = get_final_tip(&simulation, lane);
     for fragment_count in [1, 400] {
         let seal_fragment = |index| {
-            let content = BatchContent::Fragment { bytes: vec![0].into(), is_last: index == fragment_count };
+            let content =
+                BatchContent::Fragment { bytes: vec![0; 200].into(), is_last: index == fragment_count };
             let batch = Batch::seal(group_id, simulation.get_key(3), 0, tip, content);
             tip = batch.to_tip();
             batch
@@ -35,12 +37,13 @@ fn charges_a_request_for_a_long_chain_whose_lowest_batch_is_absent() -> TestResu
     let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
         sender != 1 || !matches!(frame, Frame::Response { .. })
     });
-    (0..400).for_each(|_| simulation.inject_frame(3, 1, request.clone()));
+    let request_count = INITIAL_CREDIT[CreditKind::Requests as usize] as usize;
+    (0..request_count).for_each(|_| simulation.inject_frame(3, 1, request.clone()));
     simulation.run_for(Duration::from_millis(10))?;
     // The quota covers the first responses, and the others are refused before any search.
     let has_body =
         |frame: &Frame| if let Frame::Response { body, .. } = frame { Some(body.is_some()) } else { None };
     let responses: Vec<_> = frames.list_frames().iter().filter_map(has_body).collect();
-    assert_eq!((responses.len(), responses[0], responses[399]), (400, true, false));
+    assert_eq!((responses.len(), responses[0], responses[request_count - 1]), (request_count, true, false));
     Ok(())
 }

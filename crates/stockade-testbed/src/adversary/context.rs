@@ -46,7 +46,7 @@ impl Outgoing {
 }
 
 pub(super) enum Delayed {
-    Frame(Outgoing),
+    Frame(Box<Outgoing>),
     Output(Output),
 }
 
@@ -105,7 +105,7 @@ impl Context {
         let Outgoing { peer, channel, mut frame, delay } = outgoing;
         if !delay.is_zero() {
             let outgoing = Outgoing { peer, channel, frame, delay: Duration::ZERO };
-            return self.delay_item(peer, delay, Delayed::Frame(outgoing));
+            return self.delay_item(peer, delay, Delayed::Frame(Box::new(outgoing)));
         }
         let Some(link) = self.links.get_mut(&peer) else { return };
         if link.charge_frame(&mut frame) {

@@ -3,21 +3,19 @@
 //! Invariant: credit is spent when a frame leaves, so a strategy may drop, delay or add frames. The member states no
 //! more than it was granted, and overruns its credit only if a strategy chooses to.
 
-use stockade_gossip::{CreditHeader, Grant, INITIAL_BYTE_CREDIT, INITIAL_FRAME_CREDIT};
+use stockade_gossip::{CREDIT_KIND_COUNT, CreditHeader, Grant, INITIAL_CREDIT, get_frame_charge};
 use stockade_replica::wire::{Control, Frame, Status};
 
-/// What a receiver charges for a batch or a symbol at least.
-const MIN_FRAME_CHARGE_BYTES: u64 = 512;
 /// The credit of each kind that a strategy within its quota leaves to the replica.
-const RESERVED_CREDIT: [u64; 3] = [300, 128 << 10, 128 << 10];
+const RESERVED_CREDIT: [u64; CREDIT_KIND_COUNT] = [40, 4, 16 << 10, 128 << 10];
 
 pub(super) struct Link {
     /// The newest status sent, without votes and batch statement.
     pub status: Status,
-    /// For frames, batch bytes and symbol bytes: what this member has spent and has granted.
-    grants: [Grant; 3],
+    /// For each kind of credit: what this member has spent and has granted.
+    grants: [Grant; CREDIT_KIND_COUNT],
     /// What the peer has granted.
-    limits: [u64; 3],
+    limits: [u64; CREDIT_KIND_COUNT],
     /// Statuses claim exactly these symbols as forwarded, so that no withholding shows as a false claim.
     symbol_count: u16,
 }
@@ -29,19 +27,9 @@ fn get_header(frame: &mut Frame) -> Option<&mut CreditHeader> {
     }
 }
 
-fn to_grants(header: &CreditHeader) -> [Grant; 3] {
-    [header.frames, header.batch_bytes, header.symbol_bytes]
-}
-
 /// Returns the index of the credit that `frame` spends, and the amount.
 fn get_charge(frame: &Frame) -> (usize, u64) {
-    let get_bytes = |encoding: &[u8]| (encoding.len() as u64).max(MIN_FRAME_CHARGE_BYTES);
-    match frame {
-        Frame::Control { .. } | Frame::Request { .. } => (0, 1),
-        Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => (1, get_bytes(encoding)),
-        Frame::Symbol(symbol) => (2, get_bytes(&symbol.frame)),
-        Frame::Credit(_) | Frame::Response { .. } => (0, 0),
-    }
+    get_frame_charge(frame).map_or((0, 0), |(kind, amount)| (kind as usize, amount))
 }
 
 impl Link {
@@ -49,14 +37,14 @@ impl Link {
         Self {
             status: Status::default(),
             grants: Default::default(),
-            limits: [INITIAL_FRAME_CREDIT, INITIAL_BYTE_CREDIT, INITIAL_BYTE_CREDIT],
+            limits: INITIAL_CREDIT,
             symbol_count: 0,
         }
     }
 
     pub fn record_incoming(&mut self, frame: &mut Frame) {
         for (limit, grant) in
-            self.limits.iter_mut().zip(get_header(frame).into_iter().flat_map(|header| to_grants(header)))
+            self.limits.iter_mut().zip(get_header(frame).into_iter().flat_map(|header| header.to_grants()))
         {
             *limit = grant.granted.max(*limit);
         }
@@ -66,7 +54,7 @@ impl Link {
     /// spent and lost, so that the peer's grants keep up with the replica's own accounts.
     pub fn record_outgoing(&mut self, frame: &mut Frame) {
         let (charged_index, amount) = get_charge(frame);
-        for (index, stated) in get_header(frame).into_iter().flat_map(|header| to_grants(header)).enumerate()
+        for (index, stated) in get_header(frame).into_iter().flat_map(|header| header.to_grants()).enumerate()
         {
             let (grant, unspent) = (&mut self.grants[index], if index == charged_index { amount } else { 0 });
             grant.spent = grant.spent.max(stated.spent.saturating_sub(unspent));
@@ -95,7 +83,6 @@ impl Link {
     }
 
     pub fn to_header(&self) -> CreditHeader {
-        let [frames, batch_bytes, symbol_bytes] = self.grants;
-        CreditHeader { frames, batch_bytes, symbol_bytes }
+        CreditHeader::from_grants(self.grants)
     }
 }

@@ -201,7 +201,7 @@ impl Protocol for Adversary {
             self.context.delayed.first_entry().filter(|entry| entry.key().0 <= now.instant)
         {
             match entry.remove().1 {
-                Delayed::Frame(outgoing) => self.context.send_frame(outgoing),
+                Delayed::Frame(outgoing) => self.context.send_frame(*outgoing),
                 Delayed::Output(output) => self.context.outputs.push_back(output),
             }
         }

@@ -1,0 +1,288 @@
+//! The credit of all links, and the policy by which it is granted.
+//!
+//! | Credit | Rate | Window |
+//! |---|---|---|
+//! | Control frames | Fixed, from the block rate | At least a second of that rate |
+//! | Requests | A base rate, and 5/4 of the typical link's requests | Fixed |
+//! | Symbols | A base rate, and 5/4 of the typical link's bytes. The leader's link gets the capacity | Half a second at the capacity |
+//! | Batches | A base rate, and 5/4 of the lanes' allowance at a leader | Three batches, and a round trip of that allowance |
+//!
+//! The *typical* link has the `f + 1`-th highest recent usage, so it uses no more than some correct member's link.
+//!
+//! Invariant: `f` members cannot raise each other's rates. Rates belong to the member, so a new link adds only its
+//! initial credit. The shares of the backlogged members sum to at most twice the shared window.
+//! Memory: one entry per replica id. `journal/flood-prices.md` has the measurements.
+
+use std::{cmp::Ordering, time::Duration};
+
+use stockade_types::{BULK_WINDOW_BYTES, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Thresholds};
+
+use crate::{
+    CreditHeader, Frame, Limits, TokenBucket,
+    credit::{CREDIT_KIND_COUNT, Credit, CreditKind, CreditOverrun},
+    limits::CreditLimit,
+    tuning::*,
+};
+
+/// What a leader orders from the members' lanes, in bytes per second.
+#[derive(Clone, Debug, Default)]
+pub struct LaneAllowances {
+    /// Of all lanes together.
+    pub limit_bytes_per_s: u64,
+    /// What a member's lanes get whatever the others send.
+    pub guaranteed_bytes_per_s: Vec<(ReplicaId, u64)>,
+}
+
+pub(crate) fn get_charge(encoding: &[u8]) -> u64 {
+    (encoding.len() as u64).max(MIN_FRAME_CHARGE_BYTES)
+}
+
+/// Returns the credit that `frame` spends, and the amount.
+pub fn get_frame_charge<C, A>(frame: &Frame<C, A>) -> Option<(CreditKind, u64)> {
+    match frame {
+        Frame::Control { .. } => Some((CreditKind::Frames, 1)),
+        Frame::Request { .. } => Some((CreditKind::Requests, 1)),
+        Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => {
+            Some((CreditKind::BatchBytes, get_charge(encoding)))
+        }
+        Frame::Symbol(symbol) => Some((CreditKind::SymbolBytes, get_charge(&symbol.frame))),
+        Frame::Credit(_) | Frame::Response { .. } => None,
+    }
+}
+
+fn get_bytes_in(duration: Duration, bytes_per_s: u64) -> u64 {
+    (u128::from(bytes_per_s) * duration.as_micros() / 1_000_000) as u64
+}
+
+fn add_margin(amount: u64) -> u64 {
+    amount + amount / AMOUNT_PER_CREDIT_MARGIN
+}
+
+/// Returns the `f + 1`-th highest of the other members' `values`.
+fn select_typical<T: PartialOrd + Copy + Default>(mut values: Vec<T>) -> T {
+    values.sort_unstable_by(|left, right| right.partial_cmp(left).unwrap_or(Ordering::Equal));
+    values.get(Thresholds::from_member_count(values.len() + 1).max_faulty).copied().unwrap_or_default()
+}
+
+/// The grants of one kind to one member.
+#[derive(Debug)]
+struct Account {
+    tokens: TokenBucket,
+    window: u64,
+    /// What the member has spent, decayed with the time constant [`USAGE_DECAY`].
+    usage: f64,
+    /// The part of the link's spending that `usage` includes.
+    counted: u64,
+}
+
+impl Account {
+    fn set_limit(&mut self, now: Instant, limit: CreditLimit) {
+        self.tokens.set_limit(now, limit.rate_per_s, limit.burst);
+        self.window = limit.window;
+    }
+}
+
+#[derive(Debug)]
+struct Member {
+    link: Option<[Credit; CREDIT_KIND_COUNT]>,
+    accounts: [Account; CREDIT_KIND_COUNT],
+    round_trip: Duration,
+}
+
+impl Member {
+    fn get_usage(&self, kind: CreditKind) -> f64 {
+        self.accounts[kind as usize].usage
+    }
+}
+
+fn create_accounts(limits: &Limits) -> [Account; CREDIT_KIND_COUNT] {
+    limits.credit.map(|limit| Account {
+        tokens: TokenBucket::new(limit.rate_per_s, limit.burst),
+        window: limit.window,
+        usage: 0.0,
+        counted: 0,
+    })
+}
+
+#[derive(Debug)]
+pub(crate) struct Links {
+    /// Indexed by replica id.
+    members: Vec<Member>,
+    /// Indexed by [`CreditKind`].
+    typical_usages: [f64; CREDIT_KIND_COUNT],
+    updated_at: Instant,
+    has_allowances: bool,
+}
+
+impl Links {
+    pub fn new(limits: &Limits) -> Self {
+        let create_member =
+            |_| Member { link: None, accounts: create_accounts(limits), round_trip: TARGET_QUEUE_DELAY };
+        Self {
+            members: (0..MAX_MEMBERS).map(create_member).collect(),
+            typical_usages: Default::default(),
+            updated_at: Instant::default(),
+            has_allowances: false,
+        }
+    }
+
+    /// Starts a new link or ends the link. Returns whether there was one.
+    pub fn replace_link(&mut self, peer: ReplicaId, is_connected: bool) -> bool {
+        let member = &mut self.members[peer.to_index()];
+        let link = std::mem::replace(&mut member.link, is_connected.then(|| INITIAL_CREDIT.map(Credit::new)));
+        for ((credit, account), initial) in
+            link.iter().flatten().zip(&mut member.accounts).zip(INITIAL_CREDIT)
+        {
+            // The next link's window is filled from these tokens.
+            account.tokens.add_tokens(credit.get_outstanding().saturating_sub(initial));
+            (account.usage, account.counted) = (0.0, 0);
+        }
+        link.is_some()
+    }
+
+    pub fn set_round_trip(&mut self, peer: ReplicaId, round_trip: Duration) {
+        self.members[peer.to_index()].round_trip = round_trip;
+    }
+
+    /// Returns what this member may still send to `peer`; `None` without a link.
+    pub fn get_available(&self, peer: ReplicaId, kind: CreditKind) -> Option<u64> {
+        Some(self.members[peer.to_index()].link.as_ref()?[kind as usize].get_available())
+    }
+
+    /// Spends `amount` if `reserved` remains afterwards, and returns whether it did.
+    pub fn try_spend(&mut self, peer: ReplicaId, kind: CreditKind, amount: u64, reserved: u64) -> bool {
+        let link = self.members[peer.to_index()].link.as_mut();
+        link.is_some_and(|link| link[kind as usize].try_spend(amount, reserved))
+    }
+
+    /// Grants the credit that has accrued. `None` without a link.
+    pub fn issue_header(&mut self, now: Instant, peer: ReplicaId) -> Option<CreditHeader> {
+        let Member { link, accounts, .. } = &mut self.members[peer.to_index()];
+        let link = link.as_mut()?;
+        Some(CreditHeader::from_grants(std::array::from_fn(|index| {
+            link[index].issue_grant(now, accounts[index].window, &mut accounts[index].tokens)
+        })))
+    }
+
+    /// Charges `frame` to the link of `peer`, and applies its grants.
+    pub fn receive_frame<C, A>(&mut self, peer: ReplicaId, frame: &Frame<C, A>) -> Result<(), CreditOverrun> {
+        let Some(link) = &mut self.members[peer.to_index()].link else { return Ok(()) };
+        if let Some((kind, amount)) = get_frame_charge(frame) {
+            link[kind as usize].receive_amount(amount)?;
+        }
+        let (Frame::Control { credit, .. } | Frame::Request { credit, .. } | Frame::Credit(credit)) = frame
+        else {
+            return Ok(());
+        };
+        link.iter_mut().zip(credit.to_grants()).try_for_each(|(credit, grant)| credit.receive_grant(grant))
+    }
+
+    /// Sets the rates and windows of `peers`. `allowances` is `None` unless this member leads or may lead soon.
+    pub fn update_accounts(
+        &mut self,
+        now: Instant,
+        (peers, leader): (MemberSet, ReplicaId),
+        limits: &Limits,
+        allowances: Option<&LaneAllowances>,
+    ) {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let decay = 1.0 / (1.0 + elapsed.div_duration_f64(USAGE_DECAY));
+        let mut linked = MemberSet::EMPTY;
+        for (member, peer) in self.members.iter_mut().zip((0..).map(ReplicaId::from_index)) {
+            let Some(link) = &member.link else { continue };
+            linked.insert(peer);
+            for (credit, account) in link.iter().zip(&mut member.accounts) {
+                account.usage = decay * account.usage + (credit.get_peer_spent() - account.counted) as f64;
+                account.counted = credit.get_peer_spent();
+            }
+            let mut credit = limits.credit;
+            if peer == leader {
+                credit[CreditKind::SymbolBytes as usize].rate_per_s = limits.leader_symbol_bytes_per_s;
+            }
+            for kind in [CreditKind::Frames, CreditKind::Requests, CreditKind::SymbolBytes] {
+                member.accounts[kind as usize].set_limit(now, credit[kind as usize]);
+            }
+        }
+        self.add_typical_spending(CreditKind::Requests, peers, None, decay);
+        // Correct relays forward what the leader sends, even if too few of them are linked to be typical.
+        self.add_typical_spending(CreditKind::SymbolBytes, peers, Some(leader), decay);
+        self.update_batch_accounts(
+            now,
+            (peers, linked),
+            limits,
+            allowances.unwrap_or(&LaneAllowances::default()),
+        );
+        if !std::mem::replace(&mut self.has_allowances, allowances.is_some()) && allowances.is_some() {
+            // The owners send all their unordered batches to a new leader.
+            for member in &mut self.members {
+                member.accounts[CreditKind::BatchBytes as usize].tokens.add_tokens(u64::MAX);
+            }
+        }
+    }
+
+    /// Gives each of `peers` the tokens that the typical link, or `source`, has spent since the last call.
+    fn add_typical_spending(
+        &mut self,
+        kind: CreditKind,
+        peers: MemberSet,
+        source: Option<ReplicaId>,
+        decay: f64,
+    ) {
+        let get_usage = |peer: ReplicaId| self.members[peer.to_index()].get_usage(kind);
+        let usage = select_typical(peers.iter().map(get_usage).collect()).max(source.map_or(0.0, get_usage));
+        let previous_usage = decay * self.typical_usages[kind as usize];
+        let added = add_margin((usage - previous_usage) as u64);
+        // A fraction of a token is kept for the next call.
+        self.typical_usages[kind as usize] = usage - (usage - previous_usage).max(0.0).fract();
+        for peer in peers.iter().filter(|&peer| Some(peer) != source) {
+            self.members[peer.to_index()].accounts[kind as usize].tokens.add_tokens(added);
+        }
+    }
+
+    /// A member is *backlogged* while it sends more than its guaranteed rate. Those members share the limit, equally
+    /// or by their usage, whichever gives them more. What one of them leaves unused thus goes to the others.
+    fn update_batch_accounts(
+        &mut self,
+        now: Instant,
+        (peers, linked): (MemberSet, MemberSet),
+        limits: &Limits,
+        allowances: &LaneAllowances,
+    ) {
+        let mut guaranteed_rates = [0; MAX_MEMBERS];
+        for &(member, bytes_per_s) in &allowances.guaranteed_bytes_per_s {
+            guaranteed_rates[member.to_index()] = bytes_per_s;
+        }
+        let get_usage = |peer: ReplicaId| self.members[peer.to_index()].get_usage(CreditKind::BatchBytes);
+        let is_backlogged = |peer: &ReplicaId| {
+            let guaranteed_bytes = get_bytes_in(USAGE_DECAY, guaranteed_rates[peer.to_index()]);
+            get_usage(*peer) as u64 >= guaranteed_bytes + RESERVED_BATCH_CREDIT / 2
+        };
+        let backlogged: MemberSet = peers.iter().filter(is_backlogged).collect();
+        let total_usage: f64 = backlogged.iter().map(get_usage).sum();
+        let round_trips = peers.iter().map(|peer| self.members[peer.to_index()].round_trip);
+        let max_round_trip = select_typical(round_trips.collect()).max(MAX_CREDITED_ROUND_TRIP);
+        let base = limits.credit[CreditKind::BatchBytes as usize];
+        for peer in linked.iter() {
+            let member = &mut self.members[peer.to_index()];
+            let share = if backlogged.contains(peer) {
+                (member.get_usage(CreditKind::BatchBytes) / total_usage).max(1.0 / backlogged.len() as f64)
+            } else {
+                0.0
+            };
+            let (guaranteed_rate, limit_rate) =
+                (guaranteed_rates[peer.to_index()], allowances.limit_bytes_per_s);
+            let horizon = member.round_trip.min(max_round_trip) + limits.grant_delay;
+            // A leader orders a large message only once it has all fragments.
+            let shared_bytes =
+                if limit_rate > 0 { get_bytes_in(horizon, limit_rate).max(BULK_WINDOW_BYTES) } else { 0 };
+            let own_bytes = base.window + get_bytes_in(horizon, guaranteed_rate);
+            let limit = CreditLimit {
+                rate_per_s: base.rate_per_s
+                    + add_margin(guaranteed_rate + (share * limit_rate as f64) as u64),
+                burst: own_bytes + shared_bytes,
+                window: own_bytes + (share * shared_bytes as f64) as u64,
+            };
+            member.accounts[CreditKind::BatchBytes as usize].set_limit(now, limit);
+        }
+    }
+}
