@@ -125,8 +125,13 @@ impl Application<'_> {
         }
         let signing_state = disk.storage.recovered.signing_state.clone();
         drop(disk);
-        let options =
-            ImportOptions { replaced_log: Some(&reader), signing_state, retention_s, is_snapshot_selected };
+        let options = ImportOptions {
+            replaced_log: Some(&reader),
+            signing_state,
+            retention_s,
+            prefix: None,
+            is_snapshot_selected,
+        };
         import_backup(backup, &member.storage, options)
     }
 

@@ -16,6 +16,7 @@ use stockade_types::{
 use crate::{
     Backup, RecoveryError,
     backup::{WholeBlock, read_intact_batches},
+    final_prefix::FinalPrefix,
     locked_disk::{LockedDisk, list_block_records},
     proven_log::{LogSource, ProvenLog, rank_damage},
     report::UsableSnapshot,
@@ -126,6 +127,8 @@ pub(crate) struct ImportOptions<'a> {
     pub signing_state: Option<SigningState>,
     /// With it, the blocks that the replica would prune at its start are omitted.
     pub retention_s: Option<u64>,
+    /// With it, the later blocks are omitted.
+    pub prefix: Option<FinalPrefix>,
     pub is_snapshot_selected: &'a dyn Fn(&UsableSnapshot) -> bool,
 }
 
@@ -135,7 +138,7 @@ pub(crate) fn import_backup(
     target: &StorageConfig,
     options: ImportOptions,
 ) -> Result<(), RecoveryError> {
-    let ImportOptions { replaced_log, signing_state, retention_s, is_snapshot_selected } = options;
+    let ImportOptions { replaced_log, signing_state, retention_s, prefix, is_snapshot_selected } = options;
     let (import, report) = (LogImport::start(target)?, backup.verify()?);
     if import.stored_height != replaced_log.map_or(0, Reader::get_stored_height) {
         return Err(RecoveryError::ConcurrentChange { directory: target.directory.clone() });
@@ -147,14 +150,15 @@ pub(crate) fn import_backup(
         Some(height) => height,
         None => backup.find_first_unexpired_height(&log, report.first_height, retention_s)?,
     };
-    let mut heights = select_staged_heights(&log, report.first_height..=report.certified_height);
-    heights.remove_range(0..=first_height - 1);
-    let checkpoint = match report.replacement_snapshot {
-        Some(snapshot) => Some(snapshot.read_checkpoint()?.into()),
-        None => backup.recovered.checkpoint.clone(),
+    let (last_height, checkpoint) = match (prefix, report.replacement_snapshot) {
+        (Some(FinalPrefix { last_height, checkpoint }), _) => (last_height, checkpoint),
+        (None, Some(snapshot)) => (report.certified_height, Some(snapshot.read_checkpoint()?.into())),
+        (None, None) => (report.certified_height, backup.recovered.checkpoint.clone()),
     };
+    let mut heights = select_staged_heights(&log, report.first_height..=last_height);
+    heights.remove_range(0..=first_height - 1);
     stage_blocks(&import, &log, &heights, &backup.epochs, checkpoint)?;
-    backup.copy_usable_snapshots(&import.staging.directory, report.certified_height, is_snapshot_selected)?;
+    backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;
     }

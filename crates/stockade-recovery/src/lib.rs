@@ -17,6 +17,7 @@ mod chain_state;
 mod document;
 mod error;
 mod executor;
+mod final_prefix;
 mod import;
 mod locked_disk;
 mod member;

@@ -1,6 +1,6 @@
 //! Restores one replica from any member's backup.
 //!
-//! An empty directory gets the whole backup. A directory with blocks gets those that it lacks below its own newest one,
+//! An empty directory gets the whole backup, or its [final prefix](crate::final_prefix). A directory with blocks gets those that it lacks below its own newest one,
 //! unless they are older than its retention period.
 //! Invariant: a restore discards no block, and neither creates nor changes a signing state that can vote.
 //! Memory: that of a [`ProvenLog`].
@@ -88,6 +88,10 @@ fn restore_with_policy(
         return finish_restore(backup, target, policy, Some(added_ranges));
     }
     policy.check_parts(backup, &backup.list_unverified_restore_parts()?)?;
+    let prefix = match policy {
+        UnverifiedPolicy::Refuse => backup.find_final_prefix()?,
+        UnverifiedPolicy::Allow => None,
+    };
     // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
     let signing_state = (disk.storage.recovered.signing_state.clone())
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
@@ -95,7 +99,7 @@ fn restore_with_policy(
     // The running members supply a certified snapshot in place of one without signatures.
     let is_snapshot_selected = &|snapshot: &UsableSnapshot| snapshot.is_certified;
     let options =
-        ImportOptions { replaced_log: None, signing_state, retention_s: None, is_snapshot_selected };
+        ImportOptions { replaced_log: None, signing_state, retention_s: None, prefix, is_snapshot_selected };
     import_backup(backup, target, options)?;
     finish_restore(backup, target, policy, None)
 }

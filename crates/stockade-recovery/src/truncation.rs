@@ -7,7 +7,7 @@
 use std::{path::Path, sync::Arc};
 
 use stockade_storage::{LogImport, StorageConfig, UnreadEnds};
-use stockade_types::{EpochChain, PublicKey};
+use stockade_types::{Checkpoint, EpochChain, PublicKey};
 
 use crate::{
     Backup, BackupReport, RecoveryError,
@@ -68,23 +68,17 @@ impl Backup {
         Ok(())
     }
 
-    /// Creates a backup with the certified blocks below `end_height` in the new or empty `output_directory`.
-    pub fn copy_blocks_below(&self, end_height: u64, output_directory: &Path) -> Result<Self, RecoveryError> {
+    pub(crate) fn find_certified_height_below(&self, end_height: u64) -> Option<u64> {
+        (self.reader.get_first_height()..end_height)
+            .rfind(|&height| self.read_block(height).is_ok_and(|block| block.certificate.is_some()))
+    }
+
+    /// Returns the checkpoint of a log that ends at `last_height`: the backup's own, or else that of a usable snapshot.
+    pub(crate) fn select_checkpoint(
+        &self,
+        last_height: u64,
+    ) -> Result<Option<Arc<Checkpoint>>, RecoveryError> {
         let first_height = self.reader.get_first_height();
-        let is_certified =
-            |&height: &u64| self.read_block(height).is_ok_and(|block| block.certificate.is_some());
-        let last_height = (first_height..end_height).rfind(is_certified).unwrap_or(first_height - 1);
-        // The newest snapshot can be above `last_height`, and then covers neither damaged nor pruned blocks.
-        if let Some(height) = self.find_unappliable_height_up_to(last_height)? {
-            return self.copy_blocks_below(height, output_directory);
-        }
-        let report = self.verify()?;
-        let has_service = report.find_service_snapshot_height().is_some();
-        let snapshot_height =
-            BackupReport { certified_height: last_height, ..report }.find_service_snapshot_height();
-        if has_service && snapshot_height.unwrap_or(0) + 1 < first_height {
-            return Err(RecoveryError::DiscardedSnapshot { last_height });
-        }
         let mut checkpoint = self.recovered.checkpoint.clone();
         if checkpoint.take_if(|checkpoint| checkpoint.height > last_height).is_some() {
             let usable_snapshots = self.verify()?.usable_snapshots;
@@ -96,6 +90,25 @@ impl Backup {
             });
             checkpoint = newest.map(|snapshot| snapshot.read_checkpoint()).transpose()?.map(Arc::new);
         }
+        Ok(checkpoint)
+    }
+
+    /// Creates a backup with the certified blocks below `end_height` in the new or empty `output_directory`.
+    pub fn copy_blocks_below(&self, end_height: u64, output_directory: &Path) -> Result<Self, RecoveryError> {
+        let first_height = self.reader.get_first_height();
+        let last_height = self.find_certified_height_below(end_height).unwrap_or(first_height - 1);
+        // The newest snapshot can be above `last_height`, and then covers neither damaged nor pruned blocks.
+        if let Some(height) = self.find_unappliable_height_up_to(last_height)? {
+            return self.copy_blocks_below(height, output_directory);
+        }
+        let report = self.verify()?;
+        let has_service = report.find_service_snapshot_height().is_some();
+        let snapshot_height =
+            BackupReport { certified_height: last_height, ..report }.find_service_snapshot_height();
+        if has_service && snapshot_height.unwrap_or(0) + 1 < first_height {
+            return Err(RecoveryError::DiscardedSnapshot { last_height });
+        }
+        let checkpoint = self.select_checkpoint(last_height)?;
         check_output_directory(output_directory)?;
         let target = StorageConfig::new(output_directory, self.epochs.get_group_id(), PublicKey([0; 32]));
         let import = LogImport::start(&target)?;

@@ -55,6 +55,8 @@ pub struct CatchUpStatus {
     pub snapshot_interval_blocks: Option<NonZeroU64>,
     /// The stored snapshots that a service may restore, best first.
     pub certified_snapshots: Vec<SnapshotId>,
+    /// Whether a quorum has signed the first of them.
+    pub has_confirmed_snapshot: bool,
     /// A height at which `f + 1` members signed another snapshot than this replica, with no agreement since.
     pub disputed_snapshot_height: Option<u64>,
     /// A height at which `f + 1` services had another state than this replica's, with no agreement since.

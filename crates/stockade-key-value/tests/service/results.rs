@@ -127,7 +127,6 @@ fn even_split_of_the_results_is_diverged_and_withdraws_none() {
 }
 
 #[test]
-#[should_panic(expected = "the error names a height above the first wrong result")]
 fn mismatch_after_a_reset_names_the_first_wrong_result_below_the_restored_snapshot() {
     let counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
     counters.save_with_result(0..4);

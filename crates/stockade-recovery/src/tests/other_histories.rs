@@ -68,9 +68,23 @@ fn restores_no_backup_whose_head_retired_keys_could_have_forged() {
 }
 
 #[test]
-#[should_panic(expected = "the fork is restored")]
 fn restores_no_backup_whose_head_has_a_quorum_only_with_a_retired_key() {
     check_refusal_of_fork(1);
+}
+
+#[test]
+fn restores_the_final_prefix_of_a_backup_whose_head_needs_a_retired_key() {
+    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    let chain = fixture.build_expiring_chain(310);
+    let newest = fixture.write_disk(0, list_records(&chain, &[]), None);
+    let known_epochs = retire_first_keys(&fixture, newest, 1).known_epochs;
+    let directory = fixture.write_disk(3, list_records(&chain[..300], &[]), None).directory;
+    let (backup, member) = (Backup::open(&directory, &known_epochs).unwrap(), fixture.get_member(3));
+    fixture.delete_disk(3);
+    let report = restore_backup(&backup, &member.storage).unwrap();
+    assert_eq!((report.held_ranges, report.omitted_ranges), ((1..=44).into(), (45..=300).into()));
+    fixture.delete_disk(3);
+    assert_eq!(restore_trusted_backup(&backup, &member.storage).unwrap().held_ranges, (1..=300).into());
 }
 
 #[test]

@@ -110,6 +110,7 @@ impl CatchUp {
             archive_peers: (!self.driver.has_retention).then(|| self.find_archive_peers(context)),
             snapshot_interval_blocks: self.schedule.policy.get_interval_blocks(),
             certified_snapshots: self.certifier.list_restorable(),
+            has_confirmed_snapshot: self.certifier.has_confirmed_snapshot(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),
             refuted_height: self.divergence.get_refuted_height(),

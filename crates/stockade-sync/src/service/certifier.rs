@@ -390,6 +390,10 @@ impl Certifier {
             .collect()
     }
 
+    pub fn has_confirmed_snapshot(&self) -> bool {
+        self.list_held(CertificationState::Confirmed).next().is_some()
+    }
+
     pub fn get_disputed_height(&self) -> Option<u64> {
         let height = self.list_held(CertificationState::Disputed).next_back()?.height;
         self.list_held(CertificationState::Confirmed).all(|id| id.height < height).then_some(height)

@@ -185,6 +185,16 @@ mod tests {
     }
 
     #[test]
+    fn reset_retracts_the_samples_at_every_peer() {
+        let (monitor, peers) =
+            (&mut DivergenceMonitor::default(), (1..7).map(ReplicaId::from_index).collect());
+        compare_heads(monitor, 100, &[]);
+        monitor.uninformed = MemberSet::EMPTY;
+        monitor.reset_service(peers);
+        assert_eq!((monitor.uninformed, monitor.list_newest_samples()), (peers, Vec::new()));
+    }
+
+    #[test]
     fn runtimes_are_compared_only_if_both_are_stated() {
         let create_sample = |runtime: Option<u8>| StateSample {
             runtime_digest: runtime.map(|byte| Digest([byte; 32])),

@@ -4,7 +4,7 @@
 //! - The service gets exactly the block after the height that it last reported or applied, or a certified snapshot
 //!   above that height if the block is pruned or stays damaged or unconfirmed. Without such a snapshot, the unconfirmed
 //!   records of a log that starts at height 1 are derived by execution.
-//! - A service without state restores a certified snapshot if the disk has one, so a restart costs no replay of the whole
+//! - A service without state restores a confirmed snapshot if the disk has one, so a restart costs no replay of the whole
 //!   log, and the blocks below that snapshot never run under another release.
 //! - A service whose state is of another group, or above the log, gets nothing.
 //! - A service that has contradicted a stored result gets no further block.

@@ -103,7 +103,15 @@ impl Applier {
     }
 
     /// Gives a service at height 0 the best snapshot that it can restore. Returns `false` if it has to replay the log.
+    ///
+    /// A restore skips the comparison of the stored results below the snapshot, so it then needs a quorum's snapshot:
+    /// those members have compared their results.
     pub(super) fn restore_initial_state(&mut self) -> bool {
+        if self.results.store.get_last_height() > 0
+            && !lock(&self.progress.health).catch_up.has_confirmed_snapshot
+        {
+            return false;
+        }
         self.list_certified_snapshots(1).iter().any(|manifest| {
             // If the failure has closed the connection, the first block fails too, and the next connection tries again.
             self.load_snapshot(manifest).inspect_err(|outage| tracing::warn!("{}", outage.message))
