@@ -162,13 +162,17 @@ impl Disk {
         self.find_checkpoint().map_or(1, |checkpoint| checkpoint.replay_from_height)
     }
 
-    /// Syncs, and makes the blocks below `height` unreadable, except those that a start replays.
-    pub(crate) fn prune_below(&mut self, height: u64) {
+    /// Syncs, and makes the blocks below `height` unreadable, except those that a start replays. As in storage, their
+    /// summaries stay unless `is_space_low`.
+    pub(crate) fn prune_below(&mut self, height: u64, is_space_low: bool) {
         let first_height = height.min(self.get_height()).min(self.get_replay_height());
         if self.get_held_ranges().get_first_height().is_some_and(|lowest_height| lowest_height < first_height)
         {
+            let pruned = self.get_held_ranges().compute_intersection(&(1..=first_height - 1).into());
+            let blocks = pruned.iter_ranges().flatten().filter_map(|height| self.final_blocks.get(&height));
+            self.detached_summaries.extend(blocks.map(|block| (block.header.height, block.summary)));
+            self.detached_summaries.retain(|&height, _| height >= first_height || !is_space_low);
             self.missing_heights.insert_range(1..=first_height - 1);
-            self.detached_summaries.retain(|&height, _| height >= first_height);
             self.synced_record_count = self.records.len();
         }
     }

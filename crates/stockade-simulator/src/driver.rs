@@ -86,6 +86,10 @@ impl Host {
         self.process.as_ref().is_some_and(|process| !process.is_paused)
     }
 
+    pub fn is_space_low(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.space >= Space::Low)
+    }
+
     pub fn accepts_peer(&self, peer: &Self) -> bool {
         let mut members = self.process.iter().flat_map(|process| &process.peers);
         members.any(|member| member.replica == peer.replica && member.public_key == peer.public_key)

@@ -69,7 +69,7 @@ impl Simulation {
             }
         }
         let Some(change) = self.operators.changes.front().cloned() else { return Ok(()) };
-        if self.operators.proposal.is_none() {
+        if self.operators.proposal.is_none() && self.can_start_change(&change) {
             self.start_change(change)?;
         }
         if !std::mem::replace(&mut self.operators.is_retry_scheduled, true) {
@@ -89,6 +89,18 @@ impl Simulation {
         let retired_members = &mut self.checkers.accountability.retired_members;
         *retired_members = *retired_members | replicas.iter().copied().collect();
         replicas.into_iter().map(|replica| Change::Remove { replica }).collect()
+    }
+
+    /// A reinstated member does not vote until it has rejoined, so `stockade member` refuses to sign a reinstatement that
+    /// leaves no quorum beside such members. The operators therefore reinstate one member at a time.
+    fn can_start_change(&self, change: &MembershipChange) -> bool {
+        let &MembershipChange::Reinstate(replica) = change else { return true };
+        let epoch = &self.get_epochs().get_newest().epoch;
+        let has_rejoined = |replica| epoch.get_member(replica).is_some_and(|member| member.rejoin_nonce.is_some());
+        self.get_honest_members().into_iter().all(|host| {
+            let other = self.hosts[host].replica;
+            other == replica || !self.operators.rejoining_hosts.contains(&host) || has_rejoined(other)
+        })
     }
 
     fn start_change(&mut self, change: MembershipChange) -> Result<(), Violation> {

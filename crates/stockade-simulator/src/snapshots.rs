@@ -160,7 +160,7 @@ impl Simulation {
                 self.check_retention(host)?;
                 self.hosts[host].disk.install_checkpoint(checkpoint, epoch_proofs);
                 if self.config.disk.deletes_blocks_at_restore {
-                    self.hosts[host].disk.prune_below(u64::MAX);
+                    self.hosts[host].disk.prune_below(u64::MAX, true);
                 }
                 self.check_retention(host)?;
                 self.hosts[host].counters.restored_snapshot_count += 1;
@@ -246,14 +246,15 @@ impl Simulation {
         self.check_retention(host)?;
         let prunable_height = self.hosts[host].process.as_ref().map_or(0, |process| process.prunable_height);
         let height = self.find_expired_height(host).min(prunable_height);
-        self.hosts[host].disk.prune_below(height);
+        let is_space_low = self.hosts[host].is_space_low();
+        self.hosts[host].disk.prune_below(height, is_space_low);
         self.report_history(host);
         self.check_retention(host)
     }
 
     pub(crate) fn report_history(&mut self, host_id: HostId) {
         let (expired_height, host) = (self.find_expired_height(host_id), &self.hosts[host_id]);
-        let is_space_low = host.process.as_ref().is_some_and(|process| process.space >= Space::Low);
+        let is_space_low = host.is_space_low();
         let stored = StoredHistory { expired_height, is_space_low, ..host.disk.describe_history() };
         let is_pending = !host.disk.damage.has_finished_scrub;
         self.push_storage_input(host_id, StorageInput::History(stored));

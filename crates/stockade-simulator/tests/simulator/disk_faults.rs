@@ -127,3 +127,25 @@ fn distant_learner_fetches_the_blocks_of_the_archive_that_it_replaces() -> TestR
     assert!(simulation.get_disk(4).get_readable_ranges().contains_range(1..=100));
     Ok(())
 }
+
+/// Only the summaries that the others keep of their pruned blocks connect the archive's blocks to their epoch's end.
+#[test]
+fn learner_fetches_the_blocks_below_a_gap_in_which_their_epoch_closed() -> TestResult {
+    let mut simulation = start_group(create_config(&[3, 4], 0))?;
+    run_until_pruned(&mut simulation, 20)?;
+    simulation.apply_fault(Fault::Crash(3))?;
+    let height = simulation.get_disk(3).get_height();
+    run_until_pruned(&mut simulation, height)?;
+    let mut parameters = simulation.get_epochs().get_newest().epoch.parameters.clone();
+    parameters.lane_window_bytes /= 2;
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::SetParameters(parameters)))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_epochs().get_newest().epoch.number == 1)?;
+    let closing_height = simulation.get_blocks().len() as u64;
+    run_until_pruned(&mut simulation, closing_height + 20)?;
+    let change =
+        MembershipChange::AddLearners { learners: vec![to_replica(4)], removed: vec![to_replica(3)] };
+    simulation.apply_fault(Fault::ChangeMembership(change))?;
+    simulation.verify_recovery()?;
+    assert!(simulation.get_disk(4).get_readable_ranges().contains_range(1..=height));
+    Ok(())
+}
