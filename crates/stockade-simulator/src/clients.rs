@@ -34,12 +34,29 @@ pub struct Completion {
     pub index: u64,
 }
 
+/// The end of a [`Simulation::send_attempt`].
+#[derive(Clone, Copy, Debug)]
+pub struct Reply {
+    pub tag: usize,
+    pub host: HostId,
+    pub received_at: Instant,
+    /// `None` for a receipt.
+    pub refusal: Option<Admission>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RetryPolicy {
+    AtEntry,
+    AtEachHost,
+    /// The caller gets a [`Reply`] with this tag instead of a [`Completion`].
+    ByCaller { tag: usize },
+}
+
 pub(crate) struct Request {
     pub message: Message,
     pub submitted_at: Instant,
     pub entry: HostId,
-    /// Retries go to `entry` only.
-    pub is_pinned: bool,
+    pub retry_policy: RetryPolicy,
     retry_count: usize,
     admission_count: u32,
     next_retry: Instant,
@@ -50,6 +67,7 @@ pub(crate) struct Clients {
     request_count: usize,
     pub pending: BTreeMap<usize, Request>,
     pub completions: BTreeMap<usize, Completion>,
+    replies: Vec<Reply>,
     pub refusal_count: u64,
     pub dropped_count: usize,
     /// The highest block for which an honest host has been able to issue receipts.
@@ -67,6 +85,7 @@ impl Clients {
             request_count: 0,
             pending: BTreeMap::new(),
             completions: BTreeMap::new(),
+            replies: Vec::new(),
             refusal_count: 0,
             dropped_count: 0,
             receipt_height: 0,
@@ -84,7 +103,16 @@ impl Clients {
         self.uncertified_blocks.remove(&host);
     }
 
+    /// Ends the request if its caller retries it.
+    fn end_attempt(&mut self, now: Instant, request_index: usize, refusal: Option<Admission>) {
+        if let Some(&Request { retry_policy: RetryPolicy::ByCaller { tag }, entry, .. }) = self.pending.get(&request_index) {
+            self.pending.remove(&request_index);
+            self.replies.push(Reply { tag, host: entry, received_at: now, refusal });
+        }
+    }
+
     fn complete_request(&mut self, now: Instant, request_index: usize, index: u64) {
+        self.end_attempt(now, request_index, None);
         if let Some(Request { submitted_at, entry, .. }) = self.pending.remove(&request_index) {
             let completion = Completion { submitted_at, latency: now - submitted_at, entry, index };
             self.completions.insert(request_index, completion);
@@ -104,7 +132,17 @@ impl Simulation {
     /// Submits `message` to `entry`, and retries there until it is acknowledged or expires. Returns the index of
     /// the request.
     pub fn submit_message(&mut self, entry: HostId, message: Message) -> usize {
-        self.start_request(entry, message, true)
+        self.start_request(entry, message, RetryPolicy::AtEntry)
+    }
+
+    /// Submits `message` to `entry` once. An honest host that stays up ends the attempt with a [`Reply`] that has `tag`.
+    pub fn send_attempt(&mut self, entry: HostId, message: Message, tag: usize) {
+        self.start_request(entry, message, RetryPolicy::ByCaller { tag });
+    }
+
+    /// Returns the replies since the last call, oldest first.
+    pub fn take_replies(&mut self) -> Vec<Reply> {
+        std::mem::take(&mut self.clients.replies)
     }
 
     /// Submits `message` to `entry` once, and waits for no receipt.
@@ -137,13 +175,13 @@ impl Simulation {
         Duration::from_millis(max_lifetime_ms / 2)
     }
 
-    pub(crate) fn start_request(&mut self, entry: HostId, message: Message, is_pinned: bool) -> usize {
+    pub(crate) fn start_request(&mut self, entry: HostId, message: Message, retry_policy: RetryPolicy) -> usize {
         let now = self.events.now;
         let request = Request {
             message,
             submitted_at: now,
             entry,
-            is_pinned,
+            retry_policy,
             retry_count: 0,
             admission_count: 0,
             next_retry: now,
@@ -177,7 +215,7 @@ impl Simulation {
             self.create_message(payload_bytes, short_lifetime.unwrap_or(self.get_default_lifetime()));
         for _ in 0..=usize::from(is_duplicated) {
             let entry = self.choose_entry(load.zipf_exponent);
-            self.start_request(entry, message.clone(), false);
+            self.start_request(entry, message.clone(), RetryPolicy::AtEachHost);
         }
     }
 
@@ -205,12 +243,12 @@ impl Simulation {
         }
         self.events.schedule_event(now + RETRY_INTERVAL, Event::Retry { request_index });
         if now >= request.next_retry {
-            // Unpinned retries visit the hosts in turn, so that they reach an honest one in bounded time.
+            // Retries that visit the hosts in turn reach an honest one in bounded time.
             request.retry_count += 1;
-            let host = if request.is_pinned {
-                request.entry
-            } else {
-                (request_index + request.retry_count) % self.hosts.len()
+            let host = match request.retry_policy {
+                RetryPolicy::AtEntry => request.entry,
+                RetryPolicy::AtEachHost => (request_index + request.retry_count) % self.hosts.len(),
+                RetryPolicy::ByCaller { .. } => return,
             };
             self.push_work(host, Work::Submission { request_index });
         }
@@ -250,7 +288,10 @@ impl Simulation {
             Admission::Busy { .. }
             | Admission::Unavailable
             | Admission::PastExpiry
-            | Admission::ExpiryTooFar { .. } => self.clients.refusal_count += 1,
+            | Admission::ExpiryTooFar { .. } => {
+                self.clients.refusal_count += 1;
+                self.clients.end_attempt(self.events.now, request_index, Some(admission));
+            }
         }
         Ok(())
     }

@@ -55,7 +55,7 @@ pub struct Disk {
     installed_epoch_proofs: Vec<Arc<EpochProof>>,
     /// By height. Pruned blocks stay here, but are not readable.
     final_blocks: BTreeMap<u64, Arc<FinalBlock>>,
-    /// Each batch with the index of its first record. Never iterated.
+    /// Each batch with the index of its first record. Never iterated in order.
     batches: HashMap<Digest, (usize, Arc<Batch>)>,
 }
 
@@ -174,6 +174,32 @@ impl Disk {
             self.detached_summaries.retain(|&height, _| height >= first_height || !is_space_low);
             self.missing_heights.insert_range(1..=first_height - 1);
             self.synced_record_count = self.records.len();
+        }
+    }
+
+    /// Frees the memory of the synced blocks up to `height`. The disk still claims them, and can no longer start a replica.
+    pub(crate) fn discard_blocks_through(&mut self, height: u64) {
+        let kept_blocks = self.final_blocks.split_off(&(height + 1));
+        let blocks = std::mem::replace(&mut self.final_blocks, kept_blocks);
+        for tip in blocks.values().flat_map(|block| &block.batches) {
+            self.batches.remove(&tip.digest);
+        }
+        // The number of kept records before each old index.
+        let mut kept_counts = vec![0];
+        self.records.retain(|record| {
+            let is_kept = match record {
+                LogRecord::Batch(batch) => self.batches.contains_key(&batch.digest),
+                LogRecord::Proposal(proposal) => proposal.header.height > height,
+                LogRecord::Final(block) => block.header.height > height,
+                LogRecord::Checkpoint(_) => true,
+            };
+            kept_counts.push(kept_counts[kept_counts.len() - 1] + usize::from(is_kept));
+            is_kept
+        });
+        let indexes = self.batches.values_mut().map(|(record_index, _)| record_index);
+        let pending_count = self.pending_sync.iter_mut().map(|sync| &mut sync.record_count);
+        for index in indexes.chain(pending_count).chain([&mut self.synced_record_count]) {
+            *index = kept_counts[*index];
         }
     }
 

@@ -10,7 +10,7 @@ use stockade_replica::{
 };
 use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
 
-use crate::{Disk, HostId, MembershipChange, Simulation, Violation};
+use crate::{Disk, HostId, MembershipChange, Simulation, Violation, clients::RetryPolicy};
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -206,7 +206,7 @@ impl Simulation {
             Fault::SubmitBurst { entry, message_count, payload_bytes } => {
                 for _ in 0..message_count {
                     let message = self.create_message(payload_bytes, self.get_default_lifetime());
-                    self.start_request(entry, message, false);
+                    self.start_request(entry, message, RetryPolicy::AtEachHost);
                 }
             }
             Fault::ResetLink { host, peer } => self.close_link(host, peer),

@@ -26,7 +26,7 @@ mod snapshots;
 mod sweep;
 
 pub use checkers::{Invariant, Violation};
-pub use clients::Completion;
+pub use clients::{Completion, Reply};
 pub(crate) use config::draw_duration;
 pub use config::{Config, DiskConfig, HostId, LoadConfig, NetworkConfig, RetentionConfig, WrapperFactory};
 pub use disk::Disk;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use stockade_replica::Role;
 use stockade_types::{HeightRanges, Instant};
 
-use crate::{Config, Disk, Fault, HostId, Invariant, Simulation, Violation};
+use crate::{Config, Disk, Fault, HostId, Invariant, Simulation, Violation, clients::RetryPolicy};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const EPOCH_BURST: u64 = 2;
@@ -161,13 +161,13 @@ impl Simulation {
     fn list_open_requests(&self, healed_at: Instant) -> Vec<Obstacle> {
         let members = self.get_honest_members();
         let requests = self.clients.pending.values().filter(|request| {
-            request.submitted_at <= healed_at && (!request.is_pinned || members.contains(&request.entry))
+            request.submitted_at <= healed_at && (request.retry_policy != RetryPolicy::AtEntry || members.contains(&request.entry))
         });
         let requests = requests.map(|request| {
             let (id, entry) = (request.message.get_id(), request.entry);
             (
                 format!("message {id:?}, submitted to host {entry}, has no receipt"),
-                request.is_pinned.then_some(entry),
+                (request.retry_policy == RetryPolicy::AtEntry).then_some(entry),
             )
         });
         let proposal = self.get_pending_change().map(|change| (format!("{change:?} is pending"), None));

@@ -30,6 +30,8 @@ use crate::{
 /// Interval at which [`Simulation::run_until`] evaluates its condition.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(500);
+/// The newest blocks that [`Simulation::discard_old_blocks`] keeps, for hostile hosts that lag and for the checkers.
+const KEPT_BLOCK_COUNT: u64 = 64;
 
 type FrameFilter = Box<dyn FnMut(&mut Envelope) -> bool>;
 
@@ -173,6 +175,16 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// Frees the blocks that every honest host has stored, so that the disks' memory does not grow with the length of the
+    /// run. Afterwards no host may restart, and a request for such a block gets nothing.
+    pub fn discard_old_blocks(&mut self) {
+        let honest_hosts = self.hosts.iter().filter(|host| host.is_honest);
+        let height = honest_hosts.map(|host| host.disk.get_height()).min().unwrap_or(0);
+        for host in &mut self.hosts {
+            host.disk.discard_blocks_through(height.min(host.disk.get_height()).saturating_sub(KEPT_BLOCK_COUNT));
+        }
     }
 
     pub fn schedule_fault(&mut self, delay: Duration, fault: Fault) {

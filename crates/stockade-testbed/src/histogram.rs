@@ -51,6 +51,13 @@ impl DurationHistogram {
         self.microseconds.len() + self.infinite_count
     }
 
+    /// Counts the infinite values too.
+    pub fn count_above_ms(&self, limit_ms: f64) -> u64 {
+        let buckets = self.microseconds.iter_recorded();
+        let above = buckets.filter(|bucket| bucket.value_iterated_to() as f64 / 1000.0 > limit_ms);
+        above.map(|bucket| bucket.count_at_value()).sum::<u64>() + self.infinite_count
+    }
+
     /// Returns 0 for an empty histogram, and infinity if the quantile falls among the infinite values.
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
         self.get_value_ms((quantile * self.get_count() as f64).ceil() as u64)

@@ -9,7 +9,7 @@ use stockade_types::{Digest, ReplicaId};
 
 use crate::{adversary::plan::AdversaryResult, histogram::DurationHistogram};
 
-pub const MEASUREMENTS_FORMAT_VERSION: u16 = 4;
+pub const MEASUREMENTS_FORMAT_VERSION: u16 = 5;
 /// Resolution of [`ReceiptTimes`].
 const SLOT_MS: u64 = 10;
 
@@ -152,8 +152,10 @@ pub struct LoadMeasurements {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadBin {
-    /// Of the messages that were scheduled in the bin.
+    /// Of the messages that were scheduled in the bin, for clients that are near every replica.
     pub latency: DurationHistogram,
+    /// The same for clients that are located at the entry replica, and so pay the round trip to any other.
+    pub located_latency: DurationHistogram,
     /// Time until the outcome, of those messages that ended as busy.
     pub busy_latency: DurationHistogram,
     /// Busy replies to those messages.
@@ -209,8 +211,23 @@ pub struct ExecutedFault {
 }
 
 impl LoadBin {
+    pub fn record_saved_message(&mut self, latency_us: u64, failover_delay_us: u64) {
+        self.latency.record_us(latency_us);
+        self.located_latency.record_us(latency_us + failover_delay_us);
+    }
+
+    pub fn record_unsaved_message(&mut self) {
+        self.latency.record_infinite();
+        self.located_latency.record_infinite();
+    }
+
+    pub fn get_latency(&self, charges_failover: bool) -> &DurationHistogram {
+        if charges_failover { &self.located_latency } else { &self.latency }
+    }
+
     pub fn add_bin(&mut self, other: &Self) {
         self.latency.add_histogram(&other.latency);
+        self.located_latency.add_histogram(&other.located_latency);
         self.busy_latency.add_histogram(&other.busy_latency);
         self.busy_count += other.busy_count;
         self.unanswered_count += other.unanswered_count;

@@ -24,6 +24,8 @@ use crate::{
 pub const MIN_ENTRY_MESSAGES: u64 = 100;
 /// Where silence alone exceeds the limit on the p99 ratio, an attack is expected to stay within this multiple of it.
 pub const CONTROL_ALLOWANCE: f64 = 1.1;
+/// The p99 ratio of the second promise.
+const PROMISED_P99_RATIO: f64 = 1.2;
 /// Length of the interval that is compared at the recovery deadline, so that a late recovery is not averaged away.
 const RECOVERY_CHECK_S: u64 = 10;
 
@@ -40,6 +42,10 @@ pub struct Comparison {
     pub control_p99_ms: Option<f64>,
     /// `p99_ms` divided by `control_p99_ms`.
     pub control_ratio: Option<f64>,
+    /// The target's limit on `p99_ms`, which allows for the control. Infinite if the ratios are not asserted.
+    pub target_p99_ms: f64,
+    /// The time in which the messages above `target_p99_ms` were scheduled, at the window's mean rate.
+    pub late_s: f64,
     /// Of the share of the scheduled messages that were saved.
     pub throughput_ratio: f64,
     pub cpu_ratio: f64,
@@ -74,6 +80,7 @@ struct Comparer<'a> {
     reference: Sample<'a>,
     control: Option<Sample<'a>>,
     max_p99_ratio: Option<f64>,
+    max_control_ratio: Option<f64>,
     has_attack_limits: bool,
     /// It led during the reference, so its messages skipped the hop to the leader. Its reference p99 is at least the group's.
     replaced_leader: Option<ReplicaId>,
@@ -85,6 +92,20 @@ pub fn compute_p99_ratio(p99_ms: f64, reference_p99_ms: f64) -> f64 {
 }
 
 impl Comparer<'_> {
+    fn compute_target_p99_ms(&self, reference_p99_ms: f64, control_p99_ms: Option<f64>) -> f64 {
+        let Some(max_p99_ratio) = self.max_p99_ratio else { return f64::INFINITY };
+        let limit_ms = max_p99_ratio * reference_p99_ms;
+        let target_ms = match (control_p99_ms.filter(|p99_ms| p99_ms.is_finite()), self.max_control_ratio) {
+            (Some(control_ms), Some(ratio)) => limit_ms.min(ratio * control_ms),
+            (Some(control_ms), None) if control_ms > PROMISED_P99_RATIO * reference_p99_ms => {
+                limit_ms.max(CONTROL_ALLOWANCE * control_ms)
+            }
+            _ => limit_ms,
+        };
+        // A reference that did not save its own load justifies nothing.
+        if target_ms.is_finite() { target_ms } else { 0.0 }
+    }
+
     fn compare_entry(&self, entry: Option<ReplicaId>) -> Option<Comparison> {
         let (figures, reference) = (self.actual.get_figures(entry)?, self.reference.get_figures(entry)?);
         let group_reference = self
@@ -98,7 +119,10 @@ impl Comparer<'_> {
                 .filter(|ratio| !ratio.is_nan())
                 .unwrap_or(undefined)
         };
+        let target_p99_ms = self.compute_target_p99_ms(reference_p99_ms, control_p99_ms);
         Some(Comparison {
+            target_p99_ms,
+            late_s: figures.latency.count_above_ms(target_p99_ms) as f64 / figures.offered_per_s,
             name: entry.map_or(self.name.clone(), |entry| format!("{}, entry replica {entry}", self.name)),
             entry,
             p99_ms: figures.p99_ms,
@@ -125,9 +149,11 @@ impl Comparer<'_> {
         let [GroupRun { measurements, .. }] = self.actual.runs else { return comparisons };
         let ids = measurements.load.entries.keys().filter(|&&id| !measurements.hostile.contains(&id));
         let entries: Vec<_> = ids.filter_map(|&id| self.compare_entry(Some(id))).collect();
-        let criteria: [fn(&Comparison) -> Option<f64>; 4] = [
+        let criteria: [fn(&Comparison) -> Option<f64>; 6] = [
             |entry| Some(entry.p99_ratio),
             |entry| entry.control_ratio,
+            |entry| (entry.p99_ms > entry.target_p99_ms).then_some(entry.p99_ms / entry.target_p99_ms),
+            |entry| (entry.late_s > 0.0).then_some(entry.late_s),
             |entry| (!entry.is_within_control_allowance()).then_some(entry.p99_ratio),
             |entry| (entry.throughput_ratio < 1.0).then_some(-entry.throughput_ratio),
         ];
@@ -206,6 +232,7 @@ impl<'a> RunSet<'a> {
                 control: self.control.map(select).or(control).filter(|_| is_asserted),
                 max_p99_ratio: is_asserted
                     .then(|| window.max_p99_ratio.unwrap_or(scenario.expect.max_p99_ratio)),
+                max_control_ratio: scenario.expect.max_control_ratio.filter(|_| window.max_p99_ratio.is_none()),
                 has_attack_limits: is_asserted && window.max_p99_ratio.is_none(),
                 replaced_leader: None,
             };
@@ -228,6 +255,7 @@ impl<'a> RunSet<'a> {
             reference,
             control: None,
             max_p99_ratio: Some(scenario.expect.max_p99_ratio),
+            max_control_ratio: None,
             has_attack_limits: false,
             replaced_leader: run.measurements.get_replaced_leader(),
         };

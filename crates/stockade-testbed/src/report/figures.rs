@@ -4,6 +4,7 @@ use serde::Serialize;
 use stockade_types::ReplicaId;
 
 use crate::{
+    histogram::DurationHistogram,
     measurements::{GroupMeasurements, LoadBin, ResourceBin},
     scenario::{Interval, Scenario},
 };
@@ -13,12 +14,18 @@ use crate::{
 pub(super) struct GroupRun<'a> {
     pub bin_edges_s: &'a [u64],
     pub measurements: &'a GroupMeasurements,
+    pub charges_failover: bool,
     measured: Interval,
 }
 
 impl<'a> GroupRun<'a> {
     pub fn new(scenario: &Scenario, bin_edges_s: &'a [u64], measurements: &'a GroupMeasurements) -> Self {
-        Self { bin_edges_s, measurements, measured: scenario.get_measured_interval() }
+        Self { bin_edges_s, measurements, charges_failover: scenario.load.charges_failover, measured: scenario.get_measured_interval() }
+    }
+
+    pub fn with_failover_charge(mut self, charges_failover: bool) -> Self {
+        self.charges_failover = charges_failover;
+        self
     }
 
     /// Returns the index and the interval of each bin that lies within one of `intervals`.
@@ -67,6 +74,8 @@ pub struct Figures {
     pub peak_peer_bytes_per_s: u64,
     pub sent_bytes_per_s_per_replica: f64,
     pub sent_packets_per_s_per_replica: f64,
+    #[serde(skip)]
+    pub(super) latency: DurationHistogram,
 }
 
 impl Figures {
@@ -105,7 +114,7 @@ impl Figures {
         }
         let length_s = bins.iter().map(|(_, bin)| bin.get_length_s()).sum::<u64>().max(1) as f64;
         let running_s = resources.running_ms.max(1) as f64 / 1000.0;
-        let latency = &load.latency;
+        let latency = load.get_latency(runs[0].charges_failover);
         Self {
             offered_per_s: latency.get_count() as f64 / length_s,
             saved_per_s: load.saved_count as f64 / length_s,
@@ -124,6 +133,7 @@ impl Figures {
             peak_peer_bytes_per_s: resources.peer_bytes_per_s,
             sent_bytes_per_s_per_replica: resources.sent_bytes as f64 / running_s,
             sent_packets_per_s_per_replica: resources.sent_packet_count as f64 / running_s,
+            latency: latency.clone(),
         }
     }
 }

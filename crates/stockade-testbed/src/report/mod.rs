@@ -8,6 +8,7 @@ mod hosts;
 mod html;
 mod promises;
 mod sanctions;
+mod targets;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -21,11 +22,11 @@ use serde::Serialize;
 use stockade_types::ReplicaId;
 
 use comparison::{Comparison, RunSet};
-pub use comparison::{MIN_ENTRY_MESSAGES, compute_p99_ratio};
 use figures::{Figures, GroupRun};
 use hosts::HostLoad;
 pub use html::render_html;
-pub use text::render_text;
+pub use targets::{ComparedRuns, Ratios, TargetSummary, Verdict};
+pub use text::{render_summaries, render_text};
 use validity::MachineReport;
 use windows::Disturbance;
 pub use windows::{ComparedWindow, list_compared_windows};
@@ -121,6 +122,7 @@ pub struct GroupReport {
     pub audited_replica_count: usize,
     pub windows: Vec<IntervalReport>,
     pub comparisons: Vec<Comparison>,
+    pub targets: TargetSummary,
     pub disturbances: Vec<Disturbance>,
     /// The harshest state of each member that was ever reported as not active.
     pub sanctions: BTreeMap<ReplicaId, MemberState>,
@@ -263,6 +265,13 @@ fn create_group_report(scenario: &Scenario, group: usize, run_set: RunSet<'_>) -
         audited_replica_count: replicas().filter(|replica| replica.audited_message_count.is_some()).count(),
         windows: create_window_reports(scenario, std::slice::from_ref(run)),
         comparisons,
+        targets: TargetSummary::create(scenario, ComparedRuns {
+            kind: run_set.kind,
+            bin_edges_s: run.bin_edges_s,
+            run: measurements,
+            baseline: run_set.baseline.map(|runs| runs[0].measurements),
+            control: run_set.control.map(|runs| runs[0].measurements),
+        }),
         disturbances,
         sanctions: measurements.states.clone(),
         adversary_counters,

@@ -36,7 +36,7 @@ fn create_run(
         group.replicas.insert(ReplicaId::from_index(index), Some(replica));
         let bins = (0..100).map(|second| {
             let mut bin = LoadBin { saved_count: 50, ..Default::default() };
-            (0..50).for_each(|_| bin.latency.record_us(get_latency_ms(index, second) * 1000));
+            (0..50).for_each(|_| bin.record_saved_message(get_latency_ms(index, second) * 1000, 0));
             bin
         });
         group.load.entries.insert(ReplicaId::from_index(index), bins.collect());
@@ -187,7 +187,7 @@ fn neither_the_time_before_the_attack_nor_another_window_dilutes_a_ratio() {
     // The slow messages are 0.4% of the run, 2% of the attack, and 2% of the time before the fault.
     let slow_down = |group: &mut GroupMeasurements, second: usize| {
         for bins in group.load.entries.values_mut() {
-            (0..20).for_each(|_| bins[second].latency.record_us(900_000));
+            (0..20).for_each(|_| bins[second].record_saved_message(900_000, 0));
         }
     };
     let text = "hostile.strategies = [{ name = 'silent', start_s = 80 }]";

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
-use super::{Figures, GroupReport, Report, RunReport, comparison::Comparison, hosts::HostLoad};
+use super::{Figures, GroupReport, Report, RunReport, TargetSummary, comparison::Comparison, hosts::HostLoad};
 use crate::measurements::Promise;
 
 /// Longer lists are cut in the tables; the JSON report has all of them.
@@ -176,6 +176,34 @@ fn describe_group(report: &Report, group: &GroupReport) -> impl Iterator<Item = 
         .filter(|line| !line.is_empty())
 }
 
+/// Returns a table with one row per labelled summary.
+fn create_target_table<'a>(summaries: impl IntoIterator<Item = (String, &'a TargetSummary)>) -> Table {
+    let headers = vec![
+        "run", "verdict", "p99 ms", "near", "entry", "located", "entry", "of control", "saved", "unsaved", "late s",
+        "hostile replaced", "honest replaced",
+    ];
+    let create_row = |(label, summary): (String, &TargetSummary)| {
+        let [near, located] = [summary.near, summary.located];
+        let ratios = [
+            near.map(|ratios| ratios.group),
+            near.map(|ratios| ratios.worst_entry),
+            located.map(|ratios| ratios.group),
+            located.map(|ratios| ratios.worst_entry),
+            summary.get_scenario_ratios().and_then(|ratios| ratios.of_control),
+            summary.throughput_ratio,
+        ];
+        let cells = [label, summary.verdict.to_string(), format!("{:.0}", summary.p99_ms)];
+        let counts = [
+            summary.unsaved_count.to_string(),
+            format_number(summary.get_late_s()),
+            summary.replaced_hostile_leader_count.to_string(),
+            summary.replaced_honest_leader_count.to_string(),
+        ];
+        cells.into_iter().chain(ratios.map(format_number)).chain(counts).collect()
+    };
+    Table { title: "Targets", headers, text_column_count: 2, rows: summaries.into_iter().map(create_row).collect() }
+}
+
 pub(super) fn create_tables(report: &Report) -> Vec<Table> {
     let create_table = |title, text_headers: &[&'static str], number_headers: &[&'static str]| Table {
         title,
@@ -252,7 +280,8 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         }));
         details.rows.extend(describe_group(report, group).map(|line| vec![label.clone(), line]));
     }
-    [figures, groups, hosts, ratios, faults, details]
+    let targets = create_target_table(select_groups(report).into_iter().map(|(label, group)| (label, &group.targets)));
+    [figures, groups, hosts, ratios, targets, faults, details]
         .into_iter()
         .filter(|table| !table.rows.is_empty())
         .collect()
@@ -296,21 +325,26 @@ pub(super) fn create_verdict_lines(report: &Report) -> Vec<String> {
     lines
 }
 
+/// Returns the lines of `table`, each with its line break.
+fn render_table(table: &Table) -> String {
+    let headers: Vec<_> = table.headers.iter().map(ToString::to_string).collect();
+    let rows: Vec<_> = [&headers].into_iter().chain(&table.rows).collect();
+    let get_width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let render_row = |row: &&Vec<String>| {
+        let cells = row.iter().enumerate().map(|(column, cell)| match column < table.text_column_count {
+            true => format!("{cell:<0$}", get_width(column)),
+            false => format!("{cell:>0$}", get_width(column)),
+        });
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_string() + "\n"
+    };
+    rows.iter().map(render_row).collect()
+}
+
+pub fn render_summaries<'a>(summaries: impl IntoIterator<Item = (String, &'a TargetSummary)>) -> String {
+    render_table(&create_target_table(summaries))
+}
+
 pub fn render_text(report: &Report) -> String {
-    let mut lines = Vec::new();
-    for table in create_tables(report) {
-        let headers: Vec<_> = table.headers.iter().map(ToString::to_string).collect();
-        let rows: Vec<_> = [&headers].into_iter().chain(&table.rows).collect();
-        let get_width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-        for row in &rows {
-            let cells = row.iter().enumerate().map(|(column, cell)| match column < table.text_column_count {
-                true => format!("{cell:<0$}", get_width(column)),
-                false => format!("{cell:>0$}", get_width(column)),
-            });
-            lines.push(cells.collect::<Vec<_>>().join("  ").trim_end().to_string());
-        }
-        lines.push(String::new());
-    }
-    lines.extend(create_verdict_lines(report));
-    lines.join("\n")
+    let tables = create_tables(report);
+    tables.iter().map(render_table).chain(create_verdict_lines(report)).collect::<Vec<_>>().join("\n")
 }

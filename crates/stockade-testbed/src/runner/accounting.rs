@@ -11,7 +11,7 @@ const MAX_RECEIPT_AGE_S: f64 = 2.0;
 
 /// Returns the time that the network would have added for a client at `entry` that got its outcome from
 /// `responders`. Clients reach every replica over loopback, so the emulator does not add it.
-pub(super) fn compute_failover_delay_s(
+pub(crate) fn compute_failover_delay_s(
     network: &Network,
     entry: ReplicaId,
     responders: impl IntoIterator<Item = ReplicaId>,

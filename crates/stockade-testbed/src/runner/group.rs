@@ -188,7 +188,8 @@ impl Group {
             leader: Mutex::new(((0, 0), layout.leader_order[0])),
             load: Mutex::new(LoadRecorder::new(
                 run.bin_edges_s.clone(),
-                (run.network.is_some() && scenario.load.charges_failover).then(|| scenario.network.clone()),
+                run.network.is_some().then(|| scenario.network.clone()),
+scenario.load.charges_failover,
                 retention,
             )),
             measurements: Mutex::new(measurements),

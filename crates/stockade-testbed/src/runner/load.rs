@@ -43,8 +43,9 @@ const PRELOAD_WINDOW_MESSAGES: usize = 512;
 #[derive(Default)]
 pub(super) struct LoadRecorder {
     bin_edges_s: Vec<u64>,
-    /// `None` where failover is not charged, or the clients use the real network.
+    /// `None` where the clients use the real network.
     emulated_network: Option<Network>,
+    charges_failover: bool,
     progress_filter: ProgressFilter,
     pub measurements: LoadMeasurements,
     pub generator_lag: DurationHistogram,
@@ -64,8 +65,8 @@ pub(super) struct LoadRecorder {
 }
 
 impl LoadRecorder {
-    pub fn new(bin_edges_s: Vec<u64>, emulated_network: Option<Network>, retention: RetentionCheck) -> Self {
-        Self { bin_edges_s, emulated_network, retention, ..Self::default() }
+    pub fn new(bin_edges_s: Vec<u64>, emulated_network: Option<Network>, charges_failover: bool, retention: RetentionCheck) -> Self {
+        Self { bin_edges_s, emulated_network, charges_failover, retention, ..Self::default() }
     }
 
     pub fn record_message(&mut self, saved: &SavedMessage) {
@@ -116,19 +117,20 @@ impl LoadRecorder {
         let (outcome, entry) =
             (&message.outcome, message.scheduled.entry.expect("the schedule names each entry"));
         let completed_s = scheduled_s + message.latency.as_secs_f64();
-        let failover_delay_s = self.get_failover_delay_s(entry, message);
-        let latency_us = message.latency.as_micros() as u64 + (failover_delay_s * 1e6) as u64;
+        let located_delay_s = self.get_failover_delay_s(entry, message);
+        let failover_delay_s = if self.charges_failover { located_delay_s } else { 0.0 };
+        let latency_us = message.latency.as_micros() as u64;
         let count_outcome = |bin: &mut LoadBin| {
             bin.busy_count +=
                 outcome.refusals.iter().filter(|(_, code)| *code == ErrorCode::Busy).count() as u64;
             bin.redirected_count +=
                 u64::from(outcome.result.as_ref().is_ok_and(|saved| saved.replica != entry));
             match &outcome.result {
-                Ok(_) => bin.latency.record_us(latency_us),
+                Ok(_) => bin.record_saved_message(latency_us, (located_delay_s * 1e6) as u64),
                 Err(error) => {
-                    bin.latency.record_infinite();
+                    bin.record_unsaved_message();
                     match error {
-                        ClientError::Busy { .. } => bin.busy_latency.record_us(latency_us),
+                        ClientError::Busy { .. } => bin.busy_latency.record_us(latency_us + (failover_delay_s * 1e6) as u64),
                         _ => bin.unanswered_count += 1,
                     }
                 }

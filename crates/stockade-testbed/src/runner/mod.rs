@@ -37,6 +37,7 @@ use crate::{
     measurements::{HostMeasurements, MEASUREMENTS_FORMAT_VERSION, RunKind},
     scenario::Scenario,
 };
+pub(crate) use accounting::compute_failover_delay_s;
 pub use disk::list_files;
 use group::Group;
 pub(crate) use hostile::create_plan;

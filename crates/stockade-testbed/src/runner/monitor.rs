@@ -206,7 +206,7 @@ impl Monitor {
             eprintln!("{kind}: {time_s} s: waiting for the last replies, then auditing the logs");
             return;
         }
-        let latency = &outcomes.latency;
+        let latency = outcomes.get_latency(self.run.scenario.load.charges_failover);
         eprintln!(
             "{kind}: {time_s} of {duration_s} s: {} saved/s, p50 {:.0} ms, p99 {:.0} ms, {} busy, {} unanswered",
             latency.get_finite_count() / PROGRESS_INTERVAL_S,

@@ -9,6 +9,8 @@ pub struct Expectations {
     /// If false, no limit on latency, throughput or CPU applies, and a busy machine does not invalidate the run.
     pub check_performance: bool,
     pub max_p99_ratio: f64,
+    /// With `load.charges_failover = false`, the target's limit on the ratio for clients that are located at their entry replica.
+    pub max_located_p99_ratio: f64,
     pub min_throughput_ratio: f64,
     pub max_cpu_ratio: f64,
     /// Limit on the attack's p99 divided by the control's, for the group and each honest entry replica.
@@ -49,6 +51,7 @@ impl Default for Expectations {
         Self {
             check_performance: true,
             max_p99_ratio: 1.2,
+            max_located_p99_ratio: 1.6,
             min_throughput_ratio: 0.95,
             max_cpu_ratio: 2.0,
             max_control_ratio: None,

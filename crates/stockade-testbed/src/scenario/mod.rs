@@ -66,6 +66,7 @@ pub struct Scenario {
     pub windows: Vec<Window>,
     pub expect: Expectations,
     pub validity: Validity,
+    pub simulated_clients: SimulatedClients,
 }
 
 impl Default for Scenario {
@@ -93,6 +94,7 @@ impl Default for Scenario {
             windows: Vec::new(),
             expect: Expectations::default(),
             validity: Validity::default(),
+            simulated_clients: SimulatedClients::Routing,
         }
     }
 }
@@ -102,6 +104,15 @@ impl Default for Scenario {
 pub enum Storage {
     Disk,
     Tmpfs,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SimulatedClients {
+    /// They hedge, and leave an entry replica that is late, slow or busy, as the client libraries do.
+    Routing,
+    /// They retry at their entry replica every second, which shows what the replicas achieve by themselves.
+    Pinned,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -152,6 +152,15 @@ impl GroupLayout {
             ("hostile", "") => self.hostile.iter().collect(),
             ("followers", "") => honest.without(leader).iter().collect(),
             ("busiest", "") => self.entries.iter().copied().filter(|&id| honest.contains(id)).collect(),
+            ("in_turn", "") => {
+                let (member_count, step) = (self.members.len(), self.get_thresholds().max_faulty);
+                let mut order = Vec::new();
+                for start in (0..member_count).map(|turn| turn * step) {
+                    let mut candidates = (start..).map(|index| self.leader_order[index % member_count]);
+                    order.extend(candidates.find(|id| !order.contains(id)));
+                }
+                order
+            }
             ("leader", "") => {
                 let mut order = self.leader_order.clone();
                 order.rotate_left(self.leader_order.iter().position(|&id| id == leader).unwrap_or(0));
@@ -160,7 +169,7 @@ impl GroupLayout {
             ("region", region) => members.filter(|id| self.locations[id.to_index()].0 == region).collect(),
             ("host", host) => members.filter(|id| self.locations[id.to_index()].1 == host).collect(),
             _ => bail!(
-                "expected all, last, honest, hostile, followers, busiest, leader, region=NAME or host=NAME"
+                "expected all, last, honest, hostile, followers, busiest, leader, in_turn, region=NAME or host=NAME"
             ),
         };
         if name == "last" {
@@ -201,6 +210,7 @@ mod tests {
         assert_eq!(select("leader:f").unwrap(), [7, 8, 9, 10]);
         assert_eq!(select("followers").unwrap(), [0, 1, 2, 3, 4, 5, 6, 8]);
         assert_eq!(select("region=b:2").unwrap(), [1, 5]);
+        assert_eq!(select("in_turn:f").unwrap(), [0, 4, 8, 9]);
         assert!(select("hostile:f+1").is_err());
     }
 }

@@ -3,18 +3,23 @@
 //! Rationale: processing takes no simulated time, so the ratios show the protocol's share without the machine's
 //! noise. The transport's quotas, CPU, memory and clients of hostile entry replicas need real processes.
 
+mod client;
 mod execution;
+mod outcome;
+mod setup;
 
 use std::{fmt::Write, process::ExitCode};
 
 use anyhow::Context;
 use serde::Serialize;
 
-pub use execution::{Outcome, Second, simulate_run};
+pub use execution::simulate_run;
+pub use outcome::{Outcome, Second};
 
 use crate::{
     commands::{INVALID_RUN_EXIT_CODE, ScenarioArguments, VIOLATION_EXIT_CODE},
     measurements::RunKind,
+    report::{TargetSummary, Verdict, render_summaries},
     scenario::Scenario,
 };
 
@@ -43,77 +48,42 @@ pub struct SimulateArguments {
 }
 
 #[derive(Serialize)]
-struct Row {
+struct Row<'a> {
     name: String,
-    p99_ratio: f64,
-    worst_entry_p99_ratio: f64,
-    /// The worst of the group and of each entry replica.
-    control_ratio: Option<f64>,
-    throughput_ratio: f64,
+    targets: TargetSummary,
+    /// Whether the scenario's limits on bytes and sanctions hold too.
     is_within_limits: bool,
     #[serde(flatten)]
-    outcome: Outcome,
+    outcome: &'a Outcome,
 }
 
-impl Row {
+impl<'a> Row<'a> {
     fn new(
-        name: String,
-        scenario: &Scenario,
-        kind: RunKind,
-        outcome: Outcome,
+        (name, scenario, kind): (String, Scenario, RunKind),
+        outcome: &'a Outcome,
         baseline: &Outcome,
         control: Option<&Outcome>,
     ) -> Self {
-        let (p99_ratio, worst_entry_p99_ratio) = outcome.compute_p99_ratios(baseline);
-        let throughput_ratio = outcome.saved_share / baseline.saved_share;
-        let control_ratio = control.filter(|_| kind == RunKind::Attack).map(|control| {
-            let (group_ratio, entry_ratio) = outcome.compute_p99_ratios(control);
-            group_ratio.max(entry_ratio)
-        });
-        let expect = &scenario.expect;
+        let (targets, expect) = (outcome.summarize_targets(kind, Some(baseline), control), &scenario.expect);
         let is_sanctioned = expect
             .hostile_state
             .is_none_or(|expected| outcome.hostile_states.keys().all(|&state| state >= expected));
-        let is_within_limits = kind != RunKind::Attack
-            || (p99_ratio.max(worst_entry_p99_ratio) <= expect.max_p99_ratio
-                && throughput_ratio >= expect.min_throughput_ratio
-                && control_ratio.zip(expect.max_control_ratio).is_none_or(|(ratio, limit)| ratio <= limit)
-                && expect.max_sent_bytes_ratio.is_none_or(|limit| {
-                    outcome.max_sent_bytes_per_s <= limit * baseline.max_sent_bytes_per_s
-                })
-                && is_sanctioned);
-        Self {
-            name,
-            p99_ratio,
-            worst_entry_p99_ratio,
-            control_ratio,
-            throughput_ratio,
-            is_within_limits,
-            outcome,
-        }
+        let is_within_bytes = (expect.max_sent_bytes_ratio)
+            .is_none_or(|limit| outcome.max_sent_bytes_per_s <= limit * baseline.max_sent_bytes_per_s);
+        let is_within_limits = !matches!(targets.verdict, Verdict::Missed(_))
+            && (kind != RunKind::Attack || is_within_bytes && is_sanctioned);
+        Self { name, targets, is_within_limits, outcome }
     }
 }
 
-fn render_rows(rows: &[Row], has_timeline: bool) -> Result<String, std::fmt::Error> {
-    let mut text =
-        String::from("p50 ms  p99 ms  ratio  worst entry  of control  saved  max MB/s  repairs  view  run\n");
-    for Row {
-        name,
-        p99_ratio,
-        worst_entry_p99_ratio,
-        control_ratio,
-        throughput_ratio,
-        is_within_limits,
-        outcome,
-    } in rows
-    {
-        let Outcome { p50_ms, p99_ms, view, repair_request_count, missing_strategies, .. } = outcome;
-        let control_ratio = control_ratio.map_or("-".into(), |ratio| format!("{ratio:.2}"));
+fn render_rows(rows: &[Row<'_>], has_timeline: bool) -> Result<String, std::fmt::Error> {
+    let mut text = render_summaries(rows.iter().map(|row| (row.name.clone(), &row.targets))) + "\n";
+    for Row { name, is_within_limits, outcome, .. } in rows {
+        let Outcome { p50_ms, view, repair_request_count, missing_strategies, .. } = outcome;
         let sent_mb_per_s = outcome.max_sent_bytes_per_s / 1e6;
         write!(
             text,
-            "{p50_ms:6.0}  {p99_ms:6.0}  {p99_ratio:5.2}  {worst_entry_p99_ratio:11.2}  {control_ratio:>10}  \
-             {throughput_ratio:5.2}  {sent_mb_per_s:8.1}  {repair_request_count:7}  {view:4}  {name}"
+            "{name}: p50 {p50_ms:.0} ms; at most {sent_mb_per_s:.1} MB/s; {repair_request_count} repairs; view {view}"
         )?;
         if let Some([p50_ms, max_ms]) = outcome.large_message_ms {
             write!(text, "; large messages p50 {p50_ms:.0} ms, max {max_ms:.0} ms")?;
@@ -171,12 +141,9 @@ pub fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCo
         let results = threads.into_iter().map(|thread| thread.join().expect("a simulation does not panic"));
         results.collect::<anyhow::Result<Vec<_>>>()
     })?;
-    let reference = outcomes[0].clone();
-    let control = runs.iter().position(|run| run.2 == RunKind::Control).map(|index| outcomes[index].clone());
-    let rows: Vec<_> = (runs.into_iter().zip(outcomes))
-        .map(|((name, scenario, kind), outcome)| {
-            Row::new(name, &scenario, kind, outcome, &reference, control.as_ref())
-        })
+    let control = runs.iter().position(|run| run.2 == RunKind::Control).map(|index| &outcomes[index]);
+    let rows: Vec<_> = (runs.into_iter().zip(&outcomes))
+        .map(|(run, outcome)| Row::new(run, outcome, &outcomes[0], control))
         .collect();
     match arguments.json {
         true => println!("{}", serde_json::to_string_pretty(&rows)?),

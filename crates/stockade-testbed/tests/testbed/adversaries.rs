@@ -5,12 +5,17 @@ use std::collections::BTreeMap;
 
 use stockade_testbed::{
     measurements::{MemberState, RunKind},
-    scenario::Scenario,
-    simulation::{Outcome, simulate_run},
+    scenario::{Scenario, SimulatedClients},
+    simulation::{self, Outcome},
 };
 
 /// The p99 of the all-honest group below is 260 ms.
 const MAX_P99_MS: f64 = 312.0;
+
+/// The clients stay at their entry replicas, so that no hedge or failover conceals a delay.
+fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcome> {
+    simulation::simulate_run(&Scenario { simulated_clients: SimulatedClients::Pinned, ..scenario.clone() }, kind)
+}
 
 fn create_scenario(settings: &str, strategies: &str) -> anyhow::Result<Scenario> {
     let base = "replicas = 7\nnetwork.rtt_ms = 100\nload.rate_per_s = 300\nwarmup_s = 0";

@@ -1,0 +1,295 @@
+//! A model of the client libraries' routing: hedges, backoff from stalled entry replicas, and avoidance of late ones.
+//!
+//! The libraries read the real clock and draw unseeded numbers, so they cannot run here. The constants are theirs.
+//! Invariant: a message ends with its first receipt, as busy once every entry replica has refused it, or at its timeout.
+//! Like a library that prefers the members that have served it, the model turns only to the scenario's honest entry replicas.
+//! Memory: the messages that have not ended.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
+use stockade_replica::Admission;
+use stockade_simulator::{HostId, Reply, Simulation};
+use stockade_types::{Instant, MAX_INLINE_MESSAGE_BYTES, Message};
+
+use crate::scenario::SimulatedClients;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const HEDGE_MARGIN: Duration = Duration::from_millis(30);
+/// An entry replica whose reply says that it is late gets no message for this long, unless all others are unusable.
+const AVOIDANCE: Duration = Duration::from_secs(30);
+const STALL_BACKOFF: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(128);
+const BACKOFF_HALF_LIFE_S: u64 = 16;
+const BUSY_PAUSE: std::ops::RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_secs(1);
+/// Each message earns this share of a hedge, up to `MAX_HEDGE_BALANCE`.
+const HEDGE_SHARE: f64 = 0.12;
+const INITIAL_HEDGE_BALANCE: f64 = 1_000.0;
+const MAX_HEDGE_BALANCE: f64 = 10_000.0;
+
+/// How one message ended.
+pub(super) struct Delivery {
+    pub entry: HostId,
+    pub submitted_at: Instant,
+    pub is_small: bool,
+    /// The host of the first receipt, and its time.
+    pub receipt: Option<(HostId, Instant)>,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// The mean latency and its deviation.
+    estimate: Option<(Duration, Duration)>,
+    /// It gets new messages only as a last resort until this time.
+    distrusted_until: Instant,
+    busy_until: Instant,
+    stalled_until: Instant,
+    stall_backoff: Duration,
+    /// After a stall, it holds one message at a time until it answers one.
+    needs_probe: bool,
+}
+
+struct Pending {
+    message: Message,
+    entry: HostId,
+    submitted_at: Instant,
+    /// The hosts that have the message and have not answered, each with the time of its attempt.
+    outstanding: Vec<(HostId, Instant)>,
+    refusers: Vec<HostId>,
+    /// The hosts whose receipt was overdue while the group saved later messages.
+    suspects: Vec<HostId>,
+    deadline: Instant,
+}
+
+impl Pending {
+    fn is_small(&self) -> bool {
+        self.message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES
+    }
+}
+
+pub(super) struct ClientModel {
+    mode: SimulatedClients,
+    timeout: Duration,
+    rng: Xoshiro256PlusPlus,
+    entries: BTreeMap<HostId, Entry>,
+    pending: BTreeMap<usize, Pending>,
+    /// The deadline and the tag of each pending message.
+    timers: BTreeSet<(Instant, usize)>,
+    message_count: usize,
+    hedge_balance: f64,
+    newest_saved_sent_at: Instant,
+    deliveries: Vec<Delivery>,
+}
+
+fn get_now(simulation: &Simulation) -> Instant {
+    Instant(0) + simulation.get_elapsed()
+}
+
+impl Entry {
+    fn get_latency_bound(&self) -> Option<Duration> {
+        self.estimate.map(|(mean, deviation)| mean + (4 * deviation).max(mean / 4))
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        self.estimate = Some(self.estimate.map_or((latency, latency / 4), |(mean, deviation)| {
+            ((7 * mean + latency) / 8, (7 * deviation + mean.abs_diff(latency)) / 8)
+        }));
+    }
+
+    fn distrust_until(&mut self, time: Instant) {
+        self.distrusted_until = self.distrusted_until.max(time);
+    }
+
+    fn record_stall(&mut self, now: Instant) {
+        if now >= self.stalled_until {
+            let halving_count = ((now - self.stalled_until).as_secs() / BACKOFF_HALF_LIFE_S).min(16);
+            self.stall_backoff = (2 * self.stall_backoff / (1 << halving_count))
+                .clamp(*STALL_BACKOFF.start(), *STALL_BACKOFF.end());
+            (self.stalled_until, self.needs_probe) = (now + self.stall_backoff, true);
+            self.distrust_until(self.stalled_until);
+        }
+    }
+}
+
+impl ClientModel {
+    pub fn new(mode: SimulatedClients, entries: &[HostId], timeout: Duration, seed: [u8; 32]) -> Self {
+        Self {
+            mode,
+            timeout,
+            rng: Xoshiro256PlusPlus::from_seed(seed),
+            entries: entries.iter().map(|&host| (host, Entry::default())).collect(),
+            pending: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            message_count: 0,
+            hedge_balance: INITIAL_HEDGE_BALANCE,
+            newest_saved_sent_at: Instant(0),
+            deliveries: Vec::new(),
+        }
+    }
+
+    pub fn submit_message(&mut self, simulation: &mut Simulation, entry: HostId, message: Message) {
+        let now = get_now(simulation);
+        let (outstanding, refusers, suspects) = Default::default();
+        let pending =
+            Pending { message, entry, submitted_at: now, outstanding, refusers, suspects, deadline: now };
+        self.hedge_balance = (self.hedge_balance + HEDGE_SHARE).min(MAX_HEDGE_BALANCE);
+        self.message_count += 1;
+        self.send_attempt(simulation, self.message_count, pending);
+    }
+
+    /// Handles the replies and the timers up to the simulation's time.
+    pub fn make_progress(&mut self, simulation: &mut Simulation) {
+        let mut checked_hosts = BTreeSet::new();
+        for reply in simulation.take_replies() {
+            if checked_hosts.insert(reply.host)
+                && simulation.get_status(reply.host).is_some_and(|status| status.timeliness.is_avoided())
+            {
+                self.get_entry(reply.host).distrust_until(reply.received_at + AVOIDANCE);
+            }
+            self.handle_reply(simulation, reply);
+        }
+        while let Some(&(_, tag)) = self.timers.first().filter(|timer| timer.0 <= get_now(simulation)) {
+            let pending = self.take_pending(tag).expect("each timer has its message");
+            self.handle_timeout(simulation, tag, pending);
+        }
+    }
+
+    /// Ends every pending message as unsaved.
+    pub fn abandon_messages(&mut self) {
+        self.timers.clear();
+        std::mem::take(&mut self.pending).into_values().for_each(|pending| self.end_message(pending, None));
+    }
+
+    pub fn take_deliveries(&mut self) -> Vec<Delivery> {
+        std::mem::take(&mut self.deliveries)
+    }
+
+    fn get_entry(&mut self, host: HostId) -> &mut Entry {
+        self.entries.get_mut(&host).expect("messages go only to entry replicas")
+    }
+
+    fn take_pending(&mut self, tag: usize) -> Option<Pending> {
+        self.pending.remove(&tag).inspect(|pending| _ = self.timers.remove(&(pending.deadline, tag)))
+    }
+
+    fn wait_until(&mut self, deadline: Instant, tag: usize, pending: Pending) {
+        self.timers.insert((deadline, tag));
+        self.pending.insert(tag, Pending { deadline, ..pending });
+    }
+
+    fn end_message(&mut self, pending: Pending, receipt: Option<(HostId, Instant)>) {
+        let Pending { entry, submitted_at, .. } = pending;
+        self.deliveries.push(Delivery { entry, submitted_at, is_small: pending.is_small(), receipt });
+    }
+
+    fn get_hedge_delay(&self, host: HostId) -> Duration {
+        let mut bounds: Vec<_> = self.entries.values().filter_map(Entry::get_latency_bound).collect();
+        bounds.sort_unstable();
+        let Some(&typical) = bounds.get(bounds.len().saturating_sub(1) / 2) else { return RETRY_INTERVAL };
+        let own = self.entries[&host].get_latency_bound().unwrap_or(Duration::MAX);
+        (own.clamp(typical, 2 * typical) + HEDGE_MARGIN).min(3 * RETRY_INTERVAL)
+    }
+
+    fn choose_host(&mut self, now: Instant, pending: &Pending) -> Option<HostId> {
+        if self.mode == SimulatedClients::Pinned {
+            return Some(pending.entry);
+        }
+        let is_usable = |host: HostId| {
+            now >= self.entries[&host].busy_until
+                && !pending.refusers.contains(&host)
+                && pending.outstanding.iter().all(|attempt| attempt.0 != host)
+        };
+        let is_trusted = |host: HostId| is_usable(host) && now >= self.entries[&host].distrusted_until;
+        let list_hosts = || self.entries.keys().copied();
+        (Some(pending.entry).filter(|&host| is_trusted(host)))
+            .or_else(|| list_hosts().filter(|&host| is_trusted(host)).choose(&mut self.rng))
+            .or_else(|| list_hosts().filter(|&host| is_usable(host)).choose(&mut self.rng))
+    }
+
+    fn send_attempt(&mut self, simulation: &mut Simulation, tag: usize, mut pending: Pending) {
+        let now = get_now(simulation);
+        let Some(host) = self.choose_host(now, &pending) else {
+            return match pending.outstanding.is_empty() {
+                true => self.end_message(pending, None),
+                false => self.wait_until(now + RETRY_INTERVAL, tag, pending),
+            };
+        };
+        simulation.send_attempt(host, pending.message.clone(), tag);
+        pending.outstanding.push((host, now));
+        let delay = match self.mode {
+            SimulatedClients::Pinned => RETRY_INTERVAL,
+            SimulatedClients::Routing if pending.is_small() => self.get_hedge_delay(host),
+            SimulatedClients::Routing => {
+                self.get_hedge_delay(host) + Duration::from_micros(4 * pending.message.get_encoding().len() as u64)
+            }
+        };
+        let entry = self.get_entry(host);
+        if entry.needs_probe && now >= entry.distrusted_until {
+            entry.distrust_until(now + 2 * delay);
+        }
+        let excess_count = if self.mode == SimulatedClients::Pinned { 0 } else { pending.outstanding.len().saturating_sub(2).min(4) };
+        self.wait_until(now + delay * (1 << excess_count), tag, pending);
+    }
+
+    fn handle_reply(&mut self, simulation: &mut Simulation, reply: Reply) {
+        let Reply { tag, host, received_at: now, refusal } = reply;
+        let Some(mut pending) = self.take_pending(tag) else { return };
+        let attempt = pending.outstanding.extract_if(.., |attempt| attempt.0 == host).last();
+        let Some(refusal) = refusal else {
+            let sent_at = attempt.map_or(pending.submitted_at, |attempt| attempt.1);
+            if pending.is_small() {
+                self.get_entry(host).record_latency(now - sent_at);
+            }
+            let entry = self.get_entry(host);
+            entry.needs_probe &= sent_at < entry.stalled_until;
+            self.newest_saved_sent_at = self.newest_saved_sent_at.max(sent_at);
+            for &suspect in pending.suspects.iter().filter(|&&suspect| suspect != host) {
+                if self.can_distrust(now, suspect) {
+                    self.get_entry(suspect).record_stall(now);
+                }
+            }
+            return self.end_message(pending, Some((host, now)));
+        };
+        if self.mode == SimulatedClients::Pinned {
+            return self.wait_until(pending.deadline, tag, pending);
+        }
+        let pause = match refusal {
+            Admission::Busy { retry_after, .. } => retry_after,
+            _ => RETRY_INTERVAL / 10,
+        };
+        self.get_entry(host).busy_until = now + pause.clamp(*BUSY_PAUSE.start(), *BUSY_PAUSE.end());
+        pending.refusers.push(host);
+        self.send_attempt(simulation, tag, pending);
+    }
+
+    /// If most entry replicas look stalled, the cause is the group's.
+    fn can_distrust(&self, now: Instant, host: HostId) -> bool {
+        let distrusted_count = self.entries.values().filter(|entry| now < entry.distrusted_until).count();
+        now < self.entries[&host].distrusted_until || distrusted_count < self.entries.len() * 3 / 4
+    }
+
+    fn handle_timeout(&mut self, simulation: &mut Simulation, tag: usize, mut pending: Pending) {
+        let now = get_now(simulation);
+        if now - pending.submitted_at >= self.timeout {
+            return self.end_message(pending, None);
+        }
+        pending.refusers.clear();
+        let last_attempt = pending.outstanding.last().filter(|_| self.mode == SimulatedClients::Routing);
+        let Some(&(host, sent_at)) = last_attempt else { return self.send_attempt(simulation, tag, pending) };
+        let hedge_delay = self.get_hedge_delay(host);
+        let is_overtaken = self.newest_saved_sent_at > sent_at + hedge_delay / 8;
+        if is_overtaken && pending.is_small() && self.can_distrust(now, host) {
+            self.get_entry(host).distrust_until(now + hedge_delay);
+            pending.suspects.push(host);
+        }
+        // A hedge without evidence that the group saves messages costs more, and leaves a reserve.
+        let (cost, reserve) = if is_overtaken { (1.0, 0.0) } else { (8.0, INITIAL_HEDGE_BALANCE) };
+        if self.hedge_balance < cost + reserve {
+            return self.wait_until(now + ((now - sent_at) / 2).min(2 * hedge_delay), tag, pending);
+        }
+        self.hedge_balance -= cost;
+        self.send_attempt(simulation, tag, pending);
+    }
+}
