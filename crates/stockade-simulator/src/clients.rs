@@ -49,7 +49,9 @@ pub(crate) enum RetryPolicy {
     AtEntry,
     AtEachHost,
     /// The caller gets a [`Reply`] with this tag instead of a [`Completion`].
-    ByCaller { tag: usize },
+    ByCaller {
+        tag: usize,
+    },
 }
 
 pub(crate) struct Request {
@@ -105,7 +107,9 @@ impl Clients {
 
     /// Ends the request if its caller retries it.
     fn end_attempt(&mut self, now: Instant, request_index: usize, refusal: Option<Admission>) {
-        if let Some(&Request { retry_policy: RetryPolicy::ByCaller { tag }, entry, .. }) = self.pending.get(&request_index) {
+        if let Some(&Request { retry_policy: RetryPolicy::ByCaller { tag }, entry, .. }) =
+            self.pending.get(&request_index)
+        {
             self.pending.remove(&request_index);
             self.replies.push(Reply { tag, host: entry, received_at: now, refusal });
         }
@@ -175,7 +179,12 @@ impl Simulation {
         Duration::from_millis(max_lifetime_ms / 2)
     }
 
-    pub(crate) fn start_request(&mut self, entry: HostId, message: Message, retry_policy: RetryPolicy) -> usize {
+    pub(crate) fn start_request(
+        &mut self,
+        entry: HostId,
+        message: Message,
+        retry_policy: RetryPolicy,
+    ) -> usize {
         let now = self.events.now;
         let request = Request {
             message,

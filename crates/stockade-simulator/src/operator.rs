@@ -96,7 +96,8 @@ impl Simulation {
     fn can_start_change(&self, change: &MembershipChange) -> bool {
         let &MembershipChange::Reinstate(replica) = change else { return true };
         let epoch = &self.get_epochs().get_newest().epoch;
-        let has_rejoined = |replica| epoch.get_member(replica).is_some_and(|member| member.rejoin_nonce.is_some());
+        let has_rejoined =
+            |replica| epoch.get_member(replica).is_some_and(|member| member.rejoin_nonce.is_some());
         self.get_honest_members().into_iter().all(|host| {
             let other = self.hosts[host].replica;
             other == replica || !self.operators.rejoining_hosts.contains(&host) || has_rejoined(other)

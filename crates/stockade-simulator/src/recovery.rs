@@ -161,7 +161,8 @@ impl Simulation {
     fn list_open_requests(&self, healed_at: Instant) -> Vec<Obstacle> {
         let members = self.get_honest_members();
         let requests = self.clients.pending.values().filter(|request| {
-            request.submitted_at <= healed_at && (request.retry_policy != RetryPolicy::AtEntry || members.contains(&request.entry))
+            request.submitted_at <= healed_at
+                && (request.retry_policy != RetryPolicy::AtEntry || members.contains(&request.entry))
         });
         let requests = requests.map(|request| {
             let (id, entry) = (request.message.get_id(), request.entry);

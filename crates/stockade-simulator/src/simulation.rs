@@ -183,7 +183,8 @@ impl Simulation {
         let honest_hosts = self.hosts.iter().filter(|host| host.is_honest);
         let height = honest_hosts.map(|host| host.disk.get_height()).min().unwrap_or(0);
         for host in &mut self.hosts {
-            host.disk.discard_blocks_through(height.min(host.disk.get_height()).saturating_sub(KEPT_BLOCK_COUNT));
+            host.disk
+                .discard_blocks_through(height.min(host.disk.get_height()).saturating_sub(KEPT_BLOCK_COUNT));
         }
     }
 

@@ -232,7 +232,10 @@ impl<'a> RunSet<'a> {
                 control: self.control.map(select).or(control).filter(|_| is_asserted),
                 max_p99_ratio: is_asserted
                     .then(|| window.max_p99_ratio.unwrap_or(scenario.expect.max_p99_ratio)),
-                max_control_ratio: scenario.expect.max_control_ratio.filter(|_| window.max_p99_ratio.is_none()),
+                max_control_ratio: scenario
+                    .expect
+                    .max_control_ratio
+                    .filter(|_| window.max_p99_ratio.is_none()),
                 has_attack_limits: is_asserted && window.max_p99_ratio.is_none(),
                 replaced_leader: None,
             };

@@ -20,7 +20,12 @@ pub(super) struct GroupRun<'a> {
 
 impl<'a> GroupRun<'a> {
     pub fn new(scenario: &Scenario, bin_edges_s: &'a [u64], measurements: &'a GroupMeasurements) -> Self {
-        Self { bin_edges_s, measurements, charges_failover: scenario.load.charges_failover, measured: scenario.get_measured_interval() }
+        Self {
+            bin_edges_s,
+            measurements,
+            charges_failover: scenario.load.charges_failover,
+            measured: scenario.get_measured_interval(),
+        }
     }
 
     pub fn with_failover_charge(mut self, charges_failover: bool) -> Self {

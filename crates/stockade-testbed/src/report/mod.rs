@@ -265,13 +265,16 @@ fn create_group_report(scenario: &Scenario, group: usize, run_set: RunSet<'_>) -
         audited_replica_count: replicas().filter(|replica| replica.audited_message_count.is_some()).count(),
         windows: create_window_reports(scenario, std::slice::from_ref(run)),
         comparisons,
-        targets: TargetSummary::create(scenario, ComparedRuns {
-            kind: run_set.kind,
-            bin_edges_s: run.bin_edges_s,
-            run: measurements,
-            baseline: run_set.baseline.map(|runs| runs[0].measurements),
-            control: run_set.control.map(|runs| runs[0].measurements),
-        }),
+        targets: TargetSummary::create(
+            scenario,
+            ComparedRuns {
+                kind: run_set.kind,
+                bin_edges_s: run.bin_edges_s,
+                run: measurements,
+                baseline: run_set.baseline.map(|runs| runs[0].measurements),
+                control: run_set.control.map(|runs| runs[0].measurements),
+            },
+        ),
         disturbances,
         sanctions: measurements.states.clone(),
         adversary_counters,

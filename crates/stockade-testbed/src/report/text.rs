@@ -2,7 +2,9 @@
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
-use super::{Figures, GroupReport, Report, RunReport, TargetSummary, comparison::Comparison, hosts::HostLoad};
+use super::{
+    Figures, GroupReport, Report, RunReport, TargetSummary, comparison::Comparison, hosts::HostLoad,
+};
 use crate::measurements::Promise;
 
 /// Longer lists are cut in the tables; the JSON report has all of them.
@@ -179,8 +181,19 @@ fn describe_group(report: &Report, group: &GroupReport) -> impl Iterator<Item = 
 /// Returns a table with one row per labelled summary.
 fn create_target_table<'a>(summaries: impl IntoIterator<Item = (String, &'a TargetSummary)>) -> Table {
     let headers = vec![
-        "run", "verdict", "p99 ms", "near", "entry", "located", "entry", "of control", "saved", "unsaved", "late s",
-        "hostile replaced", "honest replaced",
+        "run",
+        "verdict",
+        "p99 ms",
+        "near",
+        "entry",
+        "located",
+        "entry",
+        "of control",
+        "saved",
+        "unsaved",
+        "late s",
+        "hostile replaced",
+        "honest replaced",
     ];
     let create_row = |(label, summary): (String, &TargetSummary)| {
         let [near, located] = [summary.near, summary.located];
@@ -201,7 +214,12 @@ fn create_target_table<'a>(summaries: impl IntoIterator<Item = (String, &'a Targ
         ];
         cells.into_iter().chain(ratios.map(format_number)).chain(counts).collect()
     };
-    Table { title: "Targets", headers, text_column_count: 2, rows: summaries.into_iter().map(create_row).collect() }
+    Table {
+        title: "Targets",
+        headers,
+        text_column_count: 2,
+        rows: summaries.into_iter().map(create_row).collect(),
+    }
 }
 
 pub(super) fn create_tables(report: &Report) -> Vec<Table> {
@@ -280,7 +298,8 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         }));
         details.rows.extend(describe_group(report, group).map(|line| vec![label.clone(), line]));
     }
-    let targets = create_target_table(select_groups(report).into_iter().map(|(label, group)| (label, &group.targets)));
+    let targets =
+        create_target_table(select_groups(report).into_iter().map(|(label, group)| (label, &group.targets)));
     [figures, groups, hosts, ratios, targets, faults, details]
         .into_iter()
         .filter(|table| !table.rows.is_empty())

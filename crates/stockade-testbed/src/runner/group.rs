@@ -189,7 +189,7 @@ impl Group {
             load: Mutex::new(LoadRecorder::new(
                 run.bin_edges_s.clone(),
                 run.network.is_some().then(|| scenario.network.clone()),
-scenario.load.charges_failover,
+                scenario.load.charges_failover,
                 retention,
             )),
             measurements: Mutex::new(measurements),

@@ -65,7 +65,12 @@ pub(super) struct LoadRecorder {
 }
 
 impl LoadRecorder {
-    pub fn new(bin_edges_s: Vec<u64>, emulated_network: Option<Network>, charges_failover: bool, retention: RetentionCheck) -> Self {
+    pub fn new(
+        bin_edges_s: Vec<u64>,
+        emulated_network: Option<Network>,
+        charges_failover: bool,
+        retention: RetentionCheck,
+    ) -> Self {
         Self { bin_edges_s, emulated_network, charges_failover, retention, ..Self::default() }
     }
 
@@ -130,7 +135,9 @@ impl LoadRecorder {
                 Err(error) => {
                     bin.record_unsaved_message();
                     match error {
-                        ClientError::Busy { .. } => bin.busy_latency.record_us(latency_us + (failover_delay_s * 1e6) as u64),
+                        ClientError::Busy { .. } => {
+                            bin.busy_latency.record_us(latency_us + (failover_delay_s * 1e6) as u64)
+                        }
                         _ => bin.unanswered_count += 1,
                     }
                 }

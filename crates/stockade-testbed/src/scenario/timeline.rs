@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::{FaultKind, Scenario, Window};
+use super::{FaultKind, GroupLayout, Scenario, Window};
 use crate::measurements::RunKind;
 
 /// Includes `start_s` and excludes `end_s`.
@@ -73,6 +73,9 @@ impl Scenario {
 
     /// Returns the disjoint times, in ascending order, during which the hostile members of a run of `kind` send
     /// nothing. The end is infinite if they never resume.
+    ///
+    /// If a hostile member leads first, the control's silence starts before the load. Its own change of the leader would
+    /// otherwise raise the limit for the attack's.
     pub fn get_silent_ranges_s(&self, kind: RunKind) -> Vec<Range<f64>> {
         let strategies = self.get_strategies().iter().filter(|strategy| match kind {
             RunKind::Baseline => false,
@@ -82,6 +85,10 @@ impl Scenario {
         let mut ranges_s: Vec<_> =
             strategies.map(|strategy| strategy.start_s..strategy.end_s.unwrap_or(f64::INFINITY)).collect();
         ranges_s.sort_by(|first, second| first.start.total_cmp(&second.start));
+        let leads = |layout: GroupLayout| layout.hostile.contains(layout.leader_order[0]);
+        if kind == RunKind::Control && GroupLayout::new(self, 0, None).is_ok_and(leads) {
+            ranges_s.iter_mut().take(1).for_each(|range_s| range_s.start = 0.0);
+        }
         ranges_s.dedup_by(|next, previous| {
             let is_overlapping = next.start <= previous.end;
             if is_overlapping {

@@ -222,14 +222,19 @@ impl ClientModel {
             SimulatedClients::Pinned => RETRY_INTERVAL,
             SimulatedClients::Routing if pending.is_small() => self.get_hedge_delay(host),
             SimulatedClients::Routing => {
-                self.get_hedge_delay(host) + Duration::from_micros(4 * pending.message.get_encoding().len() as u64)
+                self.get_hedge_delay(host)
+                    + Duration::from_micros(4 * pending.message.get_encoding().len() as u64)
             }
         };
         let entry = self.get_entry(host);
         if entry.needs_probe && now >= entry.distrusted_until {
             entry.distrust_until(now + 2 * delay);
         }
-        let excess_count = if self.mode == SimulatedClients::Pinned { 0 } else { pending.outstanding.len().saturating_sub(2).min(4) };
+        let excess_count = if self.mode == SimulatedClients::Pinned {
+            0
+        } else {
+            pending.outstanding.len().saturating_sub(2).min(4)
+        };
         self.wait_until(now + delay * (1 << excess_count), tag, pending);
     }
 

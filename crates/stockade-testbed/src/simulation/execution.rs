@@ -50,13 +50,24 @@ impl<'a> LoadDriver<'a> {
         let Group { scenario, layout } = group;
         let entries = group.get_hosts(layout.get_honest() & layout.entries.iter().copied().collect());
         let timeout = Duration::from_secs_f64(scenario.load.timeout_s);
-        let client =
-            ClientModel::new(scenario.simulated_clients, &entries, timeout, scenario.derive_seed("routing", 0, 0));
+        let client = ClientModel::new(
+            scenario.simulated_clients,
+            &entries,
+            timeout,
+            scenario.derive_seed("routing", 0, 0),
+        );
         let needs_history = !scenario.faults.is_empty()
             || scenario.get_silent_ranges_s(kind).iter().any(|range_s| range_s.end < scenario.duration_s)
             || kind == RunKind::Attack
                 && scenario.get_strategies().iter().any(|strategy| strategy.name == "request_flood");
-        Self { group, simulation, client, recorder: Recorder::new(group), needs_history, next_inspection: STARTUP }
+        Self {
+            group,
+            simulation,
+            client,
+            recorder: Recorder::new(group),
+            needs_history,
+            next_inspection: STARTUP,
+        }
     }
 
     fn inspect_group(&mut self) {
@@ -92,7 +103,10 @@ impl<'a> LoadDriver<'a> {
     }
 
     fn record_deliveries(&mut self) {
-        self.client.take_deliveries().into_iter().for_each(|delivery| self.recorder.record_delivery(delivery));
+        self.client
+            .take_deliveries()
+            .into_iter()
+            .for_each(|delivery| self.recorder.record_delivery(delivery));
     }
 
     fn offer_load(mut self) -> anyhow::Result<Outcome> {
@@ -115,8 +129,7 @@ impl<'a> LoadDriver<'a> {
 }
 
 pub fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcome> {
-    let group =
-        Group { scenario, layout: GroupLayout::new(scenario, 0, None)? };
+    let group = Group { scenario, layout: GroupLayout::new(scenario, 0, None)? };
     ensure!(scenario.artifacts.is_none(), "[artifacts] needs real processes; use `run`");
     let result = SharedResult::default();
     let mut simulation = group.start_simulation(kind, &result)?;

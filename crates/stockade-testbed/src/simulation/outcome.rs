@@ -69,7 +69,12 @@ impl fmt::Debug for MeasuredRun {
 
 impl Outcome {
     /// Compares the run, which is of `kind`, with the targets.
-    pub fn summarize_targets(&self, kind: RunKind, baseline: Option<&Self>, control: Option<&Self>) -> TargetSummary {
+    pub fn summarize_targets(
+        &self,
+        kind: RunKind,
+        baseline: Option<&Self>,
+        control: Option<&Self>,
+    ) -> TargetSummary {
         let bin_edges_s: Vec<_> = (0..=self.seconds.len() as u64).collect();
         let [baseline, control] = [baseline, control].map(|outcome| Some(&outcome?.run.group));
         let runs = ComparedRuns { kind, bin_edges_s: &bin_edges_s, run: &self.run.group, baseline, control };

@@ -148,5 +148,4 @@ impl Group<'_> {
         simulation.run_for(STARTUP).map_err(to_error)?;
         Ok(simulation)
     }
-
 }

@@ -14,7 +14,10 @@ const MAX_P99_MS: f64 = 312.0;
 
 /// The clients stay at their entry replicas, so that no hedge or failover conceals a delay.
 fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcome> {
-    simulation::simulate_run(&Scenario { simulated_clients: SimulatedClients::Pinned, ..scenario.clone() }, kind)
+    simulation::simulate_run(
+        &Scenario { simulated_clients: SimulatedClients::Pinned, ..scenario.clone() },
+        kind,
+    )
 }
 
 fn create_scenario(settings: &str, strategies: &str) -> anyhow::Result<Scenario> {
