@@ -110,7 +110,7 @@ fn run_replica<P: Protocol>(
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     let limits = get_transport_limits(config, &epochs.get_newest().epoch, &memory);
-    let service = ServiceHost::start(config, &epochs, service, reader.clone(), &notifier)?;
+    let service = ServiceHost::start(config, (&key, &epochs), service, reader.clone(), &notifier)?;
     crate::setup::record_embedded_service(
         &config.data_directory,
         has_service && config.service.socket_path.is_none(),

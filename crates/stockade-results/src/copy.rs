@@ -1,14 +1,22 @@
-//! Copies results between data directories, for backups.
+//! Copies results and their certificates between data directories, for backups.
 //!
 //! Invariant: the target's results do not change, and the source is only read, so its replica may run.
+//! Memory: the entries of one segment.
 
-use std::{fs, io, ops::RangeInclusive, path::Path};
+use std::{fs::File, io, path::Path, sync::Arc};
 
-use crate::{RESULT_DIRECTORY, ResultStore, buffer::copy_range, files, segment::Segment};
+use stockade_types::HeightRanges;
+
+use crate::{
+    RESULT_DIRECTORY, ResultStore,
+    buffer::copy_range,
+    certificates::CertificateStore,
+    files::{self, FileKind},
+    inserted::InsertedSegments,
+    segment::{Segment, StoredBlock},
+};
 
 const SEGMENT_BYTES: u64 = 64 << 20;
-/// Below the target's results. It takes the place of a data directory for those that precede them.
-const STAGING_DIRECTORY: &str = "staging";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ResultCopyReport {
@@ -17,75 +25,88 @@ pub struct ResultCopyReport {
     pub damaged_block_count: u64,
 }
 
-/// Durably adds the source's results up to `max_height` that are below or above all those of the target, whose replica
-/// must not run. A source without results changes nothing, and an interrupted call can be repeated.
+struct ResultCopy {
+    target: ResultStore,
+    max_height: u64,
+    /// By the source.
+    withdrawn_heights: HeightRanges,
+    /// The heights that are not copied because of damage, unless the source has another entry for them.
+    damaged_heights: HeightRanges,
+    report: ResultCopyReport,
+}
+
+/// Durably adds the source's results up to `max_height` that the target lacks or has damaged. The target's replica must
+/// not run. A source without results changes nothing, and an interrupted call can be repeated.
 pub fn copy_results(
     source_data_directory: &Path,
     target_data_directory: &Path,
     max_height: u64,
 ) -> io::Result<ResultCopyReport> {
-    let [source, directory] =
-        [source_data_directory, target_data_directory].map(|path| path.join(RESULT_DIRECTORY));
-    let (target, mut report) =
-        (ResultStore::open(target_data_directory, SEGMENT_BYTES)?, ResultCopyReport::default());
-    if let Some(&first_height) = files::list_files(&directory)?.0.first() {
-        let staging = directory.join(STAGING_DIRECTORY);
-        if staging.exists() {
-            fs::remove_dir_all(&staging)?;
-        }
-        fs::create_dir(&staging)?;
-        let heights = 1..=max_height.min(first_height.saturating_sub(1));
-        copy_withdrawals(&source, &target, &heights)?;
-        append_results(&source, &ResultStore::open(&staging, SEGMENT_BYTES)?, heights, &mut report)?;
-        let staged = staging.join(RESULT_DIRECTORY);
-        // In this order, a repeated call finds the rest below the target's first segment.
-        for height in files::list_files(&staged)?.0.into_iter().rev() {
-            fs::rename(
-                files::get_segment_path(&staged, height),
-                files::get_segment_path(&directory, height),
-            )?;
-            files::sync_names(&directory)?;
-        }
-        fs::remove_dir_all(&staging)?;
+    let source = source_data_directory.join(RESULT_DIRECTORY);
+    let mut copy = ResultCopy {
+        target: ResultStore::open(target_data_directory, SEGMENT_BYTES)?,
+        max_height,
+        withdrawn_heights: files::list_withdrawn_heights(&source)?,
+        damaged_heights: HeightRanges::default(),
+        report: ResultCopyReport::default(),
+    };
+    // Elsewhere, the target can have right results, or get them from its peers.
+    let appended_heights = HeightRanges::from(copy.target.get_last_height().saturating_add(1)..=max_height);
+    for heights in copy.withdrawn_heights.compute_intersection(&appended_heights).iter_ranges() {
+        copy.target.withdraw_range(heights)?;
     }
-    let heights = target.get_last_height().saturating_add(1)..=max_height;
-    copy_withdrawals(&source, &target, &heights)?;
-    append_results(&source, &target, heights, &mut report).map(|()| report)
-}
-
-fn copy_withdrawals(source: &Path, target: &ResultStore, heights: &RangeInclusive<u64>) -> io::Result<()> {
-    files::list_files(source)?.1.iter_ranges().try_for_each(|withdrawn| {
-        target.withdraw_range(*withdrawn.start().max(heights.start())..=*withdrawn.end().min(heights.end()))
-    })
-}
-
-fn append_results(
-    source: &Path,
-    target: &ResultStore,
-    heights: RangeInclusive<u64>,
-    report: &mut ResultCopyReport,
-) -> io::Result<()> {
-    let first_heights = files::list_files(source)?.0;
-    let skipped_count = first_heights.partition_point(|height| height <= heights.start()).saturating_sub(1);
-    for &first_height in first_heights[skipped_count..].iter().take_while(|height| *height <= heights.end()) {
-        let segment = match Segment::open(source, first_height, false) {
+    for first_height in files::list_heights(&source, FileKind::Appended)? {
+        let segment = match Segment::open(&source, FileKind::Appended, first_height, false) {
+            _ if first_height > max_height => break,
             // It has just been pruned.
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            result => result?,
+            result => Arc::new(result?),
         };
-        for slot in 0..segment.count_written_slots() {
-            match segment.read_entry(slot) {
-                Some(entry) if entry.get_height() > *heights.end() => break,
-                Some(entry) if entry.get_height() <= target.get_last_height() => {}
-                Some(entry) if segment.has_intact_body(&entry) => {
-                    target.append_entry(entry, |file, offset| {
-                        copy_range(&segment.file, entry.body_offset, entry.get_body_bytes(), file, offset)
-                    })?;
-                    report.copied_block_count += 1;
-                }
-                _ => report.damaged_block_count += 1,
+        let slot_count = segment.count_written_slots();
+        let entries = segment.read_entries(0..slot_count);
+        copy.report.damaged_block_count += u64::from(slot_count) - entries.len() as u64;
+        copy.copy_blocks(entries.into_iter().map(|entry| StoredBlock { segment: segment.clone(), entry }))?;
+    }
+    copy.target.sync_results()?;
+    let inserted = InsertedSegments::open(&source)?;
+    for heights in inserted.list_spans() {
+        copy.copy_blocks(inserted.list_blocks(heights, false)?.into_iter())?;
+    }
+    let certificates = CertificateStore::open(&source)?;
+    for heights in certificates.list_spans().into_iter().filter(|heights| *heights.start() <= max_height) {
+        copy.target.add_certificates(&certificates.list_certificates(&heights))?;
+    }
+    copy.report.damaged_block_count += copy.damaged_heights.count_heights();
+    Ok(copy.report)
+}
+
+impl ResultCopy {
+    fn copy_blocks(&mut self, blocks: impl Iterator<Item = StoredBlock>) -> io::Result<()> {
+        let mut insertions = Vec::new();
+        for block in blocks.filter(|block| block.entry.get_height() <= self.max_height) {
+            let (entry, height) = (block.entry, block.entry.get_height());
+            let is_appended = !block.segment.is_inserted() && height > self.target.get_last_height();
+            // A withdrawal can be undone, so its results are copied with it.
+            let is_withdrawn = self.withdrawn_heights.contains_height(height);
+            if (is_withdrawn && !self.target.is_withdrawn(height)) || !self.target.lacks_entry(&entry)? {
+                continue;
+            }
+            if !block.has_intact_body() {
+                self.damaged_heights.insert_range(height..=height);
+                continue;
+            }
+            self.damaged_heights.remove_range(height..=height);
+            let write_body = move |file: &File, offset| {
+                copy_range(&block.segment.file, entry.body_offset, entry.get_body_bytes(), file, offset)
+            };
+            if is_appended {
+                self.target.appended.append_entry(entry, write_body)?;
+                self.report.copied_block_count += 1;
+            } else {
+                insertions.push((entry, write_body));
             }
         }
+        self.report.copied_block_count += self.target.insert_blocks(insertions)? as u64;
+        Ok(())
     }
-    target.sync_results()
 }

@@ -1,7 +1,9 @@
 //! What a segment stores about one block: its entry, and the rows that locate and check its results.
 
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Digest, ResultChain, encode};
+use stockade_types::{BlockResults, Digest, ResultChain, encode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const FORMAT_VERSION: u16 = 1;
@@ -36,12 +38,42 @@ pub struct RunStart {
 }
 
 impl Entry {
+    /// Returns the entry of a block whose place in a segment is not chosen yet.
+    pub fn new(
+        chain: ResultChain,
+        epoch: u64,
+        results: BlockResults,
+        result_count: u32,
+        content_bytes: u64,
+    ) -> Self {
+        let (BlockResults { summary_digest, root, .. }, run_start) = (results, RunStart::default());
+        Self {
+            chain,
+            epoch,
+            summary_digest,
+            result_count,
+            root,
+            body_offset: 0,
+            content_bytes,
+            durable_count: 0,
+            run_start,
+        }
+    }
+
     pub fn get_height(&self) -> u64 {
         self.chain.height
     }
 
     pub fn get_first_index(&self) -> u64 {
         self.chain.end_index.saturating_sub(self.result_count.into())
+    }
+
+    pub fn get_indexes(&self) -> RangeInclusive<u64> {
+        self.get_first_index()..=self.chain.end_index.saturating_sub(1)
+    }
+
+    pub fn to_block_results(self) -> BlockResults {
+        BlockResults { height: self.get_height(), summary_digest: self.summary_digest, root: self.root }
     }
 
     /// Returns the start of this entry's run if it is stored after `previous`.

@@ -7,38 +7,88 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use stockade_types::HeightRanges;
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{HeightRanges, encode};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const SEGMENT_SUFFIX: &str = ".results";
 const WITHDRAWAL_SUFFIX: &str = ".withdrawn";
+/// A record's size and checksum.
+pub const RECORD_PREFIX_BYTES: usize = 12;
 
-pub fn get_segment_path(directory: &Path, first_height: u64) -> PathBuf {
-    directory.join(format!("{first_height:020}{SEGMENT_SUFFIX}"))
+/// The files that are named by their first height.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FileKind {
+    Appended,
+    Inserted,
+    Certificates,
+}
+
+impl FileKind {
+    fn get_suffix(self) -> &'static str {
+        match self {
+            Self::Appended => ".results",
+            Self::Inserted => ".inserted",
+            Self::Certificates => ".certificates",
+        }
+    }
+}
+
+pub fn get_path(directory: &Path, kind: FileKind, first_height: u64) -> PathBuf {
+    directory.join(format!("{first_height:020}{}", kind.get_suffix()))
 }
 
 pub fn get_withdrawal_path(directory: &Path, heights: &RangeInclusive<u64>) -> PathBuf {
     directory.join(format!("{}-{}{WITHDRAWAL_SUFFIX}", heights.start(), heights.end()))
 }
 
-/// Returns the first heights of the segments in ascending order, and the withdrawn heights. A missing directory is empty.
-pub fn list_files(directory: &Path) -> io::Result<(Vec<u64>, HeightRanges)> {
-    let (mut first_heights, mut withdrawn) = (Vec::new(), HeightRanges::default());
+/// Returns the names that end with `suffix`, without it. A missing directory is empty.
+fn list_stems(directory: &Path, suffix: &str) -> io::Result<Vec<String>> {
     let entries = match fs::read_dir(directory) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((first_heights, withdrawn)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result?,
     };
-    let parse_withdrawal = |name: &str| {
-        let (first, last) = name.strip_suffix(WITHDRAWAL_SUFFIX)?.split_once('-')?;
+    let mut stems = Vec::new();
+    for entry in entries {
+        stems.extend(entry?.file_name().to_string_lossy().strip_suffix(suffix).map(str::to_owned));
+    }
+    Ok(stems)
+}
+
+/// Returns the first heights of the files of `kind`, in ascending order.
+pub fn list_heights(directory: &Path, kind: FileKind) -> io::Result<Vec<u64>> {
+    let stems = list_stems(directory, kind.get_suffix())?;
+    let mut first_heights = Vec::from_iter(stems.iter().filter_map(|stem| stem.parse::<u64>().ok()));
+    first_heights.sort_unstable();
+    Ok(first_heights)
+}
+
+pub fn list_withdrawn_heights(directory: &Path) -> io::Result<HeightRanges> {
+    let parse_heights = |stem: &String| {
+        let (first, last) = stem.split_once('-')?;
         Some(first.parse().ok()?..=last.parse().ok()?)
     };
-    for entry in entries {
-        let name = entry?.file_name();
-        let name = name.to_string_lossy();
-        first_heights.extend(name.strip_suffix(SEGMENT_SUFFIX).and_then(|height| height.parse::<u64>().ok()));
-        parse_withdrawal(&name).into_iter().for_each(|heights| withdrawn.insert_range(heights));
+    Ok(list_stems(directory, WITHDRAWAL_SUFFIX)?.iter().filter_map(parse_heights).collect())
+}
+
+/// Returns the size of the encoded `value`, its checksum under `key`, and the encoding.
+pub fn encode_record(value: &impl BorshSerialize, key: u64) -> Vec<u8> {
+    let content = encode(value);
+    [encode(&(content.len() as u32, xxh3_64_with_seed(&content, key))), content].concat()
+}
+
+/// Returns the value of the record at the start of `bytes` and the record's size, if it is intact.
+pub fn decode_record<T: BorshDeserialize>(mut bytes: &[u8], key: u64) -> Option<(T, usize)> {
+    let (size_bytes, checksum) = <(u32, u64)>::deserialize(&mut bytes).ok()?;
+    let content =
+        bytes.get(..size_bytes as usize).filter(|content| xxh3_64_with_seed(content, key) == checksum)?;
+    Some((borsh::from_slice(content).ok()?, RECORD_PREFIX_BYTES + content.len()))
+}
+
+pub fn delete_file(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
     }
-    first_heights.sort_unstable();
-    Ok((first_heights, withdrawn))
 }
 
 /// Creates an empty file whose name is durable, and its directory if that is missing.

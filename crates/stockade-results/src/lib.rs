@@ -1,23 +1,33 @@
 //! The results that a service has returned for the blocks of a log.
 //!
 //! A [`ResultRecorder`] stores or compares each applied block's results, and any thread reads them from the
-//! [`ResultStore`]. The crate's `README.md` specifies the format.
+//! [`ResultStore`]. A [`ResultProver`] signs them and builds their proofs, and a [`ResultReconciler`] fetches the
+//! results and signatures that the store lacks. The crate's `README.md` specifies the format.
 //!
 //! Invariant: a read returns a result only once it is durable, and never returns two results for one message of a log.
-//! Memory: a few words per segment, and the bound of [`ResultBuffer`].
+//! Memory: a few words per file, and the bounds of those three and of [`ResultBuffer`].
 
+mod appended;
 mod buffer;
+mod certificates;
 mod copy;
 mod entry;
 mod files;
+mod inserted;
+mod prover;
+mod reconciler;
 mod recorder;
 mod segment;
+mod serving;
+mod signatures;
 mod store;
 #[cfg(test)]
 mod tests;
 
 pub use buffer::ResultBuffer;
 pub use copy::{ResultCopyReport, copy_results};
+pub use prover::{ProvenResults, ResultLog, ResultProver};
+pub use reconciler::{ReconcilerContext, ResultClaims, ResultReconciler};
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
 pub use store::{ResultLookup, ResultStore};
 

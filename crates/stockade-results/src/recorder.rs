@@ -5,7 +5,7 @@
 
 use std::{io, sync::Arc};
 
-use stockade_types::{DeliverySummary, ResultChain, ResultHeads, is_bug_planted};
+use stockade_types::{BlockResults, DeliverySummary, ResultChain, ResultHeads, is_bug_planted};
 
 use crate::{ResultBuffer, ResultStore, entry::Entry};
 
@@ -62,39 +62,30 @@ impl ResultRecorder {
             true => self.chain,
             false => self.load_chain(block.height - 1, &read_summary)?,
         };
-        let (root, summary_digest) = (results.compute_root(), block.compute_digest());
+        let root = results.compute_root();
         let chain = previous.append_block(block, root);
-        let is_withdrawn = self.store.is_withdrawn(block.height);
-        let may_be_stored = block.message_count > 0 && block.height <= self.store.get_last_height();
-        let stored = if may_be_stored { self.store.find_last_entry(block.height)? } else { None };
-        match stored.filter(|(_, entry)| entry.summary_digest == summary_digest && !is_withdrawn) {
-            Some((_, entry)) if root != Some(entry.root) && !is_bug_planted("replay_is_not_compared") => {
+        let store = self.store.clone();
+        let (_entries, is_withdrawn) = (store.entry_lock.lock(), store.is_withdrawn(block.height));
+        let stored = if block.message_count > 0 && !is_withdrawn { store.find_entry(block)? } else { None };
+        match &stored {
+            Some(stored) if root != Some(stored.entry.root) && !is_bug_planted("replay_is_not_compared") => {
                 self.reset_chain();
                 return Ok(Recording::Mismatch);
             }
-            Some((segment, entry)) if !segment.has_intact_body(&entry) => {
-                results.write_body(entry.root, &segment.file, entry.body_offset)?;
-                segment.sync_data()?;
+            Some(stored) if !stored.has_intact_body() => {
+                results.write_body(stored.entry.root, &stored.segment.file, stored.entry.body_offset)?;
+                stored.segment.sync_data()?;
                 tracing::info!(height = block.height, "repaired the stored results of a block");
             }
             None if root.is_some() => self.delete_abandoned_results(block.height, epoch, read_summary)?,
             _ => {}
         }
-        if let Some(root) = root.filter(|_| block.height > self.store.get_last_height() && !is_withdrawn) {
-            let (result_count, content_bytes) = (block.message_count, results.get_content_bytes());
-            let (body_offset, durable_count, run_start) = Default::default();
-            let entry = Entry {
-                chain,
-                epoch,
-                summary_digest,
-                result_count,
-                root,
-                body_offset,
-                content_bytes,
-                durable_count,
-                run_start,
-            };
-            self.store.append_entry(entry, |file, offset| results.write_body(root, file, offset))?;
+        let is_new = stored.is_none() && block.height > store.get_last_height() && !is_withdrawn;
+        if let Some(root) = root.filter(|_| is_new) {
+            let block_results = BlockResults::new(block, root);
+            let entry =
+                Entry::new(chain, epoch, block_results, block.message_count, results.get_content_bytes());
+            store.appended.append_entry(entry, |file, offset| results.write_body(root, file, offset))?;
             self.unsynced_height.get_or_insert(block.height);
         }
         self.limit_unsynced_blocks(block.height)?;
@@ -108,7 +99,7 @@ impl ResultRecorder {
         height: u64,
         read_summary: impl Fn(u64) -> Option<DeliverySummary>,
     ) -> io::Result<ResultChain> {
-        let entry = self.store.find_last_entry(height)?.map(|(_, entry)| entry).filter(|entry| {
+        let entry = self.store.appended.find_last_entry(height)?.filter(|entry| {
             !self.store.is_withdrawn(entry.get_height())
                 && read_summary(entry.get_height()).map(|block| block.compute_digest())
                     == Some(entry.summary_digest)
@@ -125,7 +116,7 @@ impl ResultRecorder {
         read_summary: impl Fn(u64) -> Option<DeliverySummary>,
     ) -> io::Result<()> {
         while self.store.get_last_height() >= height
-            && let Some((_, last)) = self.store.find_last_entry(u64::MAX)?
+            && let Some(last) = self.store.appended.find_last_entry(u64::MAX)?
         {
             let is_contradicted = |block: DeliverySummary| block.compute_digest() != last.summary_digest;
             // A recovery starts an epoch, whose number the abandoned history may have used too.
@@ -137,7 +128,7 @@ impl ResultRecorder {
                 break;
             };
             tracing::warn!(first_height, "deleting the results of blocks that a recovery has abandoned");
-            self.store.truncate_results(first_height)?;
+            self.store.appended.truncate_results(first_height)?;
         }
         Ok(())
     }

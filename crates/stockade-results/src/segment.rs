@@ -1,7 +1,7 @@
 //! One open segment file: [`SLOT_COUNT`] slots for entries in ascending order of height, followed by their bodies.
 //!
 //! Invariant: damage costs only the entries and results whose bytes it hits.
-//! Memory: the slots while they are counted, and otherwise [`VERIFIED_ROWS_PER_READ`] rows and [`VERIFIED_BYTES_PER_READ`].
+//! Memory: the slots while they are counted, and otherwise [`MAX_ROWS_PER_READ`] rows and [`VISITED_BYTES_PER_READ`].
 
 use std::{
     fs::File,
@@ -9,27 +9,37 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use rustix::fs::{Advice, fadvise};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     MAX_RESULT_BYTES,
     entry::{Entry, ROW_BYTES, SLOT_BYTES, compute_row_checksum},
-    files,
+    files::{self, FileKind, RECORD_PREFIX_BYTES},
 };
 
 pub const SLOT_COUNT: u32 = if cfg!(test) { 16 } else { 8_192 };
 /// The file is sparse below this offset.
 pub const FIRST_BODY_OFFSET: u64 = SLOT_COUNT as u64 * SLOT_BYTES as u64;
-const VERIFIED_ROWS_PER_READ: u32 = if cfg!(test) { 2 } else { 1 << 16 };
-const VERIFIED_BYTES_PER_READ: u64 = 1 << 20;
+const MAX_ROWS_PER_READ: u32 = if cfg!(test) { 2 } else { 1 << 12 };
+const VISITED_BYTES_PER_READ: usize = 1 << 20;
 
 pub struct Segment {
     pub first_height: u64,
     pub file: File,
+    kind: FileKind,
     path: PathBuf,
+}
+
+/// An entry, and the segment that has its body.
+#[derive(Clone)]
+pub struct StoredBlock {
+    pub segment: Arc<Segment>,
+    pub entry: Entry,
 }
 
 fn get_slot_offset(slot: u32) -> u64 {
@@ -41,14 +51,23 @@ fn is_unwritten(slot: &[u8]) -> bool {
 }
 
 impl Segment {
-    pub fn create(directory: &Path, first_height: u64) -> io::Result<Self> {
-        let path = files::get_segment_path(directory, first_height);
-        Ok(Self { first_height, file: files::create_file(directory, &path)?, path })
+    pub fn create(directory: &Path, kind: FileKind, first_height: u64) -> io::Result<Self> {
+        let path = files::get_path(directory, kind, first_height);
+        Ok(Self { first_height, file: files::create_file(directory, &path)?, kind, path })
     }
 
-    pub fn open(directory: &Path, first_height: u64, is_writable: bool) -> io::Result<Self> {
-        let path = files::get_segment_path(directory, first_height);
-        Ok(Self { first_height, file: File::options().read(true).write(is_writable).open(&path)?, path })
+    pub fn open(directory: &Path, kind: FileKind, first_height: u64, is_writable: bool) -> io::Result<Self> {
+        let path = files::get_path(directory, kind, first_height);
+        Ok(Self {
+            first_height,
+            file: File::options().read(true).write(is_writable).open(&path)?,
+            kind,
+            path,
+        })
+    }
+
+    pub fn is_inserted(&self) -> bool {
+        self.kind == FileKind::Inserted
     }
 
     pub fn sync_data(&self) -> io::Result<()> {
@@ -80,6 +99,34 @@ impl Segment {
     /// Returns `None` if the slot is unwritten or damaged.
     pub fn read_entry(&self, slot: u32) -> Option<Entry> {
         Entry::decode_slot(&self.read_slots(slot..slot + 1), self.get_address(slot))
+    }
+
+    /// Returns the intact entries of `slots`.
+    pub fn read_entries(&self, slots: Range<u32>) -> Vec<Entry> {
+        let content = self.read_slots(slots.clone());
+        let written = slots.zip(content.chunks(SLOT_BYTES)).filter(|(_, bytes)| !is_unwritten(bytes));
+        written.filter_map(|(slot, bytes)| Entry::decode_slot(bytes, self.get_address(slot))).collect()
+    }
+
+    /// Writes `value` in place of the slots from `first_slot` on, which must have space for it.
+    pub fn write_value(&self, first_slot: u32, value: &impl BorshSerialize) -> io::Result<()> {
+        self.file.write_all_at(&files::encode_record(value, self.first_height), get_slot_offset(first_slot))
+    }
+
+    /// Returns what [`Self::write_value`] wrote, unless it is damaged.
+    pub fn read_value<T: BorshDeserialize>(&self, first_slot: u32) -> Option<T> {
+        let size_bytes = u32::from_le_bytes(*self.read_slots(first_slot..first_slot + 1).first_chunk()?);
+        let slot_count = (size_bytes as usize + RECORD_PREFIX_BYTES).div_ceil(SLOT_BYTES) as u32;
+        let content = self.read_slots(first_slot..SLOT_COUNT.min(first_slot + slot_count));
+        files::decode_record(&content, self.first_height).map(|(value, _)| value)
+    }
+
+    /// Makes `slot` unwritten, and frees the body of its `entry` if the file system can.
+    pub fn erase_entry(&self, slot: u32, entry: &Entry) -> io::Result<()> {
+        self.file.write_all_at(&[0; SLOT_BYTES], get_slot_offset(slot))?;
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        fallocate(&self.file, flags, entry.body_offset, entry.get_body_bytes()).ok();
+        Ok(())
     }
 
     /// Returns the number of slots up to the last written one.
@@ -152,37 +199,61 @@ impl Segment {
         };
         rows.iter().all(|(offsets, _)| is_plausible(offsets)).then_some(rows)
     }
+}
 
-    /// Returns `None` if the result is damaged.
-    pub fn read_result(&self, entry: &Entry, position: u32) -> Option<Vec<u8>> {
-        let (offsets, checksum) = self.read_rows(entry, position..position + 1)?.pop()?;
-        self.read_body_range(entry, offsets)
-            .filter(|result| compute_row_checksum(entry.root, position, xxh3_64(result)) == checksum)
-    }
-
-    pub fn has_intact_body(&self, entry: &Entry) -> bool {
-        let mut first_positions = (0..entry.result_count).step_by(VERIFIED_ROWS_PER_READ as usize);
-        let end_offset = first_positions.try_fold(0, |_, first_position| {
-            let end_position = entry.result_count.min(first_position.saturating_add(VERIFIED_ROWS_PER_READ));
-            self.verify_results(entry, first_position..end_position)
-        });
-        end_offset == Some(entry.content_bytes)
-    }
-
-    /// Returns the end offset of the results at `positions` if they are intact.
-    fn verify_results(&self, entry: &Entry, positions: Range<u32>) -> Option<u64> {
-        let rows = self.read_rows(entry, positions.clone())?;
-        let (end_offset, mut chunk, mut chunk_offset) = (rows.last()?.0.end, Vec::new(), rows[0].0.start);
-        for (position, (offsets, checksum)) in positions.zip(rows) {
-            if offsets.end - chunk_offset > chunk.len() as u64 {
-                chunk_offset = offsets.start;
-                let size_bytes = VERIFIED_BYTES_PER_READ.min(end_offset - chunk_offset);
-                chunk = self.read_body_range(entry, chunk_offset..chunk_offset + size_bytes)?;
-            }
+impl StoredBlock {
+    /// Returns the results from the first of `positions`, until they and their rows reach `max_bytes`, and at most
+    /// [`MAX_ROWS_PER_READ`]. Returns `None` if one of those is damaged.
+    fn read_chunk(&self, positions: Range<u32>, max_bytes: usize) -> Option<Vec<Vec<u8>>> {
+        let Self { segment, entry } = self;
+        let end_position = positions.end.min(positions.start.saturating_add(MAX_ROWS_PER_READ));
+        let mut rows = segment.read_rows(entry, positions.start..end_position)?;
+        let start_offset = rows.first()?.0.start;
+        let is_full = |(row_count, (offsets, _)): (u64, &(Range<u64>, u64))| {
+            offsets.end - start_offset + row_count * ROW_BYTES >= max_bytes as u64
+        };
+        rows.truncate((1..).zip(&rows).position(is_full).map_or(usize::MAX, |last| last + 1));
+        let content = segment.read_body_range(entry, start_offset..rows.last()?.0.end)?;
+        let read_result = |(position, (offsets, checksum)): (u32, (Range<u64>, u64))| {
             let result =
-                &chunk[(offsets.start - chunk_offset) as usize..(offsets.end - chunk_offset) as usize];
-            (compute_row_checksum(entry.root, position, xxh3_64(result)) == checksum).then_some(())?;
-        }
-        Some(end_offset)
+                &content[(offsets.start - start_offset) as usize..(offsets.end - start_offset) as usize];
+            (compute_row_checksum(entry.root, position, xxh3_64(result)) == checksum).then(|| result.to_vec())
+        };
+        positions.zip(rows).map(read_result).collect()
     }
+
+    /// Returns the results at `positions`, up to the one with which they and their rows reach `max_bytes`. Returns `None` if
+    /// one of those is damaged.
+    pub fn read_results(&self, mut positions: Range<u32>, max_bytes: usize) -> Option<Vec<Vec<u8>>> {
+        let (mut results, mut size_bytes) = (Vec::new(), 0);
+        while !positions.is_empty() && (results.is_empty() || size_bytes < max_bytes) {
+            let chunk = self.read_chunk(positions.clone(), max_bytes - size_bytes)?;
+            positions.start += chunk.len() as u32;
+            size_bytes += count_charged_bytes(&chunk);
+            results.extend(chunk);
+        }
+        Some(results)
+    }
+
+    /// Passes each result to `visit_result`. Returns `None` at the first damaged one.
+    pub fn visit_results(&self, mut visit_result: impl FnMut(&[u8])) -> Option<()> {
+        let mut positions = 0..self.entry.result_count;
+        while !positions.is_empty() {
+            let chunk = self.read_chunk(positions.clone(), VISITED_BYTES_PER_READ)?;
+            positions.start += chunk.len() as u32;
+            chunk.iter().for_each(|result| visit_result(result));
+        }
+        Some(())
+    }
+
+    pub fn has_intact_body(&self) -> bool {
+        let mut content_bytes = 0;
+        self.visit_results(|result| content_bytes += result.len() as u64).is_some()
+            && content_bytes == self.entry.content_bytes
+    }
+}
+
+/// Returns the size of `results` with their rows.
+pub fn count_charged_bytes(results: &[Vec<u8>]) -> usize {
+    results.iter().map(|result| result.len() + ROW_BYTES as usize).sum()
 }

@@ -1,19 +1,17 @@
-//! The segments of a results directory.
+//! A results directory: the appended segments, the inserted ones, the certificates and the withdrawn heights.
 //!
-//! Invariants:
-//! - Entries are appended in ascending order of height, and never rewritten. A gap is never filled.
-//! - Only the newest segment has entries that are not durable. After a failed sync nothing more becomes durable.
-//!
-//! Memory: 24 bytes per segment. One file stays open, and each read opens at most one more.
+//! Invariant: all entries of one block have the same root, so it does not matter which is read.
+//! Memory: that of the parts.
 
 use std::{
-    collections::BTreeMap,
-    fs::{self, File},
+    fs::File,
     io,
-    ops::RangeInclusive,
-    os::unix::fs::MetadataExt,
+    ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use parking_lot::Mutex;
@@ -21,14 +19,17 @@ use stockade_types::{DeliverySummary, HeightRanges, is_bug_planted};
 
 use crate::{
     RESULT_DIRECTORY,
-    entry::{Entry, SLOT_BYTES},
+    appended::AppendedSegments,
+    certificates::{CertificateStore, CertifiedBlocks},
+    entry::Entry,
     files,
-    segment::{FIRST_BODY_OFFSET, SLOT_COUNT, Segment},
+    inserted::InsertedSegments,
+    segment::StoredBlock,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ResultLookup {
-    Found(Vec<u8>),
+pub enum ResultLookup<T = Vec<u8>> {
+    Found(T),
     /// The result is written, and can be read after [`ResultStore::sync_results`].
     Unsynced,
     /// The store has no results of this block.
@@ -38,304 +39,252 @@ pub enum ResultLookup {
     Damaged,
 }
 
-#[derive(Clone, Copy)]
-struct SegmentSize {
-    size_bytes: u64,
-    /// `None` until the first read of a segment that was complete at the start.
-    slot_count: Option<u32>,
-}
-
-/// The segment that is appended to.
-#[derive(Clone)]
-struct Tail {
-    segment: Arc<Segment>,
-    slot_count: u32,
-    durable_count: u32,
-    end_offset: u64,
-}
-
-#[derive(Default)]
-struct State {
-    /// By first height.
-    segments: BTreeMap<u64, SegmentSize>,
-    used_bytes: u64,
-    tail: Option<Tail>,
-    /// Of the newest intact entry; 0 without one.
-    last_height: u64,
-    /// That entry, unless the newest segment has no intact one.
-    last_entry: Option<Entry>,
-    /// The entries up to this height are durable.
-    durable_height: u64,
-    withdrawn: HeightRanges,
+impl<T> ResultLookup<T> {
+    /// Applies `read` to what was found. If it returns `None`, that is damaged.
+    pub(crate) fn read_found<U>(self, read: impl FnOnce(T) -> Option<U>) -> ResultLookup<U> {
+        match self {
+            Self::Found(found) => read(found).map_or(ResultLookup::Damaged, ResultLookup::Found),
+            Self::Unsynced => ResultLookup::Unsynced,
+            Self::Missing => ResultLookup::Missing,
+            Self::Withdrawn => ResultLookup::Withdrawn,
+            Self::Damaged => ResultLookup::Damaged,
+        }
+    }
 }
 
 /// Any thread may read, sync and prune. One thread appends, through a [`crate::ResultRecorder`].
 pub struct ResultStore {
+    data_directory: PathBuf,
     directory: PathBuf,
-    segment_bytes: u64,
-    /// Never held during I/O.
-    state: Mutex<State>,
-    /// Held during a sync and while segments are created or deleted. It has the reason for which nothing more is stored.
-    failure: Mutex<Option<String>>,
+    pub(crate) appended: AppendedSegments,
+    inserted: InsertedSegments,
+    certificates: CertificateStore,
+    withdrawn: Mutex<HeightRanges>,
+    pruned_height: AtomicU64,
+    /// Held from the search for a block's entries until one is added.
+    pub(crate) entry_lock: Mutex<()>,
+    /// Held while inserted segments or certificates change.
+    insertion_lock: Mutex<()>,
 }
 
 impl ResultStore {
     /// The caller holds the lock of `data_directory`. `segment_bytes` is the unit of pruning.
     pub fn open(data_directory: &Path, segment_bytes: u64) -> io::Result<Self> {
         let directory = data_directory.join(RESULT_DIRECTORY);
-        let (first_heights, withdrawn) = files::list_files(&directory)?;
-        let mut state = State { withdrawn, ..State::default() };
-        for first_height in first_heights {
-            let size_bytes = fs::metadata(files::get_segment_path(&directory, first_height))?.blocks() * 512;
-            state.segments.insert(first_height, SegmentSize { size_bytes, slot_count: None });
-            state.used_bytes += size_bytes;
-        }
-        let store = Self { directory, segment_bytes, state: state.into(), failure: Mutex::default() };
-        store.recover_tail(u64::MAX)?;
-        Ok(store)
+        Ok(Self {
+            appended: AppendedSegments::open(&directory, segment_bytes)?,
+            inserted: InsertedSegments::open(&directory)?,
+            certificates: CertificateStore::open(&directory)?,
+            withdrawn: files::list_withdrawn_heights(&directory)?.into(),
+            pruned_height: AtomicU64::default(),
+            entry_lock: Mutex::default(),
+            insertion_lock: Mutex::default(),
+            data_directory: data_directory.to_owned(),
+            directory,
+        })
     }
 
-    /// Deletes the entries from `height` and those after a torn write, and makes the others durable.
-    fn recover_tail(&self, height: u64) -> io::Result<()> {
-        let (tail, last_entry) = loop {
-            let Some(first_height) = self.state.lock().segments.keys().next_back().copied() else {
-                break (None, None);
-            };
-            let segment = Segment::open(&self.directory, first_height, true)?;
-            segment.sync_data()?;
-            segment.evict_pages()?;
-            let mut slot_count = segment.count_complete_slots();
-            if height != u64::MAX {
-                slot_count = segment.find_partition(slot_count, height);
-            }
-            if slot_count == 0 {
-                self.delete_segment(first_height)?;
-                files::sync_names(&self.directory)?;
-                continue;
-            }
-            segment.clear_slots(slot_count)?;
-            files::sync_names(&self.directory)?;
-            let last_entry = segment.find_intact_entry((0..slot_count).rev()).map(|(_, entry)| entry);
-            let end_offset = (segment.file.metadata()?.len().max(FIRST_BODY_OFFSET))
-                .max(last_entry.map_or(0, |entry| entry.get_body_end()));
-            let tail = Tail { segment: segment.into(), slot_count, durable_count: slot_count, end_offset };
-            break (Some(tail), last_entry);
-        };
-        let first_height = tail.as_ref().map_or(0, |tail| tail.segment.first_height);
-        let last_height = last_entry.map_or(first_height, |entry| entry.get_height());
-        let mut state = self.state.lock();
-        state.last_entry = last_entry;
-        (state.tail, state.last_height, state.durable_height) = (tail, last_height, last_height);
-        Ok(())
-    }
-
-    fn delete_segment(&self, first_height: u64) -> io::Result<()> {
-        match fs::remove_file(files::get_segment_path(&self.directory, first_height)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result?,
-        }
-        let mut state = self.state.lock();
-        state.used_bytes -= state.segments.remove(&first_height).map_or(0, |size| size.size_bytes);
-        Ok(())
+    pub fn get_data_directory(&self) -> &Path {
+        &self.data_directory
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.state.lock().used_bytes
+        self.appended.get_used_bytes() + self.inserted.get_used_bytes() + self.certificates.get_used_bytes()
     }
 
-    /// Returns the greatest height that has results; 0 if the store is empty.
+    pub fn is_empty(&self) -> bool {
+        self.get_last_height() == 0 && self.inserted.is_empty()
+    }
+
+    /// Returns the greatest height at which results are appended, or 0.
     pub fn get_last_height(&self) -> u64 {
-        self.state.lock().last_height
+        self.appended.get_last_height()
     }
 
-    /// Returns the height up to which the stored results are durable.
+    /// Returns the height up to which the appended results are durable.
     pub fn get_durable_height(&self) -> u64 {
-        self.state.lock().durable_height
+        self.appended.get_durable_height()
+    }
+
+    /// Returns the greatest argument of [`Self::prune_below`] in this process.
+    pub fn get_pruned_height(&self) -> u64 {
+        self.pruned_height.load(Ordering::Relaxed)
     }
 
     pub fn is_withdrawn(&self, height: u64) -> bool {
-        self.state.lock().withdrawn.contains_height(height)
-    }
-
-    /// Returns the segment that starts at `first_height`, and the number of its slots.
-    fn open_segment(&self, first_height: u64) -> io::Result<(Arc<Segment>, u32)> {
-        let state = self.state.lock();
-        if let Some(tail) = state.tail.as_ref().filter(|tail| tail.segment.first_height == first_height) {
-            return Ok((tail.segment.clone(), tail.slot_count));
-        }
-        let slot_count = state.segments.get(&first_height).and_then(|size| size.slot_count);
-        drop(state);
-        let segment = Segment::open(&self.directory, first_height, true)?;
-        let slot_count = slot_count.unwrap_or_else(|| segment.count_written_slots());
-        let mut state = self.state.lock();
-        state.segments.entry(first_height).and_modify(|size| size.slot_count = Some(slot_count));
-        Ok((segment.into(), slot_count))
-    }
-
-    /// Returns the newest intact entry at or below `height`, if the segment that covers `height` has one.
-    pub(crate) fn find_last_entry(&self, height: u64) -> io::Result<Option<(Arc<Segment>, Entry)>> {
-        let first_height = self.state.lock().segments.range(..=height).next_back().map(|(first, _)| *first);
-        let Some(first_height) = first_height else { return Ok(None) };
-        let (segment, slot_count) = match self.open_segment(first_height) {
-            // It has just been pruned.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result?,
-        };
-        let slot = segment.find_partition(slot_count, height.saturating_add(1)).checked_sub(1);
-        Ok(slot.and_then(|slot| segment.read_entry(slot)).map(|entry| (segment, entry)))
-    }
-
-    /// Returns the indexes whose results are stored and not withdrawn, from the newest `max_run_count` runs without a gap.
-    /// It costs one lookup per run, so it finds no damage within a run.
-    pub fn list_stored_indexes(&self, max_run_count: usize) -> io::Result<HeightRanges> {
-        let state = self.state.lock();
-        let (mut height, withdrawn) = (state.last_height, state.withdrawn.clone());
-        let first_height = state.segments.keys().next().copied().unwrap_or(0);
-        drop(state);
-        let find_entry = |height| self.find_last_entry(height).map(|found| found.map(|(_, entry)| entry));
-        let mut indexes = HeightRanges::default();
-        for _ in 0..max_run_count {
-            let Some(entry) = find_entry(height)? else { break };
-            indexes.insert_range(entry.run_start.index..=entry.chain.end_index.saturating_sub(1));
-            height = entry.run_start.height.saturating_sub(1);
-        }
-        let find_end_index =
-            |height| find_entry(height).map(|entry| entry.map_or(0, |entry| entry.chain.end_index));
-        // A run can start in a pruned segment.
-        let pruned = 0..find_entry(first_height)?.map_or(0, |entry| entry.get_first_index());
-        let mut excluded = vec![pruned];
-        for heights in withdrawn.iter_ranges() {
-            excluded
-                .push(find_end_index(heights.start().saturating_sub(1))?..find_end_index(*heights.end())?);
-        }
-        for range in excluded.into_iter().filter(|range| !range.is_empty()) {
-            indexes.remove_range(range.start..=range.end - 1);
-        }
-        Ok(indexes)
-    }
-
-    /// Returns the result of the message at `index`, which `block` of the caller's log delivers.
-    pub fn read_result(&self, block: &DeliverySummary, index: u64) -> io::Result<ResultLookup> {
-        if self.is_withdrawn(block.height) {
-            return Ok(ResultLookup::Withdrawn);
-        }
-        let found = self.find_last_entry(block.height)?.filter(|(_, entry)| {
-            (entry.summary_digest == block.compute_digest() || is_bug_planted("abandoned_result_is_served"))
-                && (entry.get_first_index()..entry.chain.end_index).contains(&index)
-        });
-        let Some((segment, entry)) = found else { return Ok(ResultLookup::Missing) };
-        if block.height > self.get_durable_height() && !is_bug_planted("unsynced_result_is_served") {
-            return Ok(ResultLookup::Unsynced);
-        }
-        let result = segment.read_result(&entry, (index - entry.get_first_index()) as u32);
-        Ok(result.map_or(ResultLookup::Damaged, ResultLookup::Found))
-    }
-
-    /// Appends `entry`, which is above the last height. `write_body` gets the file and the body's offset. A failed call
-    /// can be repeated.
-    pub(crate) fn append_entry(
-        &self,
-        entry: Entry,
-        write_body: impl FnOnce(&File, u64) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let height = entry.get_height();
-        assert!(height > self.get_last_height(), "height {height} is not above the stored results");
-        let tail = self.state.lock().tail.clone().filter(|tail| {
-            let size_bytes =
-                tail.end_offset - FIRST_BODY_OFFSET + u64::from(tail.slot_count) * SLOT_BYTES as u64;
-            tail.slot_count < SLOT_COUNT && size_bytes < self.segment_bytes
-        });
-        // A segment's name is the height of its first entry.
-        let tail = tail.filter(|tail| tail.slot_count > 0).map_or_else(|| self.start_segment(height), Ok)?;
-        let run_start = entry.compute_run_start(self.state.lock().last_entry);
-        let entry =
-            Entry { body_offset: tail.end_offset, durable_count: tail.durable_count, run_start, ..entry };
-        write_body(&tail.segment.file, entry.body_offset)?;
-        tail.segment.write_entry(tail.slot_count, &entry)?;
-
-        let (mut state, size_bytes) = (self.state.lock(), entry.get_body_bytes() + SLOT_BYTES as u64);
-        state.segments.entry(tail.segment.first_height).and_modify(|size| {
-            *size = SegmentSize { size_bytes: size.size_bytes + size_bytes, slot_count: None };
-        });
-        state.tail.iter_mut().for_each(|tail| {
-            (tail.slot_count, tail.end_offset) = (tail.slot_count + 1, entry.get_body_end());
-        });
-        (state.used_bytes, state.last_height) = (state.used_bytes + size_bytes, height);
-        state.last_entry = Some(entry);
-        Ok(())
-    }
-
-    fn start_segment(&self, first_height: u64) -> io::Result<Tail> {
-        let mut failure = self.failure.lock();
-        self.sync_tail(&mut failure)?;
-        let empty_tail = self.state.lock().tail.take_if(|tail| tail.slot_count == 0);
-        empty_tail.map_or(Ok(()), |tail| self.delete_segment(tail.segment.first_height))?;
-        let segment = Segment::create(&self.directory, first_height)?.into();
-        let tail = Tail { segment, slot_count: 0, durable_count: 0, end_offset: FIRST_BODY_OFFSET };
-        let mut state = self.state.lock();
-        state.segments.insert(first_height, SegmentSize { size_bytes: 0, slot_count: None });
-        Ok(state.tail.insert(tail).clone())
+        self.withdrawn.lock().contains_height(height)
     }
 
     /// Makes every appended result durable. It costs nothing if they all are.
     pub fn sync_results(&self) -> io::Result<()> {
-        self.sync_tail(&mut self.failure.lock())
+        self.appended.sync_results()
     }
 
-    fn sync_tail(&self, failure: &mut Option<String>) -> io::Result<()> {
-        if let Some(reason) = failure {
-            return Err(io::Error::other(reason.clone()));
+    /// Returns the indexes whose results are stored and not withdrawn. Of the appended ones, it has the newest
+    /// `max_run_count` runs without a gap. It costs one lookup per run, so it finds no damage within a run.
+    pub fn list_stored_indexes(&self, max_run_count: usize) -> io::Result<HeightRanges> {
+        let (withdrawn, mut inserted) = (self.withdrawn.lock().clone(), self.inserted.list_indexes());
+        for heights in withdrawn.iter_ranges() {
+            let blocks = self.inserted.list_blocks(heights, false)?;
+            blocks.iter().for_each(|block| inserted.remove_range(block.entry.get_indexes()));
         }
-        let state = self.state.lock();
-        let (tail, last_height) = (state.tail.clone(), state.last_height);
-        drop(state);
-        let Some(tail) = tail.filter(|tail| tail.durable_count < tail.slot_count) else { return Ok(()) };
-        // A later sync can succeed without writing the pages on which this one failed.
-        tail.segment.sync_data().inspect_err(|error| {
-            *failure = Some(format!("a sync in {} has failed: {error}", self.directory.display()));
-        })?;
-        let mut state = self.state.lock();
-        state.tail.iter_mut().for_each(|current| current.durable_count = tail.slot_count);
-        state.durable_height = last_height;
-        Ok(())
+        Ok(self.appended.list_indexes(max_run_count, &withdrawn)?.compute_union(&inserted))
     }
 
-    /// Deletes the results from `height` on, which belong to blocks that a recovery has abandoned.
-    pub(crate) fn truncate_results(&self, height: u64) -> io::Result<()> {
-        let mut failure = self.failure.lock();
-        self.sync_tail(&mut failure)?;
-        self.recover_tail(height).inspect_err(|error| {
-            *failure = Some(format!("a truncation in {} has failed: {error}", self.directory.display()));
+    /// Returns the entries at `heights`, of any history. Inserted ones come first, since they replace damaged ones.
+    fn list_entries(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<StoredBlock>> {
+        let mut blocks = self.inserted.list_blocks(heights.clone(), true)?;
+        blocks.extend(self.appended.list_blocks(heights)?);
+        Ok(blocks)
+    }
+
+    /// Returns the entry of `block`, also if it is withdrawn or not durable.
+    pub(crate) fn find_entry(&self, block: &DeliverySummary) -> io::Result<Option<StoredBlock>> {
+        let summary_digest = block.compute_digest();
+        Ok(self.list_entries(block.height..=block.height)?.into_iter().find(|stored| {
+            stored.entry.summary_digest == summary_digest || is_bug_planted("abandoned_result_is_served")
+        }))
+    }
+
+    fn is_durable(&self, block: &StoredBlock) -> bool {
+        block.segment.is_inserted()
+            || block.entry.get_height() <= self.get_durable_height()
+            || is_bug_planted("unsynced_result_is_served")
+    }
+
+    /// Returns the entry of `block`, which is in the caller's log, if its results may be served.
+    pub(crate) fn find_block(&self, block: &DeliverySummary) -> io::Result<ResultLookup<StoredBlock>> {
+        if self.is_withdrawn(block.height) {
+            return Ok(ResultLookup::Withdrawn);
+        }
+        Ok(match self.find_entry(block)? {
+            None => ResultLookup::Missing,
+            Some(stored) if !self.is_durable(&stored) => ResultLookup::Unsynced,
+            Some(stored) => ResultLookup::Found(stored),
         })
+    }
+
+    /// Returns the entries at `heights` whose results may be served, in ascending order and one per height.
+    /// `is_in_log` tells those of the caller's log from abandoned ones.
+    pub(crate) fn list_blocks(
+        &self,
+        heights: RangeInclusive<u64>,
+        is_in_log: impl Fn(&Entry) -> bool,
+    ) -> io::Result<Vec<StoredBlock>> {
+        let mut blocks = self.list_entries(heights)?;
+        blocks.retain(|block| {
+            self.is_durable(block) && !self.is_withdrawn(block.entry.get_height()) && is_in_log(&block.entry)
+        });
+        blocks.sort_by_key(|block| block.entry.get_height());
+        blocks.dedup_by_key(|block| block.entry.get_height());
+        Ok(blocks)
+    }
+
+    /// Returns the result of the message at `index`, which `block` of the caller's log delivers.
+    pub fn read_result(&self, block: &DeliverySummary, index: u64) -> io::Result<ResultLookup> {
+        Ok(self.read_results(block, index..index + 1, 0)?.read_found(|mut results| results.pop()))
+    }
+
+    /// Returns the results at `indexes`, which `block` of the caller's log delivers. They end after the one with which
+    /// they reach `max_bytes`.
+    pub fn read_results(
+        &self,
+        block: &DeliverySummary,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> io::Result<ResultLookup<Vec<Vec<u8>>>> {
+        if indexes.is_empty() || indexes.start < block.first_index || indexes.end > block.get_end_index() {
+            return Ok(ResultLookup::Missing);
+        }
+        let get_position = |index: u64| (index - block.first_index) as u32;
+        let positions = get_position(indexes.start)..get_position(indexes.end);
+        Ok(self.find_block(block)?.read_found(|stored| stored.read_results(positions, max_bytes)))
+    }
+
+    /// Durably adds results in any order of height, unless that would change those that a block already has. `blocks` are
+    /// in ascending order, and each function writes a body to a file at an offset. Returns how many were added.
+    pub(crate) fn insert_blocks<W: FnOnce(&File, u64) -> io::Result<()>>(
+        &self,
+        blocks: Vec<(Entry, W)>,
+    ) -> io::Result<usize> {
+        let _insertion = self.insertion_lock.lock();
+        let mut staged = self.inserted.stage_blocks(blocks)?;
+        let _entries = self.entry_lock.lock();
+        let mut conflicting_heights = HeightRanges::default();
+        for entry in staged.iter().map(|block| block.get_entry()) {
+            let height = entry.get_height();
+            let conflicts = |stored: &StoredBlock| {
+                stored.entry.summary_digest == entry.summary_digest && stored.entry.root != entry.root
+            };
+            if self.list_entries(height..=height)?.iter().any(conflicts)
+                && !is_bug_planted("inserted_result_replaces_a_stored_one")
+            {
+                conflicting_heights.insert_range(height..=height);
+            }
+        }
+        staged.retain(|block| !conflicting_heights.contains_height(block.get_entry().get_height()));
+        self.inserted.commit_blocks(&staged).map(|()| staged.len())
+    }
+
+    /// Returns whether a backup's `entry` would add or repair results, without hiding any.
+    pub(crate) fn lacks_entry(&self, entry: &Entry) -> io::Result<bool> {
+        let stored = self.list_entries(entry.get_height()..=entry.get_height())?;
+        let is_sufficient = |stored: &StoredBlock| match stored.entry.summary_digest == entry.summary_digest {
+            true => stored.entry.root != entry.root || stored.has_intact_body(),
+            // Without the log, nothing shows which of the two is abandoned.
+            false => stored.segment.is_inserted(),
+        };
+        Ok(!stored.iter().any(is_sufficient))
+    }
+
+    /// Returns the certificates with a block from the first to the last of `heights`, which lie in one window.
+    pub(crate) fn list_certificates(&self, heights: &RangeInclusive<u64>) -> Vec<Arc<CertifiedBlocks>> {
+        self.certificates.list_certificates(heights)
+    }
+
+    /// Durably adds well-formed certificates of one window, or of one file of another store.
+    pub(crate) fn add_certificates(&self, certificates: &[Arc<CertifiedBlocks>]) -> io::Result<()> {
+        let _insertion = self.insertion_lock.lock();
+        self.certificates.add_certificates(certificates)
+    }
+
+    /// Stores `certified` in place of a certificate of the same statement with fewer signatures, if there is one.
+    pub(crate) fn replace_certificate(&self, certified: &CertifiedBlocks) -> io::Result<()> {
+        let stored = self.list_certificates(&certified.get_heights());
+        match stored.iter().any(|stored| stored.certificate.statement == certified.certificate.statement) {
+            true => self.add_certificates(&[certified.clone().into()]),
+            false => Ok(()),
+        }
     }
 
     /// Stops serving and comparing the stored results from `first_height` on, and returns their heights. No other
     /// results take their place. Later blocks are stored as usual.
     pub fn withdraw_results(&self, first_height: u64) -> io::Result<RangeInclusive<u64>> {
-        let heights = first_height..=self.get_last_height();
+        let inserted =
+            self.inserted.list_blocks(self.get_last_height().max(first_height)..=u64::MAX, false)?;
+        let last_inserted_height = inserted.last().map_or(0, |block| block.entry.get_height());
+        let heights = first_height..=self.get_last_height().max(last_inserted_height);
         self.withdraw_range(heights.clone()).map(|()| heights)
     }
 
     pub(crate) fn withdraw_range(&self, heights: RangeInclusive<u64>) -> io::Result<()> {
         if !heights.is_empty() {
             files::create_file(&self.directory, &files::get_withdrawal_path(&self.directory, &heights))?;
-            self.state.lock().withdrawn.insert_range(heights);
+            self.withdrawn.lock().insert_range(heights);
         }
         Ok(())
     }
 
-    /// Deletes the segments that have only results below `height`, except the newest one.
+    /// Frees results below `height`: the inserted ones, and the appended segments that have no others, except the newest.
     pub fn prune_below(&self, height: u64) -> io::Result<()> {
-        let _exclusion = self.failure.lock();
-        let state = self.state.lock();
-        let end_height = height.min(state.last_height);
-        let first_heights = Vec::from_iter(state.segments.range(..=end_height).map(|(first, _)| *first));
-        drop(state);
-        first_heights
-            .iter()
-            .rev()
-            .skip(1)
-            .rev()
-            .try_for_each(|&first_height| self.delete_segment(first_height))
+        self.appended.prune_below(height)?;
+        if height > self.get_pruned_height() {
+            let _insertion = self.insertion_lock.lock();
+            self.inserted.prune_below(height)?;
+            // The results of a segment that is only partly expired are still served, and need their proofs.
+            self.certificates.prune_below(height.min(self.appended.get_first_height().unwrap_or(height)))?;
+            self.pruned_height.fetch_max(height, Ordering::Relaxed);
+        }
+        Ok(())
     }
 }

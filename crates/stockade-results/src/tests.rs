@@ -13,7 +13,7 @@ use std::{
 use stockade_types::{DeliverySummary, Digest, ResultChain};
 use tempfile::TempDir;
 
-use crate::{entry::SLOT_BYTES, segment::FIRST_BODY_OFFSET, *};
+use crate::{entry::SLOT_BYTES, files::FileKind, segment::FIRST_BODY_OFFSET, *};
 
 const SEGMENT_BYTES: u64 = 12 << 10;
 
@@ -122,8 +122,11 @@ impl Replica {
 
     fn list_segment_paths(&self) -> Vec<PathBuf> {
         let directory = self.directory.path().join(RESULT_DIRECTORY);
-        let first_heights = files::list_files(&directory).unwrap().0;
-        first_heights.into_iter().map(|height| files::get_segment_path(&directory, height)).collect()
+        let first_heights = files::list_heights(&directory, FileKind::Appended).unwrap();
+        first_heights
+            .into_iter()
+            .map(|height| files::get_path(&directory, FileKind::Appended, height))
+            .collect()
     }
 
     /// Each sector keeps its durable content or gets its written one, and the file either length.

@@ -1,7 +1,7 @@
 //! What each peer states to hold: its delivered height, its stored blocks and its snapshots.
 //!
 //! Invariant: a statement only selects holders and starts requests. Whatever is fetched is verified.
-//! Memory: per member, three times [`MAX_STATED_RANGES`] ranges and [`MAX_OFFERS`] offers, with at most one
+//! Memory: per member, four times [`MAX_STATED_RANGES`] ranges and [`MAX_OFFERS`] offers, with at most one
 //! signature per member in each.
 
 use std::{collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
@@ -85,6 +85,8 @@ pub struct Inventory {
     pub is_space_low: bool,
     pub space_report: SpaceReport,
     pub offers: Vec<SnapshotOffer>,
+    /// Includes the indexes whose results the sender can serve.
+    pub result_indexes: HeightRanges,
 }
 
 impl Default for Inventory {
@@ -99,13 +101,14 @@ impl Default for Inventory {
             is_space_low: false,
             space_report: SpaceReport::default(),
             offers: Vec::new(),
+            result_indexes: HeightRanges::default(),
         }
     }
 }
 
 impl Inventory {
     fn is_within_limits(&self) -> bool {
-        [&self.held_ranges, &self.damaged_ranges, &self.unconfirmed_ranges]
+        [&self.held_ranges, &self.damaged_ranges, &self.unconfirmed_ranges, &self.result_indexes]
             .iter()
             .all(|ranges| ranges.count_ranges() <= MAX_STATED_RANGES)
             && self.offers.len() <= MAX_OFFERS

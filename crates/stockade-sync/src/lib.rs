@@ -36,9 +36,9 @@ pub use service::{
     ArtifactContent, ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict,
     GroupSpace, MAX_ARTIFACT_BYTES, MAX_ARTIFACT_BYTES_PER_MEMBER, MAX_ARTIFACT_BYTES_PER_S,
     MAX_ARTIFACT_KINDS, MAX_ARTIFACT_SLOTS, MAX_HELD_SNAPSHOTS, MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES,
-    MIN_ARTIFACT_CHARGE_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput,
-    SlotId, SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotSource, SpaceReport, StateSample,
-    compute_chunk_digest,
+    MIN_ARTIFACT_CHARGE_BYTES, ResultGroup, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput,
+    ServiceOutput, SlotId, SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotSource, SpaceReport,
+    StateSample, compute_chunk_digest,
 };
 pub use status::{CatchUpBlocker, CatchUpStatus};
 pub use storage_input::{SnapshotSettings, StorageInput};

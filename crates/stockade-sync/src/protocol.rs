@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
     Channel, Checkpoint, Digest, EpochChain, EpochProof, HistoryItem, HistoryRequest, Instant, MemberSet,
-    SecretKey,
+    ResultRequest, SecretKey, Signature,
 };
 
 use crate::{
@@ -43,6 +43,8 @@ pub enum CatchUpFrame {
     Adverts(Vec<(SlotId, Option<ArtifactContent>)>),
     /// The newest digests of the state of the sender's service. They replace the previous ones.
     StateSamples(Vec<StateSample>),
+    /// The sender's signatures of the results of single blocks, by height. It is sent as a datagram.
+    ResultSignatures(Vec<(u64, Signature)>),
 }
 
 /// The key of a need, and the body of the request for it.
@@ -60,12 +62,14 @@ pub enum CatchUpRequest {
     },
     /// Stored blocks below the requester's head.
     Blocks(BlockRequest),
+    /// Stored results of the service, or signatures of them.
+    Results(ResultRequest),
 }
 
 impl CatchUpRequest {
     /// Returns whether the holder answers from its disk, at a rate that its own configuration limits.
     pub fn is_paced(self) -> bool {
-        matches!(self, Self::History(_) | Self::Blocks(_))
+        matches!(self, Self::History(_) | Self::Blocks(_) | Self::Results(_))
     }
 }
 

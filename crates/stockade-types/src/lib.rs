@@ -59,6 +59,7 @@ mod proof;
 mod receipt;
 mod record;
 mod result_chain;
+mod result_proof;
 pub mod testing;
 mod time;
 mod toml_file;
@@ -113,6 +114,10 @@ pub use record::{
 };
 pub use result_chain::{
     RESULT_WINDOW_BLOCKS, ResultChain, ResultHeads, compute_result_leaf, get_window_start,
+};
+pub use result_proof::{
+    BlockResultProof, BlockResults, ResultCertificate, ResultProof, ResultProofError, ResultRequest,
+    ResultStatement,
 };
 pub use time::{Instant, Now, READ_LEASE_DURATION};
 pub use toml_file::{

@@ -255,4 +255,9 @@ pub trait HistoryReader {
     fn read_snapshot_part(&self, _digest: Digest, _chunk_index: Option<u32>) -> Option<Vec<u8>> {
         None
     }
+
+    /// Returns the body of the response, if the replica has a service.
+    fn read_result_response(&self, _request: crate::ResultRequest) -> Option<Vec<u8>> {
+        None
+    }
 }

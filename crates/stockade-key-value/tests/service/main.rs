@@ -5,6 +5,7 @@ mod artifacts;
 mod counter;
 mod divergence;
 mod embedded;
+mod fetched_results;
 mod harness;
 mod processes;
 mod read_lease;

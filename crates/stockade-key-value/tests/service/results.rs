@@ -12,7 +12,7 @@ use crate::{
 
 impl CounterGroup {
     /// Returns the index of a new message, once `replicas` have its result.
-    fn save_with_result(&self, replicas: Range<usize>) -> Value {
+    pub fn save_with_result(&self, replicas: Range<usize>) -> Value {
         let index = self.group.save_message(replicas.start, "add")["index"].clone();
         replicas.for_each(|replica| _ = self.group.wait_for_result(replica, &index));
         index
@@ -30,7 +30,7 @@ impl CounterGroup {
         (0..4).for_each(|replica| assert_eq!(self.group.get_status(replica)["service_state"], "current"));
     }
 
-    fn read_error(&self, replica: usize, index: &Value) -> Value {
+    pub fn read_error(&self, replica: usize, index: &Value) -> Value {
         retry_until_answered(|| self.group.get(replica, &format!("/v1/results/{index}"))).1["error"].clone()
     }
 
@@ -163,7 +163,7 @@ fn member_with_an_empty_disk_is_diverged_if_its_replay_has_other_results() {
 }
 
 #[test]
-fn lost_response_is_repeated_or_else_reported_as_missing_at_that_member() {
+fn lost_response_is_repeated_or_else_fetched_from_the_peers() {
     let counters = CounterGroup::start(|_| {});
     counters.save_with_result(0..4);
     for (replica, service) in counters.services.iter().enumerate() {
@@ -172,11 +172,8 @@ fn lost_response_is_repeated_or_else_reported_as_missing_at_that_member() {
     }
     let index = counters.save_with_result(0..3);
     assert_eq!(counters.group.wait_for_result(0, &index), "2");
-    let error = counters.read_error(3, &index);
-    assert!(
-        error["code"] == "pruned" && error["message"].as_str().unwrap().contains("other members"),
-        "{error}"
-    );
+    counters.wait_for_held_result(3, &index);
+    assert_eq!(counters.group.wait_for_result(3, &index), "2");
 
     // The gap in its chain does not make replica 3 diverge.
     counters.check_current_after_samples();
@@ -189,39 +186,6 @@ fn result_survives_a_lost_response_at_every_member_of_a_service_that_cannot_repe
     counters.services.iter().for_each(|service| service.lock_state().loses_response = true);
     let index = &counters.group.save_message(0, "add")["index"];
     assert!((0..4).any(|replica| counters.read_error(replica, index).is_null()), "no member has the result");
-}
-
-/// Returns the index of a retained message whose result only the other members have stored.
-fn restore_replica_3_without_results() -> (CounterGroup, Value) {
-    let mut counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
-    let index = counters.save_with_result(0..4);
-    let height = counters.group.get_status(3)["height"].as_u64();
-    wait_until("each snapshot includes the message", || {
-        counters.save_with_result(0..4);
-        counters.group.get_status(3)["snapshot_heights"][0].as_u64() > height
-    });
-    // This leaves the data directory of a release that stored no results.
-    counters.nodes[3] = None;
-    fs::remove_dir_all(counters.group.configs[3].data_directory.join("results")).unwrap();
-    counters.reset_service(3, 0);
-    counters.start_node(3);
-    counters.save_with_result(0..4);
-    (counters, index)
-}
-
-#[test]
-fn member_that_restored_a_snapshot_says_that_it_lacks_the_earlier_results() {
-    let (counters, index) = restore_replica_3_without_results();
-    assert_eq!(counters.read_error(3, &index)["code"], "pruned");
-    assert_eq!(counters.group.wait_for_result(0, &index), "1");
-}
-
-#[test]
-#[should_panic(expected = "the ready member lacks the result")]
-fn member_that_restored_a_snapshot_fetches_the_results_of_the_retained_blocks() {
-    let (counters, index) = restore_replica_3_without_results();
-    wait_until("replica 3 is ready", || counters.group.get_status(3)["is_ready"] == true);
-    assert!(counters.read_error(3, &index).is_null(), "the ready member lacks the result");
 }
 
 #[test]

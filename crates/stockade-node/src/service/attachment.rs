@@ -15,7 +15,7 @@ use stockade_recovery::LogExecutor;
 use stockade_replica::{Input, Protocol, ServiceInput};
 use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
-use stockade_types::{Digest, EpochChain, Now};
+use stockade_types::{Digest, EpochChain, Now, SecretKey};
 
 use super::{
     Application, ServiceGateway, ServiceHandle, ServiceNotification, ServiceSetupError, ServiceState,
@@ -86,14 +86,14 @@ pub(super) struct Attachment {
     stored_findings: Findings,
     /// Of an embedded service, so that no block is applied after the node has returned.
     joined_thread: Option<JoinHandle<()>>,
-    results_thread: Option<JoinHandle<()>>,
+    result_threads: Vec<JoinHandle<()>>,
 }
 
 impl Attachment {
     pub fn start(
         Service { application, handle, is_embedded }: Service,
         config: &NodeConfig,
-        epochs: &EpochChain,
+        (key, epochs): (&SecretKey, &EpochChain),
         (reader, store, jobs): (&Reader, &Arc<SnapshotStore>, &SnapshotJobs),
         notifier: &Notifier,
     ) -> Result<Self, ServiceSetupError> {
@@ -111,7 +111,8 @@ impl Attachment {
         notifier.send_notification(Notification::Service(ServiceNotification::Attached));
         handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, epochs.get_newest()))?;
         handle.connect_event_loop(notifier.clone());
-        let (results, results_thread) = Results::start(config, reader.clone())?;
+        let (results, result_threads) =
+            Results::start(config, (key, epochs), reader.clone(), progress.clone(), notifier.clone())?;
         notifier
             .send_service_input(ServiceInput::ResultsLoaded { last_height: results.store.get_last_height() });
         let mut attachment = Self {
@@ -124,7 +125,7 @@ impl Attachment {
             findings_path,
             stored_findings: findings,
             joined_thread: None,
-            results_thread: Some(results_thread),
+            result_threads,
         };
         let applier = Applier {
             application,
@@ -197,7 +198,7 @@ impl Drop for Attachment {
         self.progress.wait_for_applied_block();
         self.joined_thread.take().map(JoinHandle::join);
         self.store_findings();
-        self.results.stop_thread();
-        self.results_thread.take().map(JoinHandle::join);
+        self.results.stop_threads();
+        self.result_threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

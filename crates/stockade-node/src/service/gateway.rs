@@ -2,20 +2,48 @@
 //!
 //! Invariant: a service whose state is foreign or disputed answers nothing.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    MAX_QUERY_BYTES, ServiceAnswer, ServiceState, lock,
+    MAX_QUERY_BYTES, ServiceState, lock,
     progress::Progress,
     query_queue::PendingQuery,
-    results::{ResultState, Results},
+    results::{ResultQuery, ResultSection, ResultState, Results},
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The signatures of a new block arrive unrequested. The peers are asked after this time, and again after each such time.
+const SIGNATURE_TIMEOUT: Duration = Duration::from_millis(400);
+/// The signatures of an older block have arrived or are lost.
+const MAX_NEW_BLOCKS: u64 = 64;
+
+/// What the service answered, and the height of its state at that time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ServiceAnswer {
+    pub height: u64,
+    pub result: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ProofNeed {
+    None,
+    /// A result is answered without a proof if one request to the peers yields none.
+    Optional,
+    /// The proof rests on retired keys if one request to the peers yields no other.
+    Required,
+}
+
+/// The requests to the peers on behalf of one read.
+#[derive(Default)]
+struct DemandProgress {
+    height: Option<u64>,
+    has_finished_attempt: bool,
+    next_attempt_at: Option<Instant>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ServiceCallError {
@@ -80,42 +108,97 @@ impl ServiceGateway {
         tokio::time::timeout(CALL_TIMEOUT, wait).await.map_err(create_error)?
     }
 
-    /// `run_read` runs its argument on a thread that may block.
-    pub async fn wait_for_result<E: From<ServiceCallError>, F: Future<Output = Result<ResultState, E>>>(
+    /// Returns the height up to which the service will apply no block again, or why it is not applying blocks. Fails if
+    /// no result may be served.
+    fn check_results(&self) -> Result<Result<u64, ServiceCallError>, ServiceCallError> {
+        // A service that is not attached may still apply or repeat a block below its last reported height.
+        let attachment = self.check_state(|state| state == ServiceState::Lagging);
+        let applied_height = attachment.map(|()| self.progress.get_applied_height());
+        // A stored result stays right when the service stops, but a missing one will not come soon.
+        self.check_state(|state| state != ServiceState::Foreign).map(|()| applied_height)
+    }
+
+    /// Returns the results of one block from the start of `indexes`, up to the one that reaches `max_bytes`. `run_read`
+    /// runs its argument on a thread that may block.
+    pub async fn wait_for_results<E: From<ServiceCallError>, F: Future<Output = Result<ResultState, E>>>(
         &self,
-        index: u64,
+        (indexes, max_bytes): (Range<u64>, usize),
+        proof_need: ProofNeed,
         run_read: impl Fn(ResultRead) -> F,
-    ) -> Result<ServiceAnswer, E> {
+    ) -> Result<ResultSection, E> {
         let Results { store, reader, changes, .. } = &*self.results;
-        let (mut changes, mut state) = (changes.subscribe(), None);
+        let (index, needs_proof) = (indexes.start, proof_need != ProofNeed::None);
+        let (mut changes, mut state, mut demand) = (changes.subscribe(), None, DemandProgress::default());
         let wait = async {
             loop {
                 changes.mark_unchanged();
-                // A service that is not attached may still apply or repeat a block below its last reported height.
-                let attachment = self.check_state(|state| state == ServiceState::Lagging);
-                let applied_height = attachment.as_ref().map_or(0, |()| self.progress.get_applied_height());
-                // A stored result stays right when the service stops, but a missing one will not come soon.
-                self.check_state(|state| state != ServiceState::Foreign)?;
+                let attachment = self.check_results()?;
+                let applied_height = *attachment.as_ref().unwrap_or(&0);
                 let is_readable = match state {
-                    None => index < reader.get_message_count() || attachment.map(|()| false)?,
-                    Some(ResultState::Unapplied(height)) => attachment.map(|()| height <= applied_height)?,
+                    None => index < reader.get_message_count() || attachment.map(|_| false)?,
+                    Some(ResultState::Unapplied(height)) => height <= attachment?,
                     Some(ResultState::Unsynced(height)) => height <= store.get_durable_height(),
-                    Some(ResultState::Answered(answer)) => return Ok(answer?),
+                    Some(_) => true,
                 };
                 if is_readable {
-                    let results = self.results.clone();
-                    state =
-                        Some(run_read(Box::new(move || results.read_result(index, applied_height))).await?);
-                    continue;
-                }
-                if matches!(state, Some(ResultState::Unsynced(_))) {
+                    demand.has_finished_attempt |= demand
+                        .height
+                        .take_if(|height| !self.results.fetch_queue.has_demand(*height))
+                        .is_some();
+                    let (results, query) = (
+                        self.results.clone(),
+                        ResultQuery { indexes: indexes.clone(), max_bytes, needs_proof },
+                    );
+                    let read = Box::new(move || results.read_results(&query, applied_height));
+                    match (state.insert(run_read(read).await?), demand.has_finished_attempt) {
+                        (ResultState::Answered(section), _) => return Ok(section.clone()?),
+                        (ResultState::Lacking(_, error), true) => return Err(error.clone().into()),
+                        (ResultState::Lacking(height, _), false) => {
+                            self.demand_block(&mut demand, *height, Duration::ZERO)
+                        }
+                        (ResultState::Unproven(section), true)
+                            if section.proven.is_some() || proof_need == ProofNeed::Optional =>
+                        {
+                            return Ok(section.clone());
+                        }
+                        (ResultState::Unproven(section), _) => {
+                            let is_new =
+                                section.height + MAX_NEW_BLOCKS > self.progress.get_delivered_height();
+                            let delay = if is_new && section.proven.is_none() {
+                                SIGNATURE_TIMEOUT
+                            } else {
+                                Duration::ZERO
+                            };
+                            self.demand_block(&mut demand, section.height, delay);
+                        }
+                        (ResultState::Unapplied(_) | ResultState::Unsynced(_), _) => continue,
+                    }
+                } else if matches!(state, Some(ResultState::Unsynced(_))) {
                     self.results.request_sync();
                 }
-                changes.changed().await.expect("the gateway keeps the sender");
+                let next_attempt_at =
+                    demand.next_attempt_at.filter(|_| is_readable && demand.height.is_none());
+                let timeout_at = next_attempt_at.unwrap_or_else(|| Instant::now() + CALL_TIMEOUT);
+                tokio::time::timeout_at(timeout_at, changes.changed()).await.ok();
             }
         };
-        let create_error = |_| self.create_timeout_error(format!("applied the message at index {index}"));
-        tokio::time::timeout(CALL_TIMEOUT, wait).await.map_err(create_error)?
+        let outcome = tokio::time::timeout(CALL_TIMEOUT, wait).await;
+        outcome.map_err(|_| match state {
+            Some(ResultState::Unproven(_) | ResultState::Lacking(..)) => ServiceCallError::Unavailable(format!(
+                "f + 1 members have not signed or supplied the result at index {index} within {CALL_TIMEOUT:?}; their \
+                 services may be down or behind"
+            )),
+            _ => self.create_timeout_error(format!("applied the message at index {index}")),
+        })?
+    }
+
+    /// Asks the peers about `height` if that is due: `first_delay` after the first call, and then at intervals.
+    fn demand_block(&self, demand: &mut DemandProgress, height: u64, first_delay: Duration) {
+        let now = Instant::now();
+        if demand.height.is_none() && now >= *demand.next_attempt_at.get_or_insert(now + first_delay) {
+            demand.height = self.results.fetch_queue.add_demand(height).then_some(height);
+            demand.next_attempt_at = Some(now + SIGNATURE_TIMEOUT);
+        }
     }
 
     /// With `is_exact`, a service that is below `min_height` answers at that height or not at all.

@@ -8,12 +8,15 @@ use stockade_replica::{
     StorageInput, StoredHistory,
 };
 use stockade_storage::{Reader, Writer};
-use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now};
+use stockade_types::{
+    BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now, ResultRequest, SecretKey,
+};
 
 use super::{
     Application, ArtifactEvent, Message, ServiceHandle, ServiceSetupError, ServiceStatus,
     admission::Screening,
     attachment::{Attachment, Service},
+    results::Results,
     snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
 };
 use crate::{
@@ -44,8 +47,8 @@ impl Notifier {
     }
 }
 
-/// Stored blocks and snapshots, for peers' requests.
-pub(crate) struct ServedHistory(Reader, Arc<SnapshotStore>);
+/// Stored blocks, snapshots and results, for peers' requests.
+pub(crate) struct ServedHistory(Reader, Arc<SnapshotStore>, Option<Arc<Results>>);
 
 impl HistoryReader for ServedHistory {
     fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
@@ -66,6 +69,10 @@ impl HistoryReader for ServedHistory {
 
     fn read_snapshot_part(&self, digest: Digest, chunk_index: Option<u32>) -> Option<Vec<u8>> {
         self.1.read_part(digest, chunk_index)
+    }
+
+    fn read_result_response(&self, request: ResultRequest) -> Option<Vec<u8>> {
+        self.2.as_ref().map(|results| results.serve_request(request))
     }
 }
 
@@ -108,7 +115,7 @@ impl ServiceHost {
     /// Attaches `embedded`, or else the service at `service.socket_path`, if there is one.
     pub fn start(
         config: &NodeConfig,
-        epochs: &EpochChain,
+        identity: (&SecretKey, &EpochChain),
         embedded: Option<(Arc<dyn Application>, ServiceHandle)>,
         reader: Reader,
         notifier: &Notifier,
@@ -132,13 +139,14 @@ impl ServiceHost {
         notifier.send_storage_input(StorageInput::History(host.describe_history()));
         let stores = (&host.reader, &host.store, &host.jobs);
         host.attachment = service
-            .map(|service| Attachment::start(service, config, epochs, stores, notifier))
+            .map(|service| Attachment::start(service, config, identity, stores, notifier))
             .transpose()?;
         Ok(host)
     }
 
     pub fn create_history_reader(&self) -> ServedHistory {
-        ServedHistory(self.reader.clone(), self.store.clone())
+        let results = self.attachment.as_ref().map(|attachment| attachment.results.clone());
+        ServedHistory(self.reader.clone(), self.store.clone(), results)
     }
 
     fn describe_history(&self) -> StoredHistory {
@@ -267,6 +275,13 @@ impl ServiceHost {
             }
             (ServiceOutput::ArtifactChanged { slot, body }, Some(attachment)) => {
                 attachment.handle.record_change(ArtifactEvent { slot, body });
+            }
+            (ServiceOutput::ResultGroup(group), Some(attachment)) => attachment.results.set_group(group),
+            (ServiceOutput::ResultSignatures { peer, signatures }, Some(attachment)) => {
+                attachment.results.add_signatures(peer, signatures)
+            }
+            (ServiceOutput::ResultResponse { peer, request, body }, Some(attachment)) => {
+                attachment.results.handle_response(peer, request, body)
             }
             (ServiceOutput::AllowPruning { height }, _) => {
                 self.retention.iter().for_each(|retention| retention.allow_pruning(height))

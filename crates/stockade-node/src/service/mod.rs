@@ -28,10 +28,10 @@ pub use application::{
 };
 pub use bytes::Bytes;
 pub use config::{ServiceConfig, ServiceSetupError, SnapshotConfig};
-pub(crate) use gateway::{ResultRead, ServiceCallError, ServiceGateway};
+pub(crate) use gateway::{ProofNeed, ResultRead, ServiceAnswer, ServiceCallError, ServiceGateway};
 pub use handle::{ArtifactEvent, ArtifactSubscription, ServiceHandle};
 pub(crate) use host::{ServiceHost, ServiceNotification};
-pub(crate) use results::ServiceAnswer;
+pub(crate) use results::ResultSection;
 pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
 pub use status::{HeldResults, ServiceState, ServiceStatus};
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};

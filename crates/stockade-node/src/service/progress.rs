@@ -117,6 +117,12 @@ impl Progress {
         Findings { diverged_height, refuted_height, mismatch_height, foreign_height }
     }
 
+    /// Returns whether the service's state is foreign, or `f + 1` members contradict it.
+    pub fn is_disputed(&self) -> bool {
+        let health = lock(&self.health);
+        health.get_disputed_height().is_some() || health.foreign_height.is_some()
+    }
+
     pub fn is_running(&self) -> bool {
         !self.is_stopped.load(Ordering::Relaxed)
     }

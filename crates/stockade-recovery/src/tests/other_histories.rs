@@ -159,7 +159,6 @@ fn takes_only_the_blocks_of_a_backup_with_a_checkpoint_at_an_enormous_height() {
 }
 
 #[test]
-#[should_panic(expected = "the result of the backup is omitted")]
 fn restores_the_results_between_those_of_the_disk() {
     let fixture = Fixture::new();
     let chain = fixture.build_expiring_chain(3);

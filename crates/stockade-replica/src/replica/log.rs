@@ -87,6 +87,7 @@ impl Replica {
             vote_monitor: VoteMonitor::new(),
             missing_voters: MemberSet::EMPTY,
             has_service_outage: false,
+            has_unsent_commit_vote: false,
             skipped_members: SkippedMembers::new(),
             statements: StatementTable::new(),
             misbehavior_detector: MisbehaviorDetector::new(),

@@ -76,6 +76,8 @@ pub struct Replica {
     /// See [`PeerState::missing_voters`]. Updated at each tick.
     missing_voters: MemberSet,
     has_service_outage: bool,
+    /// Whether this step has published a commit vote.
+    has_unsent_commit_vote: bool,
     skipped_members: SkippedMembers,
     statements: StatementTable,
     misbehavior_detector: MisbehaviorDetector,

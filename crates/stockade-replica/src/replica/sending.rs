@@ -1,8 +1,8 @@
 //! Sends the actions that the [`crate::outbox`] releases, and the frames that follow from the current state.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use stockade_consensus::{PeerState, Signed};
+use stockade_consensus::{PeerState, Phase, Signed};
 use stockade_gossip::{FetchSpec, Urgency};
 use stockade_types::{Channel, LaneId, ReplicaId};
 
@@ -50,6 +50,7 @@ impl Replica {
         if let Some(vote) =
             action.select_part(|_| if let Signed::Vote(vote) = statement { Some(*vote) } else { None })
         {
+            self.has_unsent_commit_vote |= vote.phase == Phase::Commit;
             self.statuses.push_vote(vote);
         }
         if let Signed::Proposal(proposal, _) = statement {
@@ -162,6 +163,27 @@ impl Replica {
             .is_some_and(|deadline| has_updates || context.poll_deadline(deadline))
         {
             self.gossip.forward_slices();
+        }
+    }
+
+    /// Follows [`Self::send_statuses`]. The frame shares the packets of a commit vote, which have no slice, and waits up to
+    /// a block interval for one.
+    pub(super) fn send_result_signatures(&mut self) {
+        let (context, has_commit_vote) =
+            (self.group.to_context(), std::mem::take(&mut self.has_unsent_commit_vote));
+        let is_vote_expected = !has_commit_vote && self.orderer.has_unfinalized_blocks();
+        let max_delay =
+            if is_vote_expected { self.orderer.get_paced_interval(&context) } else { Duration::ZERO };
+        if self
+            .catch_up
+            .get_result_signature_deadline(max_delay)
+            .is_some_and(|deadline| context.poll_deadline(deadline))
+        {
+            let frame = Control::CatchUp(self.catch_up.take_result_signatures());
+            self.group
+                .linked_members
+                .iter()
+                .for_each(|peer| self.send_control(peer, Channel::Duplicated, &frame));
         }
     }
 }

@@ -71,6 +71,7 @@ impl Replica {
             })
             .flatten();
         self.send_statuses();
+        self.send_result_signatures();
         self.group.request_wake_up(resend_deadline);
         self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
     }

@@ -5,13 +5,14 @@ use stockade_types::{Checkpoint, Digest, EpochChain, Instant, RecoveryId, Replic
 
 use super::CatchUp;
 use crate::{
-    CatchUpContext, CatchUpEvent, CatchUpFrame, HistoryFetcher, Inventory, ServiceInput, SnapshotPolicy,
-    StorageInput,
+    CatchUpContext, CatchUpEvent, CatchUpFrame, HistoryFetcher, Inventory, ServiceInput, ServiceOutput,
+    SnapshotPolicy, StorageInput,
     gap_wait::GapWait,
     inventory::PeerHead,
     plan::{BlockedReason, Mode},
     recovery_notices::RecoveryNotices,
     replay_rate::ReplayRate,
+    service::MAX_SENT_SIGNATURES,
 };
 
 impl CatchUp {
@@ -76,6 +77,11 @@ impl CatchUp {
             CatchUpFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
             CatchUpFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),
             CatchUpFrame::StateSamples(samples) => self.divergence.handle_samples(peer, &samples),
+            CatchUpFrame::ResultSignatures(_) if self.driver.first_service_height.is_none() => {}
+            CatchUpFrame::ResultSignatures(mut signatures) => {
+                signatures.truncate(MAX_SENT_SIGNATURES);
+                self.push_outputs([ServiceOutput::ResultSignatures { peer, signatures }]);
+            }
         }
     }
 
@@ -161,6 +167,11 @@ impl CatchUp {
             ServiceInput::ServiceDiverged { height, refuted_height } => {
                 self.divergence.restore_divergence(height, refuted_height)
             }
+            ServiceInput::ResultIndexes(indexes) => self.results.own_indexes = indexes,
+            ServiceInput::ResultSignature { height, signature } => {
+                self.results.queue_signature(context.now, height, signature)
+            }
+            ServiceInput::ResultNeeds(needs) => self.results.needs = needs,
             ServiceInput::RegisterKinds(kinds) => self.artifacts.register_kinds(kinds),
             ServiceInput::Publish { kind, slot, body } => self.artifacts.publish_artifact(kind, slot, body),
             ServiceInput::Verdict { slot, digest, verdict } => {

@@ -9,7 +9,7 @@ mod requests;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{
     BlockHeader, CheckpointHead, FinalBlock, HeightRanges, Instant, MemberSet, RecoveryId, ReplicaId,
@@ -17,8 +17,8 @@ use stockade_types::{
 
 use crate::tuning::plan::MAX_LIVE_LAG_BLOCKS;
 use crate::{
-    CatchUpContext, CatchUpEvent, CatchUpStatus, FetchedBlock, GroupSpace, HistoryFetcher, PeerInventory,
-    ServiceOutput, SnapshotPolicy, SnapshotSource,
+    CatchUpContext, CatchUpEvent, CatchUpFrame, CatchUpStatus, FetchedBlock, GroupSpace, HistoryFetcher,
+    PeerInventory, ServiceOutput, SnapshotPolicy, SnapshotSource,
     epochs::EpochFetcher,
     gap_wait::{GapProgress, GapWait},
     history::Reconciler,
@@ -27,7 +27,7 @@ use crate::{
     promotion::Promotion,
     replay::Replay,
     replay_rate::{HeightSample, ReplayRate},
-    service::{ArtifactPool, Certifier, DivergenceMonitor, Downloader, SnapshotSchedule},
+    service::{ArtifactPool, Certifier, DivergenceMonitor, Downloader, ResultExchange, SnapshotSchedule},
 };
 
 /// The driver's newest reports, other than the stored blocks.
@@ -68,6 +68,7 @@ pub struct CatchUp {
     group_space: GroupSpace,
     artifacts: ArtifactPool,
     divergence: DivergenceMonitor,
+    results: ResultExchange,
     /// As last passed to the driver.
     prunable_height: u64,
     status: CatchUpStatus,
@@ -100,6 +101,7 @@ impl CatchUp {
             group_space: GroupSpace::Sufficient,
             artifacts: ArtifactPool::new(replica),
             divergence: DivergenceMonitor::default(),
+            results: ResultExchange::default(),
             prunable_height: 0,
             status: CatchUpStatus::default(),
             events: VecDeque::new(),
@@ -204,6 +206,16 @@ impl CatchUp {
         self.replay.history.iter_mut().for_each(|history| history.reject_certificate(&context.position));
     }
 
+    /// Returns when the signatures of results have waited `max_delay` for a packet to share, if any are unsent.
+    pub fn get_result_signature_deadline(&self, max_delay: Duration) -> Option<Instant> {
+        self.results.get_signature_deadline(max_delay)
+    }
+
+    /// Returns those signatures, which the replica sends to every peer.
+    pub fn take_result_signatures(&mut self) -> CatchUpFrame {
+        CatchUpFrame::ResultSignatures(self.results.take_signatures())
+    }
+
     pub fn poll_event(&mut self) -> Option<CatchUpEvent> {
         self.events.extend(self.artifacts.outputs.drain(..).map(CatchUpEvent::Service));
         self.events.pop_front().or_else(|| self.reconciler.poll_event())
@@ -226,6 +238,10 @@ impl CatchUp {
         self.update_gap_wait(context);
         self.divergence.compare_samples(context.peers, context.position.epochs.get_newest().thresholds);
         self.publish_reports(context);
+        if self.driver.first_service_height.is_some() {
+            let group = self.results.update_group(context, &self.peers, self.is_backfill_paused(context));
+            self.push_outputs(group.map(ServiceOutput::ResultGroup));
+        }
     }
 
     fn update_snapshots(&mut self, context: &CatchUpContext) {

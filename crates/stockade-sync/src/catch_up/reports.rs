@@ -62,6 +62,7 @@ impl CatchUp {
             is_space_low,
             space_report,
             offers: self.certifier.get_own_offers().to_vec(),
+            result_indexes: limit_ranges(self.results.own_indexes.clone()),
         };
         self.inventory_sender.set_inventory(inventory, newest.epoch.number);
     }

@@ -5,7 +5,7 @@ use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{Channel, HistoryRequest, ReplicaId};
 
 use super::CatchUp;
-use crate::{CatchUpContext, CatchUpEvent, CatchUpRequest, CatchUpResponse};
+use crate::{CatchUpContext, CatchUpEvent, CatchUpRequest, CatchUpResponse, ServiceOutput};
 
 impl CatchUp {
     /// Returns every request that should be in flight now, most urgent first within each urgency.
@@ -21,6 +21,7 @@ impl CatchUp {
         needs.extend(self.epochs.collect_need(context, &self.peers, self.replay.get_behind_since()));
         let is_paused = self.is_backfill_paused(context);
         needs.extend_from_slice(self.reconciler.collect_needs(context, &self.peers, is_paused));
+        needs.extend(self.results.collect_needs());
         if !self.artifacts.is_unused() {
             self.artifacts
                 .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);
@@ -52,6 +53,11 @@ impl CatchUp {
                 })
             }
             CatchUpRequest::Blocks(request) => self.reconciler.handle_response(context, peer, request, &body),
+            CatchUpRequest::Results(request) if self.results.complete_need(peer, request) => {
+                self.push_outputs([ServiceOutput::ResultResponse { peer, request, body }]);
+                Outcome::Delivered
+            }
+            CatchUpRequest::Results(_) => Outcome::Missing,
             CatchUpRequest::EpochProof { epoch } => {
                 let (outcome, proof) = self.epochs.handle_response(context, peer, epoch, &body);
                 self.events.extend(proof.map(CatchUpEvent::EpochProof));
@@ -77,7 +83,9 @@ impl CatchUp {
             CatchUpRequest::Artifact { slot, digest } => {
                 self.artifacts.serve_artifact(context.now, peer, slot, digest)
             }
-            CatchUpRequest::History(_) | CatchUpRequest::Blocks(_) => return CatchUpResponse::Stored,
+            CatchUpRequest::History(_) | CatchUpRequest::Blocks(_) | CatchUpRequest::Results(_) => {
+                return CatchUpResponse::Stored;
+            }
         };
         let (channel, body) = response.unzip();
         CatchUpResponse::Ready { channel: channel.unwrap_or(Channel::Control), body }

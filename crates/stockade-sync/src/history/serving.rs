@@ -48,6 +48,9 @@ pub fn build_history_response(
             frame.extend_from_slice(parts.get(part_index as usize).map_or(&[], |part| part));
         }
         CatchUpRequest::Blocks(request) => frame.extend(request.read_response(reader)),
+        CatchUpRequest::Results(request) => {
+            frame.extend(reader.read_result_response(request).unwrap_or_default())
+        }
         CatchUpRequest::EpochProof { .. } | CatchUpRequest::Artifact { .. } => {}
     }
     if frame.len() == RESPONSE_PREFIX_BYTES || frame.len() > max_frame_bytes {

@@ -12,6 +12,7 @@ mod group_space;
 mod kinds;
 mod manifest;
 mod pin;
+mod results;
 mod schedule;
 #[cfg(test)]
 mod snapshot_tests;
@@ -21,7 +22,9 @@ mod tests;
 use std::{num::NonZeroU64, sync::Arc};
 
 use bytes::Bytes;
-use stockade_types::{Checkpoint, Digest, EpochProof};
+use stockade_types::{
+    Checkpoint, Digest, EpochProof, HeightRanges, MemberSet, ReplicaId, ResultRequest, Signature,
+};
 
 use crate::CatchUpStatus;
 
@@ -39,6 +42,7 @@ pub use self::{
         MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION,
         SnapshotId, SnapshotManifest, compute_chunk_digest,
     },
+    results::ResultGroup,
 };
 pub(crate) use self::{
     artifacts::ArtifactPool,
@@ -47,6 +51,7 @@ pub(crate) use self::{
     download::Download,
     downloader::Downloader,
     group_space::evaluate_group_space,
+    results::{MAX_SENT_SIGNATURES, ResultExchange},
     schedule::SnapshotSchedule,
 };
 
@@ -80,6 +85,12 @@ pub enum ServiceInput {
     ResultsLoaded { last_height: u64 },
     /// Sent at start: an earlier process found that the service had diverged at `height`.
     ServiceDiverged { height: u64, refuted_height: Option<u64> },
+    /// The indexes whose results the driver can serve. A last range that ends at `u64::MAX` includes future results.
+    ResultIndexes(HeightRanges),
+    /// The replica's signature of the results of the block at `height`, for every peer.
+    ResultSignature { height: u64, signature: Signature },
+    /// Replaces the requests that should be in flight, each with the peers that may answer it.
+    ResultNeeds(Vec<(ResultRequest, MemberSet)>),
     /// Replaces the artifact kinds. If they differ, every artifact is dropped.
     RegisterKinds(ArtifactKinds),
     /// Overwrites one of the replica's own slots; `None` retracts its artifact.
@@ -117,6 +128,19 @@ pub enum ServiceOutput {
     },
     /// Emitted on each change.
     Status(CatchUpStatus),
+    /// Emitted on each change, if the replica has a service.
+    ResultGroup(ResultGroup),
+    /// What `peer` states to be its signatures of the results at some heights.
+    ResultSignatures {
+        peer: ReplicaId,
+        signatures: Vec<(u64, Signature)>,
+    },
+    /// Ends a need of [`ServiceInput::ResultNeeds`]. The body is not verified.
+    ResultResponse {
+        peer: ReplicaId,
+        request: ResultRequest,
+        body: Bytes,
+    },
     /// At most one validation per slot is outstanding.
     ValidateArtifact {
         slot: SlotId,

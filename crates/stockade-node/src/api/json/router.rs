@@ -161,7 +161,9 @@ async fn handle_route(
         Route::MessageResult(index) => {
             let index = parse_value("index", index)?;
             let answer = api.service.wait_for_result(client, query.get_read_mode()?, index).await?;
-            json!({"index": index, "height": answer.height, "result": encode_base64(&answer.result)})
+            let (result, proof) =
+                (encode_base64(&answer.result), answer.proof.map(|proof| encode_base64(&encode(&proof))));
+            json!({"index": index, "height": answer.height, "result": result, "result_proof": proof})
         }
         Route::ServiceQuery => {
             let mode = query.get_read_mode()?;

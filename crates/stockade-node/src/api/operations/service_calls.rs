@@ -2,10 +2,11 @@
 //!
 //! Invariant: a query without `allow_stale` reads a state that includes every block that the group had saved when it arrived.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_proto::ErrorCode;
+use stockade_types::ResultProof;
 
 use super::{
     log_progress::{LogProgress, ReadMode},
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::{
     api::limits::{ApiError, ClientQuota, QUERY_CHARGE_BYTES},
-    service::{ResultRead, ServiceAnswer, ServiceCallError, ServiceGateway},
+    service::{ProofNeed, ResultRead, ResultSection, ServiceAnswer, ServiceCallError, ServiceGateway},
 };
 
 /// How long a query waits for the client's earlier ones. One read barrier releases many queries at once.
@@ -33,6 +34,12 @@ impl From<ServiceCallError> for ApiError {
     }
 }
 
+pub struct MessageResult {
+    pub height: u64,
+    pub result: Bytes,
+    pub proof: Option<ResultProof>,
+}
+
 pub struct ServiceCalls {
     pub progress: Arc<LogProgress>,
     pub reads: Arc<Reads>,
@@ -49,17 +56,33 @@ impl ServiceCalls {
         })
     }
 
+    /// Returns the results of one block from the start of `indexes`, up to the one that reaches `max_bytes`.
+    pub async fn wait_for_results(
+        &self,
+        client: &ClientQuota,
+        mode: ReadMode,
+        selection: (Range<u64>, usize),
+        proof_need: ProofNeed,
+    ) -> Result<ResultSection, ApiError> {
+        self.progress.wait_for_lease(mode).await?;
+        // `pruned` is about this replica alone, so it needs no evidence of the log's end.
+        let run_read = |read: ResultRead| self.reads.read_once(client, Ok(0), |_, _| Ok(read()));
+        let section = self.get_gateway()?.wait_for_results(selection, proof_need, run_read).await?;
+        client.unsent_bytes.check_capacity(0, 100).map(|()| section)
+    }
+
+    /// A stale read also answers without a proof, as a replica that has no peers must.
     pub async fn wait_for_result(
         &self,
         client: &ClientQuota,
         mode: ReadMode,
         index: u64,
-    ) -> Result<ServiceAnswer, ApiError> {
-        self.progress.wait_for_lease(mode).await?;
-        // `pruned` is about this replica alone, so it needs no evidence of the log's end.
-        let run_read = |read: ResultRead| self.reads.read_once(client, Ok(0), |_, _| Ok(read()));
-        let answer = self.get_gateway()?.wait_for_result(index, run_read).await?;
-        client.unsent_bytes.check_capacity(0, 100).map(|()| answer)
+    ) -> Result<MessageResult, ApiError> {
+        let proof_need = if mode == ReadMode::Stale { ProofNeed::Optional } else { ProofNeed::Required };
+        let section =
+            self.wait_for_results(client, mode, (index..index.saturating_add(1), 0), proof_need).await?;
+        let proof = section.proven.as_ref().map(|proven| proven.build_proof(index));
+        Ok(MessageResult { height: section.height, result: section.get_first_result()?, proof })
     }
 
     pub async fn query_service(

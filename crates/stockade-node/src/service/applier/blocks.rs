@@ -161,7 +161,7 @@ impl Applier {
     }
 
     fn record_results(&mut self, block: &LoadedBlock, buffer: &ResultBuffer) -> Result<(), Outage> {
-        let (summary, was_empty) = (&block.summary, self.results.store.get_last_height() == 0);
+        let (summary, was_empty) = (&block.summary, self.results.store.is_empty());
         let (height, result_count, message_count) =
             (summary.height, buffer.get_result_count(), summary.message_count);
         if result_count != 0 && result_count != message_count as usize {
@@ -175,8 +175,13 @@ impl Applier {
         let read_summary = |height| self.reader.read_block(height).ok().map(|block| block.summary);
         let record_block = || self.recorder.record_block((summary, block.epoch), buffer, read_summary);
         match repeat_write(&self.progress, record_block).map_err(describe_store_failure)? {
-            Recording::Accepted if was_empty && result_count > 0 => self.results.request_sync(),
-            Recording::Accepted => {}
+            Recording::Accepted if message_count == 0 => {}
+            Recording::Accepted => {
+                self.results.queue_signature(summary);
+                if was_empty {
+                    self.results.request_sync();
+                }
+            }
             Recording::NoResults => {
                 self.results.record_resultless_messages(summary.first_index..summary.get_end_index())
             }

@@ -123,7 +123,9 @@ fn create_applier(
         data_directory: directory.path().into(),
         ..NodeConfig::new(Digest::ZERO, ReplicaId::from_index(0), address, address)
     };
-    let (results, _) = Results::start(&config, storage.reader.clone()).unwrap();
+    let group = stockade_types::testing::TestGroup::new(4);
+    let (identity, reader) = ((&group.keys[0], &group.epochs), storage.reader.clone());
+    let (results, _) = Results::start(&config, identity, reader, progress.clone(), notifier.clone()).unwrap();
     let applier = Applier {
         recorder: ResultRecorder::new(results.store.clone()),
         results,
@@ -135,7 +137,7 @@ fn create_applier(
         progress,
         notifier,
         unreadable_since: None,
-        executor: LogExecutor::new(stockade_types::testing::TestGroup::new(4).epochs.get_genesis().clone()),
+        executor: LogExecutor::new(group.epochs.get_genesis().clone()),
     };
     (applier, service, storage.writer)
 }

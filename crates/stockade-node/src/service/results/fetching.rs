@@ -1,0 +1,181 @@
+//! The thread that runs the [`ResultReconciler`], between the event loop and the API.
+//!
+//! Invariant: nobody waits for this thread, except a client whose result or proof is lacking.
+//! Memory: [`MAX_DEMANDS`] heights, the newest claims, and one response per need that the thread has stated.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, mpsc},
+    time::{self, Duration},
+};
+
+use bytes::Bytes;
+use stockade_replica::ServiceInput;
+use stockade_results::{ReconcilerContext, ResultClaims, ResultReconciler};
+use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest};
+
+use super::Results;
+use crate::service::lock;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_DEMANDS: usize = 1_024;
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(in crate::service) enum FetchEvent {
+    Response {
+        peer: ReplicaId,
+        request: ResultRequest,
+        body: Bytes,
+    },
+    /// The claims or the demands have changed.
+    Change,
+    Stop,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DemandState {
+    Waiting,
+    Started,
+}
+
+/// The inputs of the thread.
+pub(in crate::service) struct FetchQueue {
+    events: mpsc::Sender<FetchEvent>,
+    /// `None` once the thread has taken them.
+    claims: Mutex<Option<ResultClaims>>,
+    /// The heights that clients wait for.
+    demands: Mutex<BTreeMap<u64, DemandState>>,
+}
+
+impl FetchQueue {
+    pub fn new() -> (Self, mpsc::Receiver<FetchEvent>) {
+        let (events, receiver) = mpsc::channel();
+        (Self { events, claims: Mutex::default(), demands: Mutex::default() }, receiver)
+    }
+
+    pub fn send_event(&self, event: FetchEvent) {
+        self.events.send(event).ok();
+    }
+
+    pub fn set_claims(&self, claims: ResultClaims) {
+        if lock(&self.claims).replace(claims).is_none() {
+            self.send_event(FetchEvent::Change);
+        }
+    }
+
+    /// Asks the peers for what the block at `height` lacks. Returns `false` if too many clients already wait.
+    pub fn add_demand(&self, height: u64) -> bool {
+        let mut demands = lock(&self.demands);
+        if demands.len() < MAX_DEMANDS && !demands.contains_key(&height) {
+            demands.insert(height, DemandState::Waiting);
+            self.send_event(FetchEvent::Change);
+        }
+        demands.contains_key(&height)
+    }
+
+    /// Returns whether the attempt for `height` has yet to end.
+    pub fn has_demand(&self, height: u64) -> bool {
+        lock(&self.demands).contains_key(&height)
+    }
+}
+
+pub(super) struct FetchThread {
+    results: Arc<Results>,
+    reconciler: ResultReconciler,
+    started_at: time::Instant,
+    claims: ResultClaims,
+    /// As last stated to the event loop, without those that it has answered.
+    needs: Vec<(ResultRequest, MemberSet)>,
+}
+
+impl FetchThread {
+    pub fn new(results: Arc<Results>) -> Self {
+        let (reconciler, started_at) = (ResultReconciler::new(results.prover.clone()), time::Instant::now());
+        Self { results, reconciler, started_at, claims: ResultClaims::new(), needs: Vec::new() }
+    }
+
+    fn get_now(&self) -> Instant {
+        Instant::default() + self.started_at.elapsed()
+    }
+
+    pub fn run_until_stopped(mut self, events: &mpsc::Receiver<FetchEvent>) {
+        let (mut timeout, mut logged_at) = (Duration::MAX, None::<time::Instant>);
+        loop {
+            let first_event = events.recv_timeout(timeout).ok();
+            let received = Vec::from_iter(first_event.into_iter().chain(events.try_iter()));
+            if received.iter().any(|event| matches!(event, FetchEvent::Stop)) {
+                return;
+            }
+            timeout = self.run_step(received).unwrap_or_else(|error| {
+                if logged_at.is_none_or(|logged_at| logged_at.elapsed() >= ERROR_LOG_INTERVAL) {
+                    logged_at = Some(time::Instant::now());
+                    tracing::error!(%error, "cannot read results, or store those that peers have sent");
+                }
+                POLL_INTERVAL
+            });
+        }
+    }
+
+    fn update_claims(&mut self) {
+        let Some(claims) = lock(&self.results.fetch_queue.claims).take() else { return };
+        let is_new = |(peer, indexes): (&ReplicaId, &HeightRanges)| {
+            self.claims.get(peer).is_none_or(|previous| !indexes.compute_difference(previous).is_empty())
+        };
+        if claims.iter().any(is_new) {
+            self.reconciler.record_new_claim(self.get_now());
+        }
+        self.claims = claims;
+    }
+
+    /// Returns the time until the next step.
+    fn run_step(&mut self, events: Vec<FetchEvent>) -> io::Result<Duration> {
+        self.update_claims();
+        let (now, results) = (self.get_now(), &*self.results);
+        let was_empty = results.store.is_empty();
+        let mut held_heights = results.reader.get_held_ranges();
+        held_heights.remove_range(0..=results.store.get_pruned_height().saturating_sub(1));
+        let context = ReconcilerContext {
+            now,
+            held_heights: &held_heights,
+            applied_height: results.progress.get_applied_height().min(results.reader.get_final_height()),
+            claims: &self.claims,
+            is_space_low: results.reader.get_disk_usage().is_space_low,
+        };
+        let mut outcome = Ok(());
+        for event in events {
+            if let FetchEvent::Response { peer, request, body } = event {
+                self.needs.retain(|need| need.0 != request);
+                outcome = outcome.and(self.reconciler.handle_response(&context, peer, request, &body));
+            }
+        }
+        outcome = outcome.and(self.reconciler.advance_jobs(&context));
+        let demands = lock(&results.fetch_queue.demands).clone();
+        for (&height, &state) in &demands {
+            if state == DemandState::Waiting {
+                match self.reconciler.start_demand(&context, height) {
+                    Ok(false) => continue,
+                    started => outcome = outcome.and(started.map(drop)),
+                }
+            }
+            match self.reconciler.is_demand_active(height) {
+                true => lock(&results.fetch_queue.demands).insert(height, DemandState::Started),
+                false => lock(&results.fetch_queue.demands).remove(&height),
+            };
+        }
+        if !demands.is_empty() {
+            results.changes.send_replace(());
+        }
+        if was_empty && !results.store.is_empty() {
+            results.request_sync();
+        }
+        let needs = self.reconciler.list_needs(&self.claims);
+        if needs != self.needs {
+            self.needs.clone_from(&needs);
+            results.notifier.send_service_input(ServiceInput::ResultNeeds(needs));
+        }
+        let timeout =
+            self.reconciler.get_deadline(&context).map_or(POLL_INTERVAL, |at| POLL_INTERVAL.min(at - now));
+        outcome.map(|()| if self.reconciler.is_idle(&self.claims) { Duration::MAX } else { timeout })
+    }
+}

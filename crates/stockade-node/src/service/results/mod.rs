@@ -1,0 +1,282 @@
+//! The service's stored results, and the thread that syncs, signs, counts and prunes them.
+//!
+//! Invariant: neither the event loop nor a receipt waits for this thread, and a result is answered or signed only once it
+//! is durable.
+//! Memory: [`MAX_RESULTLESS_RANGES`] and [`MAX_STATED_RUNS`] ranges, and [`MAX_UNSIGNED_BLOCKS`] summaries.
+
+mod fetching;
+mod log;
+mod reads;
+
+use std::{
+    collections::VecDeque,
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use stockade_replica::{ResultGroup, ServiceInput};
+use stockade_results::{RESULT_DIRECTORY, ResultProver, ResultStore};
+use stockade_storage::Reader;
+use stockade_types::{
+    DeliverySummary, EpochChain, HeightRanges, ReplicaId, ResultRequest, SecretKey, Signature,
+};
+use tokio::sync::watch;
+
+pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
+use self::{
+    fetching::{FetchEvent, FetchQueue, FetchThread},
+    log::StoredLog,
+};
+use super::{HeldResults, ServiceSetupError, lock, progress::Progress, spawn_thread};
+use crate::{NodeConfig, driver::Notifier};
+
+/// Of pruning, and of the listing of the stored results.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// A service that is further behind the log signs its blocks only on request, since the peers have their proofs.
+const MAX_UNSIGNED_BLOCKS: usize = 64;
+/// The newest segment is never pruned, so it is small beside `max_disk_bytes`.
+const MIN_SEGMENT_COUNT: u64 = 16;
+const MAX_RESULTLESS_RANGES: usize = 1_024;
+/// Each costs a lookup per [`MAINTENANCE_INTERVAL`]. The results below more gaps are served, but not stated.
+const MAX_STATED_RUNS: usize = 256;
+
+enum Request {
+    Sync,
+    Stop,
+}
+
+pub(super) struct Results {
+    pub store: Arc<ResultStore>,
+    pub prover: Arc<ResultProver>,
+    pub reader: Reader,
+    progress: Arc<Progress>,
+    notifier: Notifier,
+    pub data_directory: PathBuf,
+    /// Marked after each applied block, and whenever a result or a proof that a client awaits may have arrived.
+    pub changes: watch::Sender<()>,
+    /// The indexes of the newest messages that the service has applied without results.
+    resultless_indexes: Mutex<HeightRanges>,
+    /// The log may be pruned below this height, though it frees only whole segments.
+    prunable_height: AtomicU64,
+    expired_height: AtomicU64,
+    /// The end index of the last recorded block.
+    next_index: Mutex<Option<u64>>,
+    held_results: Mutex<HeldResults>,
+    /// The recorded blocks that await their sync and signature, oldest first.
+    unsigned_blocks: Mutex<VecDeque<DeliverySummary>>,
+    requests: mpsc::SyncSender<Request>,
+    pub fetch_queue: FetchQueue,
+}
+
+impl Results {
+    /// Also returns the threads, which end after [`Self::stop_threads`].
+    pub fn start(
+        config: &NodeConfig,
+        (key, epochs): (&SecretKey, &EpochChain),
+        reader: Reader,
+        progress: Arc<Progress>,
+        notifier: Notifier,
+    ) -> Result<(Arc<Self>, Vec<JoinHandle<()>>), ServiceSetupError> {
+        let storage = config.to_storage_config(key.get_public_key());
+        let segment_bytes = storage.segment_bytes.min(storage.max_disk_bytes / MIN_SEGMENT_COUNT);
+        let store = Arc::new(ResultStore::open(&storage.directory, segment_bytes).map_err(|cause| {
+            ServiceSetupError::ResultDirectory { path: storage.directory.join(RESULT_DIRECTORY), cause }
+        })?);
+        let log = Arc::new(StoredLog::new(reader.clone()));
+        let ((requests, request_receiver), (fetch_queue, fetch_events)) =
+            (mpsc::sync_channel(1), FetchQueue::new());
+        let results = Arc::new(Self {
+            prover: ResultProver::new(store.clone(), log, (config.replica, key.clone()), epochs.clone())
+                .into(),
+            store,
+            reader,
+            progress,
+            notifier,
+            data_directory: storage.directory,
+            changes: watch::Sender::default(),
+            resultless_indexes: Mutex::default(),
+            prunable_height: AtomicU64::default(),
+            expired_height: AtomicU64::default(),
+            next_index: Mutex::default(),
+            held_results: Mutex::default(),
+            unsigned_blocks: Mutex::default(),
+            requests,
+            fetch_queue,
+        });
+        let (shared, has_retention) = (results.clone(), config.snapshots.retention_s.is_some());
+        let fetch_thread = FetchThread::new(results.clone());
+        let threads = vec![
+            spawn_thread("service-results", move || {
+                shared.run_until_stopped(&request_receiver, has_retention)
+            })?,
+            spawn_thread("result-fetching", move || fetch_thread.run_until_stopped(&fetch_events))?,
+        ];
+        Ok((results, threads))
+    }
+
+    fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>, has_retention: bool) {
+        let (mut is_failing, mut is_stopped, mut maintenance_due_at) = (false, false, Instant::now());
+        let mut stated_indexes = HeightRanges::default();
+        loop {
+            let mut outcome = self.sign_new_blocks();
+            if Instant::now() >= maintenance_due_at {
+                outcome = outcome.and(self.prune_store(has_retention)).and(self.update_held_results());
+                self.state_indexes(&mut stated_indexes);
+                maintenance_due_at = Instant::now() + MAINTENANCE_INTERVAL;
+            }
+            if let (Err(error), false) = (&outcome, is_failing) {
+                tracing::error!(%error, "cannot sync, prune or list the service's results");
+            }
+            if is_stopped {
+                return;
+            }
+            is_failing = outcome.is_err();
+            let timeout = match self.store.is_empty() {
+                true => Duration::MAX,
+                false => maintenance_due_at.saturating_duration_since(Instant::now()),
+            };
+            is_stopped = matches!(requests.recv_timeout(timeout), Ok(Request::Stop));
+        }
+    }
+
+    /// One sync covers all blocks that were recorded during the previous one.
+    fn sign_new_blocks(&self) -> io::Result<()> {
+        let blocks = std::mem::take(&mut *lock(&self.unsigned_blocks));
+        self.store.sync_results()?;
+        for block in blocks.iter().filter(|_| !self.progress.is_disputed()) {
+            if let Some(signature) = self.prover.sign_block(block)? {
+                let height = block.height;
+                self.prover.add_signature(
+                    self.progress.get_delivered_height(),
+                    self.prover.replica,
+                    height,
+                    signature,
+                );
+                self.notifier.send_service_input(ServiceInput::ResultSignature { height, signature });
+            }
+        }
+        self.changes.send_replace(());
+        Ok(())
+    }
+
+    /// Tells the peers which results they can fetch. While the service's results are stored, that rarely changes.
+    fn state_indexes(&self, stated_indexes: &mut HeightRanges) {
+        let HeldResults { index_ranges: mut indexes, next_index, .. } = self.get_held_results();
+        if let Some(last_index) =
+            indexes.get_last_height().filter(|&last_index| Some(last_index + 1) >= next_index)
+        {
+            indexes.insert_range(last_index..=u64::MAX);
+        }
+        if indexes != *stated_indexes {
+            stated_indexes.clone_from(&indexes);
+            self.notifier.send_service_input(ServiceInput::ResultIndexes(indexes));
+        }
+    }
+
+    fn prune_store(&self, has_retention: bool) -> io::Result<()> {
+        // An archive whose log was lost gets its blocks back, so their results must stay.
+        let mut height = if has_retention { self.reader.get_lowest_height() } else { 0 };
+        // Large results of small messages can fill the disk before the log has a segment to delete.
+        if self.reader.get_disk_usage().is_space_low {
+            height = height.max(self.prunable_height.load(Ordering::Relaxed));
+        }
+        let outcome = self.store.prune_below(height);
+        self.reader.set_result_bytes(self.store.get_used_bytes());
+        outcome
+    }
+
+    fn update_held_results(&self) -> io::Result<()> {
+        // In this order, the ranges have every stored result below `next_index`.
+        let next_index = *lock(&self.next_index);
+        let held_indexes = (self.reader.get_lowest_index()..=u64::MAX).into();
+        let index_ranges =
+            self.store.list_stored_indexes(MAX_STATED_RUNS)?.compute_intersection(&held_indexes);
+        let expired_block = self.reader.read_block(self.expired_height.load(Ordering::Relaxed));
+        let mut held_results = lock(&self.held_results);
+        let expired_end_index =
+            expired_block.map_or(held_results.expired_end_index, |block| block.summary.get_end_index());
+        *held_results = HeldResults { index_ranges, expired_end_index, next_index };
+        Ok(())
+    }
+
+    pub fn get_held_results(&self) -> HeldResults {
+        lock(&self.held_results).clone()
+    }
+
+    pub fn set_expired_height(&self, height: u64) {
+        self.expired_height.store(height, Ordering::Relaxed);
+    }
+
+    pub fn set_next_index(&self, index: Option<u64>) {
+        *lock(&self.next_index) = index;
+    }
+
+    pub fn request_sync(&self) {
+        // A request that is already queued has the same effect.
+        self.requests.try_send(Request::Sync).ok();
+    }
+
+    /// Syncs and signs the results of `block`, which the recorder has accepted.
+    pub fn queue_signature(&self, block: &DeliverySummary) {
+        if block.height + MAX_UNSIGNED_BLOCKS as u64 > self.progress.get_delivered_height() {
+            let mut blocks = lock(&self.unsigned_blocks);
+            if blocks.len() == MAX_UNSIGNED_BLOCKS {
+                blocks.pop_front();
+            }
+            blocks.push_back(*block);
+            drop(blocks);
+            self.request_sync();
+        }
+    }
+
+    pub fn add_signatures(&self, peer: ReplicaId, signatures: Vec<(u64, Signature)>) {
+        for (height, signature) in signatures {
+            if self.prover.add_signature(self.progress.get_delivered_height(), peer, height, signature) {
+                self.changes.send_replace(());
+            }
+        }
+    }
+
+    pub fn set_group(&self, ResultGroup { known_epochs, signing_id, claims }: ResultGroup) {
+        self.prover.set_epochs(&known_epochs, signing_id);
+        self.fetch_queue.set_claims(claims);
+    }
+
+    pub fn handle_response(&self, peer: ReplicaId, request: ResultRequest, body: Bytes) {
+        self.fetch_queue.send_event(FetchEvent::Response { peer, request, body });
+    }
+
+    /// Blocks on the disk. A replica whose service is disputed signs nothing.
+    pub fn serve_request(&self, request: ResultRequest) -> Vec<u8> {
+        let is_refused = matches!(request, ResultRequest::Signature { .. }) && self.progress.is_disputed();
+        let body = (!is_refused).then(|| self.prover.serve_request(request).ok()).flatten();
+        // The requester would repeat a request that gets no body.
+        body.unwrap_or_else(|| vec![0])
+    }
+
+    /// The results are synced once more.
+    pub fn stop_threads(&self) {
+        self.fetch_queue.send_event(FetchEvent::Stop);
+        self.requests.send(Request::Stop).ok();
+    }
+
+    pub fn allow_pruning(&self, height: u64) {
+        self.prunable_height.fetch_max(height, Ordering::Relaxed);
+    }
+
+    pub fn record_resultless_messages(&self, indexes: Range<u64>) {
+        let mut ranges = lock(&self.resultless_indexes);
+        ranges.insert_range(indexes.start..=indexes.end - 1);
+        let oldest = ranges.iter_ranges().next().filter(|_| ranges.count_ranges() > MAX_RESULTLESS_RANGES);
+        oldest.into_iter().for_each(|oldest| ranges.remove_range(oldest));
+    }
+}

@@ -1,0 +1,129 @@
+//! Reads results with their proofs, and says what a client must wait for if they are lacking.
+//!
+//! Invariant: `Unsupported` is said only of a block to which this process saw the service return no results.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use stockade_results::{MAX_RESULT_BYTES, ProvenResults, ResultLookup};
+use stockade_storage::ReadError;
+use stockade_types::DeliverySummary;
+
+use super::Results;
+use crate::service::{ServiceCallError, lock};
+
+/// Consecutive results of one block.
+#[derive(Clone, Debug)]
+pub(crate) struct ResultSection {
+    pub height: u64,
+    /// One above [`MAX_RESULT_BYTES`] is cut, and must not be answered as a result.
+    pub results: Vec<Bytes>,
+    /// `None` if the reader asked for no proof, or none is stored.
+    pub proven: Option<Arc<ProvenResults>>,
+}
+
+impl ResultSection {
+    pub fn has_current_proof(&self) -> bool {
+        self.proven.as_ref().is_some_and(|proven| !proven.rests_on_retired_keys)
+    }
+
+    /// Fails if the first result exceeds the limit.
+    pub fn get_first_result(&self) -> Result<Bytes, ServiceCallError> {
+        let too_large =
+            ServiceCallError::TooLarge { name: "the service's result", limit_bytes: MAX_RESULT_BYTES };
+        self.results.first().filter(|result| result.len() <= MAX_RESULT_BYTES).cloned().ok_or(too_large)
+    }
+}
+
+/// Which results of one block to read: those at `indexes` that it has, up to the one that reaches `max_bytes`.
+#[derive(Clone, Debug)]
+pub(crate) struct ResultQuery {
+    pub indexes: Range<u64>,
+    pub max_bytes: usize,
+    pub needs_proof: bool,
+}
+
+/// The outcome of reading results.
+pub(crate) enum ResultState {
+    /// The service has yet to apply the block at this height.
+    Unapplied(u64),
+    /// The results of the block at this height await a sync.
+    Unsynced(u64),
+    /// Peers may supply the results of the block at this height. Otherwise the error is the answer.
+    Lacking(u64, ServiceCallError),
+    /// The results are stored, and lack a proof with current keys.
+    Unproven(ResultSection),
+    Answered(Result<ResultSection, ServiceCallError>),
+}
+
+fn describe_failure(index: u64, cause: &str) -> ServiceCallError {
+    ServiceCallError::Unavailable(format!(
+        "this replica cannot read the result at index {index}: {cause}; ask other members"
+    ))
+}
+
+impl Results {
+    /// Blocks on the disk. The service has applied the blocks up to `applied_height`, and will not repeat them.
+    pub fn read_results(&self, query: &ResultQuery, applied_height: u64) -> ResultState {
+        let index = query.indexes.start;
+        match self.reader.find_height(index).and_then(|height| self.reader.read_block(height)) {
+            Ok(block) => {
+                self.read_block_results(&block.summary, query, applied_height).unwrap_or_else(|error| {
+                    ResultState::Answered(Err(describe_failure(index, &error.to_string())))
+                })
+            }
+            Err(ReadError::Pruned { .. }) => ResultState::Answered(Err(ServiceCallError::ResultMissing {
+                index,
+                cause: "its block is pruned",
+            })),
+            Err(error) => ResultState::Answered(Err(ServiceCallError::Unavailable(error.to_string()))),
+        }
+    }
+
+    fn read_block_results(
+        &self,
+        block: &DeliverySummary,
+        query: &ResultQuery,
+        applied_height: u64,
+    ) -> std::io::Result<ResultState> {
+        let (height, index) = (block.height, query.indexes.start);
+        let indexes = index..query.indexes.end.min(block.get_end_index());
+        let report_damage = || {
+            ResultState::Lacking(
+                height,
+                describe_failure(index, "it is damaged, and no peer has supplied it"),
+            )
+        };
+        let report_absence = |cause| ServiceCallError::ResultMissing { index, cause };
+        let results = match self.store.read_results(block, indexes, query.max_bytes)? {
+            ResultLookup::Found(results) => results.into_iter().map(Bytes::from).collect(),
+            ResultLookup::Unsynced => return Ok(ResultState::Unsynced(height)),
+            ResultLookup::Missing if height > applied_height => return Ok(ResultState::Unapplied(height)),
+            ResultLookup::Missing if lock(&self.resultless_indexes).contains_height(index) => {
+                return Ok(ResultState::Answered(Err(ServiceCallError::Unsupported("results"))));
+            }
+            ResultLookup::Missing => {
+                let cause = "it has expired, or the service passed its block by a snapshot, in a crash or before an \
+                             upgrade, and no peer has supplied it";
+                return Ok(ResultState::Lacking(height, report_absence(cause)));
+            }
+            ResultLookup::Withdrawn => {
+                return Ok(ResultState::Answered(Err(report_absence(
+                    "it was withdrawn after the service diverged",
+                ))));
+            }
+            ResultLookup::Damaged => return Ok(report_damage()),
+        };
+        let mut section = ResultSection { height, results, proven: None };
+        if query.needs_proof {
+            let ResultLookup::Found(proven) = self.prover.prove_block(block)? else {
+                return Ok(report_damage());
+            };
+            section.proven = proven;
+            if !section.has_current_proof() {
+                return Ok(ResultState::Unproven(section));
+            }
+        }
+        Ok(ResultState::Answered(Ok(section)))
+    }
+}

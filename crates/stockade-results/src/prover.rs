@@ -1,0 +1,228 @@
+//! Signs stored results, and builds their proofs.
+//!
+//! Invariant: a member signs only durable results of blocks in its own log, under the signing id of that log. A crash or
+//! a recovery can therefore not make it sign two results for one message.
+//! Memory: [`MAX_CACHED_BLOCKS`] blocks with [`MAX_CACHED_RESULTS`] leaves, or one larger block, and the recent signatures.
+
+use std::{collections::VecDeque, io, ops::RangeInclusive, sync::Arc};
+
+use parking_lot::Mutex;
+use stockade_types::{
+    BlockResultProof, BlockResults, DeliverySummary, Digest, EpochChain, FORMAT_VERSION, Inclusion,
+    MerkleTree, ReplicaId, ResultCertificate, ResultProof, ResultStatement, SecretKey, Signature,
+    compute_result_leaf, is_bug_planted,
+};
+
+use crate::{
+    ResultLookup, ResultStore, certificates::CertifiedBlocks, segment::StoredBlock,
+    signatures::RecentSignatures,
+};
+
+const MAX_CACHED_BLOCKS: usize = 64;
+const MAX_CACHED_RESULTS: u64 = 32_768;
+
+/// The final blocks of a replica. A method returns `None` if the block is not readable.
+pub trait ResultLog: Send + Sync {
+    fn read_summary(&self, height: u64) -> Option<DeliverySummary>;
+
+    fn read_message_ids(&self, height: u64) -> Option<Vec<Digest>>;
+}
+
+/// What proves each result of one block.
+#[derive(Debug)]
+pub struct ProvenResults {
+    pub proof: Arc<BlockResultProof>,
+    pub message_ids: Vec<Digest>,
+    /// Of the results' leaves.
+    pub tree: MerkleTree,
+    /// Clients do not accept such a proof, and the members can replace it while `f + 1` of them have the results.
+    pub rests_on_retired_keys: bool,
+}
+
+impl ProvenResults {
+    /// # Panics
+    /// If the block does not deliver the message at `index`.
+    pub fn build_proof(&self, index: u64) -> ResultProof {
+        let position = (index - self.proof.summary.first_index) as usize;
+        let inclusion =
+            Inclusion { message_id: self.message_ids[position], index, path: self.tree.get_path(position) };
+        ResultProof { format_version: FORMAT_VERSION, inclusion, proof: self.proof.clone() }
+    }
+}
+
+/// Its lock is held while the proof is built, so that concurrent readers of a block share that work.
+type CacheSlot = Arc<Mutex<Option<Arc<ProvenResults>>>>;
+
+struct GroupState {
+    known_epochs: Arc<EpochChain>,
+    /// Of the delivered log. Nothing is signed without it.
+    signing_id: Option<Digest>,
+    /// The newest last. Their proofs suit `known_epochs`.
+    cache: VecDeque<(DeliverySummary, CacheSlot)>,
+}
+
+/// Any thread may call it. Methods that return [`io::Result`] block on the disk.
+pub struct ResultProver {
+    pub(crate) store: Arc<ResultStore>,
+    pub(crate) log: Arc<dyn ResultLog>,
+    pub replica: ReplicaId,
+    key: SecretKey,
+    group: Mutex<GroupState>,
+    signatures: RecentSignatures,
+}
+
+/// Returns whether `certificate` proves a block at `height` of this history to a verifier that knows `epochs`.
+pub(crate) fn covers_height(certificate: &ResultCertificate, epochs: &EpochChain, height: u64) -> bool {
+    let closing_proof = epochs.get_proofs().get(certificate.epoch as usize);
+    certificate.epoch <= epochs.get_newest().epoch.number
+        && closing_proof.is_none_or(|proof| height <= proof.closing_header.height)
+}
+
+/// Keeps the signatures that verifiers need, current keys first.
+fn select_signatures(mut certificate: ResultCertificate, epochs: &EpochChain) -> ResultCertificate {
+    let current_signers = certificate.list_current_signers(epochs);
+    let memberships = epochs.get_membership(certificate.epoch).into_iter().chain([epochs.get_newest()]);
+    let count = memberships.map(|membership| membership.thresholds.one_honest).max();
+    certificate.signatures.sort_by_key(|(signer, _)| !current_signers.contains(*signer));
+    certificate.signatures.truncate(count.unwrap_or(0));
+    certificate
+}
+
+impl ResultProver {
+    pub fn new(
+        store: Arc<ResultStore>,
+        log: Arc<dyn ResultLog>,
+        (replica, key): (ReplicaId, SecretKey),
+        known_epochs: EpochChain,
+    ) -> Self {
+        let group =
+            GroupState { known_epochs: known_epochs.into(), signing_id: None, cache: VecDeque::new() };
+        Self { store, log, replica, key, group: group.into(), signatures: RecentSignatures::default() }
+    }
+
+    /// `signing_id` is that of the newest epoch of the delivered log, which `known_epochs` may extend.
+    pub fn set_epochs(&self, known_epochs: &EpochChain, signing_id: Digest) {
+        let mut group = self.group.lock();
+        if group.known_epochs.get_newest().epoch_digest != known_epochs.get_newest().epoch_digest {
+            (group.known_epochs, group.cache) = (known_epochs.clone().into(), VecDeque::new());
+        }
+        group.signing_id = Some(signing_id);
+    }
+
+    pub fn get_epochs(&self) -> Arc<EpochChain> {
+        self.group.lock().known_epochs.clone()
+    }
+
+    /// Returns the entries at `heights` that this member may sign and serve.
+    pub(crate) fn list_own_blocks(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<StoredBlock>> {
+        // Only a recovery leaves entries of other blocks.
+        let has_recovery = self.get_epochs().get_newest().last_recovery.is_some();
+        self.store.list_blocks(heights, |entry| {
+            let is_in_log = |summary: DeliverySummary| summary.compute_digest() == entry.summary_digest;
+            !has_recovery
+                || self.log.read_summary(entry.get_height()).is_some_and(is_in_log)
+                || is_bug_planted("abandoned_results_are_signed")
+        })
+    }
+
+    /// `statement` is of blocks from [`Self::list_own_blocks`].
+    pub(crate) fn sign_statement(&self, statement: &ResultStatement) -> Option<Signature> {
+        let signing_id = self.group.lock().signing_id?;
+        Some(self.key.sign_statement(signing_id, statement))
+    }
+
+    /// Returns this member's signature of `block` alone, if its results are durable. `block` is in the log.
+    pub fn sign_block(&self, block: &DeliverySummary) -> io::Result<Option<Signature>> {
+        let ResultLookup::Found(stored) = self.store.find_block(block)? else { return Ok(None) };
+        Ok(self.sign_statement(&ResultStatement::from_blocks(&[stored.entry.to_block_results()])))
+    }
+
+    /// Keeps an unverified result of [`Self::sign_block`] at the member `signer`, if `height` is near
+    /// `delivered_height`. Returns whether a failed [`Self::prove_block`] may now succeed.
+    pub fn add_signature(
+        &self,
+        delivered_height: u64,
+        signer: ReplicaId,
+        height: u64,
+        signature: Signature,
+    ) -> bool {
+        self.signatures.add_signature(delivered_height, signer, height, signature)
+    }
+
+    fn get_cache_slot(&self, block: &DeliverySummary) -> (Arc<EpochChain>, CacheSlot) {
+        let mut group = self.group.lock();
+        let cached = group.cache.iter().rfind(|(summary, _)| summary == block).map(|(_, slot)| slot.clone());
+        let slot = cached.unwrap_or_else(|| {
+            group.cache.push_back((*block, CacheSlot::default()));
+            let count_results = |cache: &VecDeque<(DeliverySummary, _)>| {
+                cache.iter().map(|(summary, _)| u64::from(summary.message_count)).sum::<u64>()
+            };
+            while group.cache.len() > 1
+                && (group.cache.len() > MAX_CACHED_BLOCKS || count_results(&group.cache) > MAX_CACHED_RESULTS)
+            {
+                group.cache.pop_front();
+            }
+            group.cache[group.cache.len() - 1].1.clone()
+        });
+        (group.known_epochs.clone(), slot)
+    }
+
+    /// Finds `None` if the results of `block`, which is in the log, are stored but lack signatures.
+    pub fn prove_block(
+        &self,
+        block: &DeliverySummary,
+    ) -> io::Result<ResultLookup<Option<Arc<ProvenResults>>>> {
+        let (epochs, slot) = self.get_cache_slot(block);
+        let mut cached = slot.lock();
+        if let Some(proven) = cached.as_ref().filter(|_| !self.store.is_withdrawn(block.height)) {
+            return Ok(ResultLookup::Found(Some(proven.clone())));
+        }
+        Ok(self.store.find_block(block)?.read_found(|stored| {
+            let Some(proof) = self.find_block_proof(block, stored.entry.to_block_results(), &epochs) else {
+                return Some(None);
+            };
+            let message_ids = self.log.read_message_ids(block.height)?;
+            let (mut messages, mut leaves) = ((block.first_index..).zip(&message_ids), Vec::new());
+            stored.visit_results(|result| {
+                leaves.extend(messages.next().map(|(index, &id)| compute_result_leaf(index, id, result)));
+            })?;
+            let tree = Some(MerkleTree::from_leaves(leaves)).filter(|tree| tree.get_root() == proof.root)?;
+            let rests_on_retired_keys = proof.certificate.rests_on_retired_keys(&epochs);
+            let proven =
+                Arc::new(ProvenResults { proof: proof.into(), message_ids, tree, rests_on_retired_keys });
+            *cached = Some(proven.clone()).filter(|_| !rests_on_retired_keys);
+            Some(Some(proven))
+        }))
+    }
+
+    /// Prefers a stored certificate, which costs no verification, unless it rests on retired keys.
+    fn find_block_proof(
+        &self,
+        summary: &DeliverySummary,
+        block: BlockResults,
+        epochs: &EpochChain,
+    ) -> Option<BlockResultProof> {
+        let stored = (self.store.list_certificates(&(block.height..=block.height)).into_iter())
+            .filter(|certified| {
+                certified.blocks.binary_search(&block).is_ok()
+                    && covers_height(&certified.certificate, epochs, block.height)
+            })
+            .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len());
+        let build_recent = || {
+            let certificate = self.signatures.build_certificate(block, epochs.get_newest())?;
+            Some(Arc::new(CertifiedBlocks { blocks: vec![block], certificate }))
+        };
+        let certified = match stored {
+            Some(certified) if !certified.certificate.rests_on_retired_keys(epochs) => certified,
+            stored => build_recent().or(stored)?,
+        };
+        let (position, _) = certified.find_block(block.height)?;
+        Some(BlockResultProof {
+            summary: *summary,
+            root: block.root,
+            position: position as u32,
+            path: BlockResults::build_tree(&certified.blocks).get_path(position),
+            certificate: select_signatures(certified.certificate.clone(), epochs),
+        })
+    }
+}

@@ -1,0 +1,216 @@
+//! Completes one window: it asks for signatures, then for stored certificates, and then for results.
+//!
+//! Invariant: every phase ends, whatever the peers do.
+//! Rationale: fresh signatures come first, because they have current keys and cost one small response per member.
+//! Stored certificates are needed only if at most `f` members have the results.
+//! Memory: that of [`Targets`] and of one phase.
+
+use std::{io, ops::RangeInclusive, time::Duration};
+
+use stockade_types::{Instant, MemberSet, ReplicaId, ResultRequest};
+
+use super::{
+    ReconcilerContext, ResultClaims,
+    signing::SigningRound,
+    targets::{Targets, find_holders},
+    transfer::Transfer,
+};
+use crate::{ResultProver, certificates::CertifiedBlocks};
+
+/// After `f + 1` signatures, the others are awaited this long. With more, a certificate outlasts more changes of keys.
+const SPARE_SIGNATURE_DELAY: Duration = Duration::from_secs(1);
+/// Members with different gaps need a round per halving. A later job continues after this many.
+const MAX_SIGNING_ROUNDS: usize = 32;
+const ALL_HEIGHTS: RangeInclusive<u64> = 0..=u64::MAX;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Priority {
+    /// A client waits.
+    Demanded,
+    Background,
+}
+
+impl Priority {
+    fn get_timeout(self) -> Duration {
+        Duration::from_secs(if self == Self::Demanded { 3 } else { 20 })
+    }
+}
+
+enum Phase {
+    Start,
+    Signing(SigningRound),
+    Certificates { heights: RangeInclusive<u64>, awaited: MemberSet },
+    Transfer(Transfer),
+}
+
+pub(super) struct Job {
+    pub targets: Targets,
+    pub priority: Priority,
+    /// Its results are fetched first.
+    pub start_height: u64,
+    phase: Phase,
+    deadline: Instant,
+    /// The ranges of the remaining signing rounds, the next one last.
+    signing_ranges: Vec<RangeInclusive<u64>>,
+    round_count: usize,
+}
+
+impl Job {
+    pub fn new(targets: Targets, priority: Priority, start_height: u64) -> Self {
+        let (phase, deadline, signing_ranges) = (Phase::Start, Instant::default(), vec![ALL_HEIGHTS]);
+        Self { targets, priority, start_height, phase, deadline, signing_ranges, round_count: 0 }
+    }
+
+    pub fn list_needs(&self, claims: &ResultClaims) -> Vec<(ResultRequest, MemberSet)> {
+        let ask_each = |holders: MemberSet, get_request: &dyn Fn(ReplicaId) -> ResultRequest| {
+            holders.iter().map(|holder| (get_request(holder), MemberSet::EMPTY.with(holder))).collect()
+        };
+        match &self.phase {
+            Phase::Start => Vec::new(),
+            Phase::Signing(round) => ask_each(round.awaited, &|holder| round.get_request(holder)),
+            Phase::Certificates { heights, awaited } => {
+                ask_each(*awaited, &|holder| ResultRequest::Certificates {
+                    first_height: *heights.start(),
+                    last_height: *heights.end(),
+                    holder,
+                })
+            }
+            Phase::Transfer(transfer) => transfer.get_need(&self.targets, claims).into_iter().collect(),
+        }
+    }
+
+    /// Ignores a response that the job does not await.
+    pub fn handle_response(
+        &mut self,
+        prover: &ResultProver,
+        context: &ReconcilerContext,
+        (peer, request): (ReplicaId, ResultRequest),
+        body: &[u8],
+    ) -> io::Result<()> {
+        if !self.list_needs(context.claims).iter().any(|need| need.0 == request && need.1.contains(peer)) {
+            return Ok(());
+        }
+        let (targets, epochs) = (&mut self.targets, prover.get_epochs());
+        match &mut self.phase {
+            Phase::Start => {}
+            Phase::Signing(round) => {
+                round.handle_response(peer, body);
+                if round.is_decided(targets) {
+                    self.deadline = self.deadline.min(context.now + SPARE_SIGNATURE_DELAY);
+                }
+                if self.priority == Priority::Demanded && !round.awaited.is_empty() {
+                    store_new_certificates(prover, targets, round)?;
+                }
+            }
+            Phase::Certificates { awaited, .. } => {
+                awaited.remove(peer);
+                for certified in borsh::from_slice::<Vec<CertifiedBlocks>>(body).unwrap_or_default() {
+                    if !targets.is_improved_by(&certified, &epochs) {
+                        continue;
+                    } else if !certified.is_well_formed() || certified.certificate.verify(&epochs).is_err() {
+                        break;
+                    }
+                    targets.store_certificate(prover, certified)?;
+                }
+            }
+            Phase::Transfer(transfer) => {
+                self.deadline = context.now + Priority::Background.get_timeout();
+                transfer.handle_response(prover, targets, peer, body)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the phases that are complete or late. Returns whether the job continues.
+    pub fn advance_phase(&mut self, prover: &ResultProver, context: &ReconcilerContext) -> io::Result<bool> {
+        let linked: MemberSet = context.claims.keys().copied().collect();
+        loop {
+            let is_late = context.now >= self.deadline;
+            match &mut self.phase {
+                Phase::Start => self.start_next_round(prover, context)?,
+                Phase::Signing(round) if is_late || (round.awaited & linked).is_empty() => {
+                    // The certificates that a demand has stored early are replaced by those with all signatures.
+                    store_new_certificates(prover, &mut self.targets, round)?;
+                    for certified in round.list_certificates().filter(|_| self.priority == Priority::Demanded)
+                    {
+                        prover.store.replace_certificate(certified)?;
+                    }
+                    self.signing_ranges.extend(split_round(round, &self.targets, self.start_height));
+                    self.start_next_round(prover, context)?;
+                }
+                Phase::Signing(_) => return Ok(true),
+                Phase::Certificates { awaited, .. } => {
+                    if !is_late
+                        && !(*awaited & linked).is_empty()
+                        && self.targets.find_uncertified(ALL_HEIGHTS).is_some()
+                    {
+                        return Ok(true);
+                    }
+                    self.start_transfer(context.now);
+                }
+                Phase::Transfer(transfer) => {
+                    if let Some((_, holders)) =
+                        transfer.get_need(&self.targets, context.claims).filter(|_| is_late)
+                    {
+                        transfer.exclude_holders(holders);
+                        self.deadline = context.now + Priority::Background.get_timeout();
+                    }
+                    transfer.skip_unavailable_blocks(&self.targets, context.claims);
+                    return Ok(transfer.get_need(&self.targets, context.claims).is_some());
+                }
+            }
+        }
+    }
+
+    fn start_next_round(&mut self, prover: &ResultProver, context: &ReconcilerContext) -> io::Result<()> {
+        self.deadline = context.now + self.priority.get_timeout();
+        while let Some(heights) = self.signing_ranges.pop().filter(|_| self.round_count < MAX_SIGNING_ROUNDS)
+        {
+            if let Some((first, last)) = self.targets.find_uncertified(heights) {
+                let holders = find_holders(context.claims, &first, &last);
+                self.round_count += 1;
+                self.phase =
+                    Phase::Signing(SigningRound::start(prover, first.height..=last.height, holders)?);
+                return Ok(());
+            }
+        }
+        match self.targets.find_uncertified(ALL_HEIGHTS) {
+            Some((first, last)) => {
+                let awaited = find_holders(context.claims, &first, &last);
+                self.phase = Phase::Certificates { heights: first.height..=last.height, awaited };
+            }
+            None => self.start_transfer(context.now),
+        }
+        Ok(())
+    }
+
+    fn start_transfer(&mut self, now: Instant) {
+        self.phase = Phase::Transfer(Transfer::new(&self.targets, self.start_height));
+        self.deadline = now + Priority::Background.get_timeout();
+    }
+}
+
+fn store_new_certificates(
+    prover: &ResultProver,
+    targets: &mut Targets,
+    round: &SigningRound,
+) -> io::Result<()> {
+    let epochs = prover.get_epochs();
+    for certified in round.list_certificates() {
+        if targets.is_improved_by(certified, &epochs) {
+            targets.store_certificate(prover, certified.clone())?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns shorter ranges around the blocks on which `f + 1` members agree without a common statement. One that has
+/// `start_height` comes last.
+fn split_round(round: &SigningRound, targets: &Targets, start_height: u64) -> Vec<RangeInclusive<u64>> {
+    let agreed = targets.iter_uncertified(round.heights.clone()).filter(|target| round.has_agreement(target));
+    let heights = Vec::from_iter(agreed.map(|target| target.summary.height));
+    let halves = heights.chunks(heights.len().div_ceil(2).max(1)).map(|half| half[0]..=half[half.len() - 1]);
+    let mut ranges = Vec::from_iter(halves.filter(|half| *half != round.heights));
+    ranges.sort_by_key(|half| half.contains(&start_height));
+    ranges
+}

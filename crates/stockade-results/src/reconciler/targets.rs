@@ -1,0 +1,194 @@
+//! What the store lacks in one window, and which certificates supply it.
+//!
+//! Invariant: a certificate is stored only if it is valid and improves a block of the own log, so peers cannot fill the
+//! disk with others.
+//! Memory: one window of summaries.
+
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+
+use stockade_types::{BlockResults, DeliverySummary, EpochChain, HeightRanges, MemberSet};
+
+use super::{ReconcilerContext, ResultClaims};
+use crate::{ResultProver, certificates::CertifiedBlocks, prover::covers_height, segment::StoredBlock};
+
+/// A block with messages whose results are missing, damaged or not certified by current keys.
+pub(super) struct Target {
+    pub summary: DeliverySummary,
+    /// The stored entry. No other results may replace it.
+    stored: Option<BlockResults>,
+    pub is_readable: bool,
+    /// What `f + 1` current keys have signed.
+    pub certified: Option<BlockResults>,
+    /// Whether a stored certificate proves it, possibly with retired keys.
+    has_certificate: bool,
+}
+
+impl Target {
+    /// Returns whether `block` can be the results of this block at this replica.
+    pub fn accepts_block(&self, block: &BlockResults) -> bool {
+        self.stored
+            .map_or_else(|| block.summary_digest == self.summary.compute_digest(), |stored| stored == *block)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Targets {
+    /// By height.
+    pub blocks: BTreeMap<u64, Target>,
+    /// These heights lack something that no peer claims, or that cannot be inspected now.
+    deferred_heights: HeightRanges,
+    damaged_heights: Vec<u64>,
+    pub read_bytes: u64,
+    pub has_progress: bool,
+}
+
+/// Returns the peers that claim a result from the first message of `first` to the last one of `last`.
+pub(super) fn find_holders(
+    claims: &ResultClaims,
+    first: &DeliverySummary,
+    last: &DeliverySummary,
+) -> MemberSet {
+    let overlaps = |indexes: &HeightRanges| {
+        indexes.find_next_height(first.first_index).is_some_and(|index| index < last.get_end_index())
+    };
+    claims.iter().filter(|(_, indexes)| overlaps(indexes)).map(|(&peer, _)| peer).collect()
+}
+
+fn is_current(certified: &CertifiedBlocks, epochs: &EpochChain, height: u64) -> bool {
+    covers_height(&certified.certificate, epochs, height)
+        && !certified.certificate.rests_on_retired_keys(epochs)
+}
+
+impl Targets {
+    /// Reads the bodies at `suspect_heights`, and the log's summaries only if something is lacking.
+    pub fn inspect_window(
+        prover: &ResultProver,
+        context: &ReconcilerContext,
+        heights: RangeInclusive<u64>,
+        suspect_heights: &HeightRanges,
+    ) -> io::Result<Self> {
+        let (mut targets, epochs) = (Self::default(), prover.get_epochs());
+        let own_blocks = prover.list_own_blocks(heights.clone())?;
+        for block in
+            own_blocks.iter().filter(|block| suspect_heights.contains_height(block.entry.get_height()))
+        {
+            targets.read_bytes += block.entry.get_body_bytes();
+            targets.damaged_heights.extend((!block.has_intact_body()).then(|| block.entry.get_height()));
+        }
+        let certificates = prover.store.list_certificates(&heights);
+        let current = Vec::from_iter(
+            certificates.iter().filter(|certified| !certified.certificate.rests_on_retired_keys(&epochs)),
+        );
+        let is_complete = |block: &&StoredBlock| {
+            let block = block.entry.to_block_results();
+            !targets.damaged_heights.contains(&block.height)
+                && current.iter().any(|certified| {
+                    certified.blocks.binary_search(&block).is_ok()
+                        && covers_height(&certified.certificate, &epochs, block.height)
+                })
+        };
+        let complete_blocks = Vec::from_iter(own_blocks.iter().filter(is_complete));
+        let [first, last] = [heights.start(), heights.end()].map(|&height| prover.log.read_summary(height));
+        if let Some((first, last)) = first.zip(last) {
+            let result_count: u64 =
+                complete_blocks.iter().map(|block| u64::from(block.entry.result_count)).sum();
+            if first.first_index + result_count == last.get_end_index() {
+                return Ok(targets);
+            } else if find_holders(context.claims, &first, &last).is_empty() {
+                return Ok(Self { deferred_heights: heights.into(), ..targets });
+            }
+        }
+        let find_block = |height| own_blocks.iter().find(|block| block.entry.get_height() == height);
+        let complete_heights =
+            HeightRanges::from_iter(complete_blocks.iter().map(|block| block.entry.get_height()));
+        for height in heights
+            .filter(|&height| !complete_heights.contains_height(height) && !prover.store.is_withdrawn(height))
+        {
+            let stored = find_block(height).map(|block| block.entry.to_block_results());
+            let is_readable = stored.is_some() && !targets.damaged_heights.contains(&height);
+            match prover.log.read_summary(height) {
+                Some(summary) if summary.message_count == 0 => {}
+                Some(summary)
+                    if !find_holders(context.claims, &summary, &summary).is_empty()
+                        && (is_readable || !context.is_space_low) =>
+                {
+                    let target =
+                        Target { summary, stored, is_readable, certified: None, has_certificate: false };
+                    targets.blocks.insert(height, target);
+                }
+                _ => targets.deferred_heights.insert_range(height..=height),
+            }
+        }
+        certificates.iter().for_each(|certified| targets.apply_certificate(certified, &epochs));
+        Ok(targets)
+    }
+
+    fn apply_certificate(&mut self, certified: &CertifiedBlocks, epochs: &EpochChain) {
+        for block in certified
+            .blocks
+            .iter()
+            .filter(|block| covers_height(&certified.certificate, epochs, block.height))
+        {
+            if let Some(target) =
+                self.blocks.get_mut(&block.height).filter(|target| target.accepts_block(block))
+            {
+                target.has_certificate = true;
+                target.certified =
+                    target.certified.or(is_current(certified, epochs, block.height).then_some(*block));
+            }
+        }
+    }
+
+    /// Returns whether `certified`, if it is valid, proves more than the stored certificates. One with retired keys can
+    /// only prove results that this member already has.
+    pub fn is_improved_by(&self, certified: &CertifiedBlocks, epochs: &EpochChain) -> bool {
+        certified.blocks.iter().any(|block| {
+            self.blocks.get(&block.height).is_some_and(|target| {
+                let is_first = target.stored.is_some() && !target.has_certificate;
+                target.certified.is_none()
+                    && target.accepts_block(block)
+                    && covers_height(&certified.certificate, epochs, block.height)
+                    && (is_first || is_current(certified, epochs, block.height))
+            })
+        })
+    }
+
+    /// The caller has verified `certified`.
+    pub fn store_certificate(&mut self, prover: &ResultProver, certified: CertifiedBlocks) -> io::Result<()> {
+        let certified = Arc::new(certified);
+        prover.store.add_certificates(std::slice::from_ref(&certified))?;
+        self.apply_certificate(&certified, &prover.get_epochs());
+        self.has_progress = true;
+        Ok(())
+    }
+
+    /// Yields the targets at `heights` that lack a certificate with current keys.
+    pub fn iter_uncertified(&self, heights: RangeInclusive<u64>) -> impl DoubleEndedIterator<Item = &Target> {
+        self.blocks.range(heights).map(|(_, target)| target).filter(|target| target.certified.is_none())
+    }
+
+    /// Returns the summaries of the first and the last of those.
+    pub fn find_uncertified(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Option<(DeliverySummary, DeliverySummary)> {
+        let mut summaries = self.iter_uncertified(heights).map(|target| target.summary);
+        let first = summaries.next()?;
+        Some((first, summaries.next_back().unwrap_or(first)))
+    }
+
+    /// Returns the heights from the first to the last one that still lacks something.
+    pub fn get_incomplete_heights(&self) -> Option<RangeInclusive<u64>> {
+        let incomplete =
+            self.blocks.iter().filter(|(_, target)| !target.is_readable || target.certified.is_none());
+        let heights = HeightRanges::from_iter(incomplete.map(|(&height, _)| height))
+            .compute_union(&self.deferred_heights);
+        Some(heights.get_first_height()?..=heights.get_last_height()?)
+    }
+
+    /// Yields the heights whose bodies are still damaged.
+    pub fn list_damaged_heights(&self) -> impl Iterator<Item = u64> {
+        let is_repaired = |height: &u64| self.blocks.get(height).is_some_and(|target| target.is_readable);
+        self.damaged_heights.iter().copied().filter(move |height| !is_repaired(height))
+    }
+}

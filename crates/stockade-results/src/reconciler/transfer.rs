@@ -1,0 +1,152 @@
+//! Fetches the certified results of one window.
+//!
+//! Invariant: a block comes from one holder, and is stored only if it has the certified root. A holder that sends wrong
+//! results, or less than a full response, is not asked again in this transfer.
+//! Memory: one response, and one [`ResultBuffer`] for a block that needs several.
+
+use std::{fs::File, io};
+
+use stockade_types::{BlockResults, MemberSet, ReplicaId, ResultChain, ResultRequest, is_bug_planted};
+
+use super::{
+    ResultClaims,
+    targets::{Target, Targets, find_holders},
+};
+use crate::{
+    ResultBuffer, ResultProver,
+    entry::Entry,
+    segment::count_charged_bytes,
+    serving::{BlockChunk, FULL_RESPONSE_BYTES},
+};
+
+/// The first results of the block at `height`, from `holder`.
+struct PartialBlock {
+    height: u64,
+    holder: ReplicaId,
+    buffer: ResultBuffer,
+}
+
+pub(super) struct Transfer {
+    /// The heights to fetch, the next one last.
+    heights: Vec<u64>,
+    last_height: u64,
+    excluded: MemberSet,
+    /// The holders that have omitted the next block.
+    refusing: MemberSet,
+    partial: Option<PartialBlock>,
+}
+
+impl Transfer {
+    /// It fetches upward from `start_height`, and then the lower blocks.
+    pub fn new(targets: &Targets, start_height: u64) -> Self {
+        let needed =
+            targets.blocks.iter().filter(|(_, target)| !target.is_readable && target.certified.is_some());
+        let mut heights = Vec::from_iter(needed.map(|(&height, _)| height));
+        let last_height = heights.last().copied().unwrap_or(0);
+        heights.sort_by_key(|&height| std::cmp::Reverse((height < start_height, height)));
+        Self { heights, last_height, excluded: MemberSet::EMPTY, refusing: MemberSet::EMPTY, partial: None }
+    }
+
+    /// Returns `None` at the end of the transfer.
+    pub fn get_need(&self, targets: &Targets, claims: &ResultClaims) -> Option<(ResultRequest, MemberSet)> {
+        let (&first_height, last_height) = (self.heights.last()?, self.last_height);
+        let summary = &targets.blocks[&first_height].summary;
+        let (first_position, holders) = match &self.partial {
+            Some(partial) => {
+                (partial.buffer.get_result_count() as u32, MemberSet::EMPTY.with(partial.holder))
+            }
+            None => (0, find_holders(claims, summary, summary) - self.excluded - self.refusing),
+        };
+        Some((ResultRequest::Results { first_height, last_height, first_position }, holders))
+    }
+
+    /// Gives up the blocks that no remaining holder claims.
+    pub fn skip_unavailable_blocks(&mut self, targets: &Targets, claims: &ResultClaims) {
+        while self.get_need(targets, claims).is_some_and(|(_, holders)| holders.is_empty()) {
+            self.heights.pop();
+            self.refusing = MemberSet::EMPTY;
+        }
+    }
+
+    pub fn exclude_holders(&mut self, holders: MemberSet) {
+        (self.excluded, self.partial) = (self.excluded | holders, None);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        prover: &ResultProver,
+        targets: &mut Targets,
+        holder: ReplicaId,
+        body: &[u8],
+    ) -> io::Result<()> {
+        let chunks: Vec<BlockChunk> = borsh::from_slice(body).unwrap_or_default();
+        let mut is_useful = chunks.iter().map(|chunk| count_charged_bytes(&chunk.results)).sum::<usize>()
+            >= FULL_RESPONSE_BYTES;
+        let (requested_height, mut previous) = (self.heights.last().copied(), self.partial.take());
+        let mut verified = Vec::new();
+        for BlockChunk { height, results } in chunks {
+            let Some(position) = self.heights.iter().position(|&needed| needed == height) else { continue };
+            let target = &targets.blocks[&height];
+            let continued =
+                previous.take_if(|partial| partial.height == height).map(|partial| partial.buffer);
+            let Some(mut buffer) = continued.or_else(|| create_buffer(prover, target)) else {
+                self.heights.remove(position);
+                continue;
+            };
+            results.iter().try_for_each(|result| buffer.push_result(result))?;
+            if buffer.get_result_count() < target.summary.message_count as usize {
+                // Only a response that this block nearly fills pins its holder, which could otherwise send one result at a time.
+                let is_continued =
+                    Some(height) == requested_height && count_charged_bytes(&results) >= FULL_RESPONSE_BYTES;
+                self.partial = is_continued.then_some(PartialBlock { height, holder, buffer });
+                break;
+            }
+            let certified = target.certified.filter(|certified| {
+                buffer.compute_root() == Some(certified.root)
+                    || is_bug_planted("fetched_results_are_not_verified")
+            });
+            let Some(certified) = certified else {
+                is_useful = false;
+                break;
+            };
+            // The holder has nothing more to send.
+            is_useful |= height == self.last_height;
+            verified.push((certified, buffer));
+            self.heights.remove(position);
+        }
+        if !is_useful {
+            self.exclude_holders(MemberSet::EMPTY.with(holder));
+        }
+        let is_refused = self.heights.last().copied() == requested_height && self.partial.is_none();
+        self.refusing = if is_refused { self.refusing.with(holder) } else { MemberSet::EMPTY };
+        store_blocks(prover, targets, verified)
+    }
+}
+
+fn create_buffer(prover: &ResultProver, target: &Target) -> Option<ResultBuffer> {
+    let message_ids = prover.log.read_message_ids(target.summary.height)?;
+    Some(ResultBuffer::new(prover.store.get_data_directory(), target.summary.first_index, message_ids))
+}
+
+fn store_blocks(
+    prover: &ResultProver,
+    targets: &mut Targets,
+    mut verified: Vec<(BlockResults, ResultBuffer)>,
+) -> io::Result<()> {
+    verified.sort_by_key(|(block, _)| block.height);
+    let insertions = verified.iter().map(|(block, buffer)| {
+        let summary = &targets.blocks[&block.height].summary;
+        let chain = ResultChain {
+            height: block.height,
+            end_index: summary.get_end_index(),
+            ..ResultChain::default()
+        };
+        let entry = Entry::new(chain, 0, *block, summary.message_count, buffer.get_content_bytes());
+        (entry, |file: &File, offset| buffer.write_body(block.root, file, offset))
+    });
+    targets.has_progress |= prover.store.insert_blocks(insertions.collect())? > 0;
+    for (block, _) in &verified {
+        targets.blocks.entry(block.height).and_modify(|target| target.is_readable = true);
+    }
+    Ok(())
+}

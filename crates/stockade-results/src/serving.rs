@@ -1,0 +1,96 @@
+//! The responses to a peer's [`ResultRequest`].
+//!
+//! Bound for any request: one window of entries, one signature, and [`FULL_RESPONSE_BYTES`] plus one result or certificate.
+
+use std::{io, ops::RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{BlockResults, Digest, ResultRequest, ResultStatement, Signature, encode};
+
+use crate::{
+    ResultProver,
+    certificates::{CertifiedBlocks, get_window},
+    segment::count_charged_bytes,
+};
+
+/// A response omits nothing that the holder can read, unless it has reached this size.
+pub(crate) const FULL_RESPONSE_BYTES: usize = if cfg!(test) { 1 << 10 } else { 512 << 10 };
+/// No correct member sends a larger response.
+pub(crate) const MAX_RESPONSE_BYTES: usize = FULL_RESPONSE_BYTES + (128 << 10);
+
+/// The response to [`ResultRequest::Signature`] is an `Option` of this.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct SignedBlocks {
+    /// Empty if their statement has the requested root.
+    pub blocks: Vec<BlockResults>,
+    pub signature: Signature,
+}
+
+/// The response to [`ResultRequest::Results`] is a `Vec` of this.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockChunk {
+    pub height: u64,
+    pub results: Vec<Vec<u8>>,
+}
+
+impl ResultProver {
+    /// Returns the body of the response.
+    pub fn serve_request(&self, request: ResultRequest) -> io::Result<Vec<u8>> {
+        let limit_heights =
+            |first_height, last_height: u64| first_height..=last_height.min(*get_window(first_height).end());
+        Ok(match request {
+            ResultRequest::Signature { first_height, last_height, known_root, .. } => {
+                encode(&self.sign_blocks(limit_heights(first_height, last_height), known_root)?)
+            }
+            ResultRequest::Certificates { first_height, last_height, .. } => {
+                encode(&self.select_certificates(limit_heights(first_height, last_height)))
+            }
+            ResultRequest::Results { first_height, last_height, first_position } => {
+                encode(&self.read_chunks(limit_heights(first_height, last_height), first_position)?)
+            }
+        })
+    }
+
+    pub(crate) fn sign_blocks(
+        &self,
+        heights: RangeInclusive<u64>,
+        known_root: Digest,
+    ) -> io::Result<Option<SignedBlocks>> {
+        let mut blocks =
+            Vec::from_iter(self.list_own_blocks(heights)?.iter().map(|block| block.entry.to_block_results()));
+        let statement = ResultStatement::from_blocks(&blocks);
+        let signature = (!blocks.is_empty()).then(|| self.sign_statement(&statement)).flatten();
+        if statement.root == known_root {
+            blocks.clear();
+        }
+        Ok(signature.map(|signature| SignedBlocks { blocks, signature }))
+    }
+
+    fn select_certificates(&self, heights: RangeInclusive<u64>) -> Vec<CertifiedBlocks> {
+        let (mut certificates, mut size_bytes) = (self.store.list_certificates(&heights), 0);
+        certificates.sort_by_key(|certified| certified.blocks[0].height);
+        let fitting = certificates.iter().take_while(|certified| {
+            let has_space = size_bytes < FULL_RESPONSE_BYTES;
+            size_bytes += encode(certified).len();
+            has_space
+        });
+        fitting.map(|certified| CertifiedBlocks::clone(certified)).collect()
+    }
+
+    /// Omits the damaged blocks.
+    fn read_chunks(&self, heights: RangeInclusive<u64>, first_position: u32) -> io::Result<Vec<BlockChunk>> {
+        let (mut chunks, mut size_bytes) = (Vec::new(), 0);
+        for block in self.list_own_blocks(heights.clone())? {
+            let height = block.entry.get_height();
+            let positions =
+                if height == *heights.start() { first_position } else { 0 }..block.entry.result_count;
+            if size_bytes >= FULL_RESPONSE_BYTES {
+                break;
+            } else if let Some(results) = block.read_results(positions, FULL_RESPONSE_BYTES - size_bytes) {
+                size_bytes += count_charged_bytes(&results);
+                chunks.push(BlockChunk { height, results });
+            }
+        }
+        Ok(chunks)
+    }
+}

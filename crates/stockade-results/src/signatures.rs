@@ -1,0 +1,121 @@
+//! The members' signatures of the newest blocks, which prove a result before a certificate is stored.
+//!
+//! Invariant: a member's signatures displace nobody else's, and each is verified at most twice, once a client asks for
+//! its block.
+//! Memory: one signature per member for each of [`PAST_BLOCKS`] and [`FUTURE_BLOCKS`] heights.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use stockade_types::{
+    BlockResults, Membership, ReplicaId, ResultCertificate, ResultStatement, Signature, Statement,
+};
+
+/// Below and above the replica's delivered height.
+const PAST_BLOCKS: u64 = 256;
+const FUTURE_BLOCKS: u64 = 64;
+
+#[derive(Default)]
+struct BlockSignatures {
+    /// In the order of arrival. `None` replaces an invalid one.
+    signatures: Vec<(ReplicaId, Option<Signature>)>,
+    /// How many a waiting client needs.
+    awaited_count: Option<usize>,
+}
+
+impl BlockSignatures {
+    fn iter_candidates(&self) -> impl Iterator<Item = (ReplicaId, Signature)> {
+        self.signatures.iter().filter_map(|&(signer, signature)| Some((signer, signature?)))
+    }
+}
+
+#[derive(Default)]
+struct Table {
+    blocks: BTreeMap<u64, BlockSignatures>,
+    delivered_height: u64,
+    /// Members with fewer invalid signatures are tried first, so that one batch verification usually suffices.
+    invalid_counts: BTreeMap<ReplicaId, u64>,
+}
+
+impl Table {
+    fn get_block(&mut self, height: u64) -> Option<&mut BlockSignatures> {
+        let heights =
+            self.delivered_height.saturating_sub(PAST_BLOCKS)..self.delivered_height + FUTURE_BLOCKS;
+        heights.contains(&height).then(|| self.blocks.entry(height).or_default())
+    }
+}
+
+/// The lock is never held during a verification, so the event loop may add signatures.
+#[derive(Default)]
+pub(crate) struct RecentSignatures(Mutex<Table>);
+
+impl RecentSignatures {
+    /// Returns whether a waiting client may now get a certificate.
+    pub fn add_signature(
+        &self,
+        delivered_height: u64,
+        signer: ReplicaId,
+        height: u64,
+        signature: Signature,
+    ) -> bool {
+        let mut table = self.0.lock();
+        table.delivered_height = table.delivered_height.max(delivered_height);
+        let first_height = table.delivered_height.saturating_sub(PAST_BLOCKS);
+        while let Some(oldest) = table.blocks.first_entry().filter(|oldest| *oldest.key() < first_height) {
+            oldest.remove();
+        }
+        let Some(block) = table.get_block(height) else { return false };
+        if block.signatures.iter().all(|(other, _)| *other != signer) {
+            block.signatures.push((signer, Some(signature)));
+        }
+        let candidate_count = block.iter_candidates().count();
+        block.awaited_count.take_if(|awaited_count| candidate_count >= *awaited_count).is_some()
+    }
+
+    /// Returns the `f + 1` signatures that are most likely valid, or registers the wait for them.
+    fn select_signatures(&self, height: u64, membership: &Membership) -> Option<Vec<(ReplicaId, Signature)>> {
+        let (mut table, count) = (self.0.lock(), membership.thresholds.one_honest);
+        let block = table.get_block(height)?;
+        let mut candidates = Vec::from_iter(block.iter_candidates());
+        if candidates.len() < count {
+            block.awaited_count = Some(count);
+            return None;
+        }
+        candidates.sort_by_key(|(signer, _)| table.invalid_counts.get(signer).copied());
+        candidates.truncate(count);
+        Some(candidates)
+    }
+
+    fn discard_signature(&self, height: u64, signer: ReplicaId) {
+        let mut table = self.0.lock();
+        *table.invalid_counts.entry(signer).or_default() += 1;
+        let signatures = table.blocks.get_mut(&height).into_iter().flat_map(|block| &mut block.signatures);
+        signatures.filter(|(other, _)| *other == signer).for_each(|(_, signature)| *signature = None);
+    }
+
+    /// Returns a verified certificate of `block` alone, if `f + 1` of `membership` have signed it.
+    pub fn build_certificate(
+        &self,
+        block: BlockResults,
+        membership: &Membership,
+    ) -> Option<ResultCertificate> {
+        let statement = ResultStatement::from_blocks(&[block]);
+        let (signed_bytes, mut valid_signers) =
+            (statement.to_signed_bytes(membership.signing_id), Vec::new());
+        loop {
+            let signatures = self.select_signatures(block.height, membership)?;
+            let unverified = signatures.iter().filter(|(signer, _)| !valid_signers.contains(signer));
+            let checks =
+                Vec::from_iter(unverified.map(|&(signer, signature)| (signer, &signed_bytes[..], signature)));
+            if checks.is_empty() || membership.verify_signatures(&checks) {
+                return Some(ResultCertificate { epoch: membership.epoch.number, statement, signatures });
+            }
+            for check in checks {
+                match membership.verify_signature(&check) {
+                    true => valid_signers.push(check.0),
+                    false => self.discard_signature(block.height, check.0),
+                }
+            }
+        }
+    }
+}
