@@ -112,6 +112,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [A conformance check for gRPC services](service-conformance.md) | |
 | [`stockade-service` has one schema](service-schema.md) | |
 | [Services on different SQLite versions](service-sqlite-versions.md) | |
+| [Service versions, and where a group parameter is stored](service-versions.md) | |
 
 ## Operations
 

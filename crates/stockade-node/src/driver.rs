@@ -350,6 +350,7 @@ impl<P: Protocol> Driver<P> {
                 self.transport.raise_max_frame_bytes(self.state.max_frame_bytes);
                 let block_interval_ms = epochs.get_newest().epoch.parameters.block_interval_ms;
                 self.transport.set_block_interval(Duration::from_millis(block_interval_ms));
+                self.service.set_epochs(&epochs);
                 self.epochs = epochs;
                 self.publish_node_status(now);
             }

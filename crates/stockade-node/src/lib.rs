@@ -92,7 +92,7 @@ pub(crate) use node_status::NodeStatus;
 pub use service::{
     Application, ArtifactError, ArtifactEvent, ArtifactKind, ArtifactPriority, ArtifactSubscription,
     ArtifactVerdict, BlockOutcome, Bytes, Digest, HeldResults, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES,
-    MAX_RESULT_BYTES, Message, QueryError, ReplicaId, ServiceBlock, ServiceConfig, ServiceError,
+    MAX_RESULT_BYTES, Membership, Message, QueryError, ReplicaId, ServiceBlock, ServiceConfig, ServiceError,
     ServiceHandle, ServiceSetupError, ServiceState, ServiceStatus, SlotId, SnapshotConfig,
 };
 pub use setup::{

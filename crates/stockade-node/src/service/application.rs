@@ -3,11 +3,12 @@
 use std::{
     collections::BTreeMap,
     io::{self, Read},
+    sync::Arc,
 };
 
 use bytes::Bytes;
 
-use stockade_types::{Digest, ReplicaId};
+use stockade_types::{Digest, INITIAL_SERVICE_VERSION, Membership, ReplicaId};
 
 use super::{ArtifactVerdict, Message, SlotId};
 
@@ -27,6 +28,10 @@ pub struct ServiceBlock {
     pub messages: Vec<Message>,
     /// For each message, the member whose lane ordered it. A correct member screens what it orders.
     pub entry_replicas: Vec<ReplicaId>,
+    /// The version of the rules under which every member applies this block.
+    pub service_version: u64,
+    /// The block's epoch, with its number, members and keys.
+    pub membership: Arc<Membership>,
 }
 
 /// What a service reports about a block. The results and the digest must be the same on every replica.
@@ -68,6 +73,14 @@ pub trait Application: Send + Sync + 'static {
 
     /// Returns the height of the newest block that the state includes; 0 for the initial state.
     fn get_applied_height(&self) -> Result<u64, ServiceError>;
+
+    /// Returns the values of [`ServiceBlock::service_version`] that the service can apply. It gets no other block.
+    fn list_supported_versions(&self) -> Vec<u64> {
+        vec![INITIAL_SERVICE_VERSION]
+    }
+
+    /// Receives the version of the block after the applied height, before any admission or query, and whenever it changes.
+    fn set_service_version(&self, _version: u64) {}
 
     /// Applies the block after the applied height. The state and its height must change atomically, and need not
     /// be durable. A hostile member can put any payload into a block, so an invalid one must not be an error.

@@ -5,7 +5,7 @@
 
 use std::{
     path::PathBuf,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
@@ -61,7 +61,7 @@ impl Service {
                 let application = Arc::new(RemoteApplication::start(
                     path,
                     config.service.artifact_socket_path.as_deref(),
-                    &config.data_directory,
+                    (&config.data_directory, config.replica),
                     &handle,
                     reader.clone(),
                 )?);
@@ -78,6 +78,7 @@ pub(super) struct Attachment {
     pub handle: ServiceHandle,
     pub progress: Arc<Progress>,
     pub results: Arc<Results>,
+    pub epochs: Arc<Mutex<EpochChain>>,
     pub screener: Screener,
     pub validations: mpsc::Sender<(SlotId, Digest, Bytes)>,
     /// Since when, and from which delivered height, the service has been above the log of a ready replica.
@@ -119,6 +120,7 @@ impl Attachment {
             handle,
             progress: progress.clone(),
             results: results.clone(),
+            epochs: Arc::new(epochs.clone().into()),
             screener: Screener::start(application.clone(), progress.clone(), notifier.clone())?,
             validations: start_validation(application.clone(), notifier.clone())?,
             ahead_since: None,
@@ -138,6 +140,8 @@ impl Attachment {
             unreadable_since: None,
             recorder: ResultRecorder::new(results.store.clone()),
             results,
+            epochs: attachment.epochs.clone(),
+            announced_version: None,
             executor: LogExecutor::new(epochs.get_genesis().clone()),
         };
         let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
@@ -167,6 +171,7 @@ impl Attachment {
             service_state: Some(state),
             service_error: outage.map(|outage| outage.message),
             service_applied_height: Some(self.progress.get_applied_height()),
+            supported_service_versions: Some(lock(&self.progress.health).supported_versions.clone()),
             gateway: Some(ServiceGateway { progress: self.progress.clone(), results: self.results.clone() }),
             ..status
         }

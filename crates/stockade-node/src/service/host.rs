@@ -16,6 +16,7 @@ use super::{
     Application, ArtifactEvent, Message, ServiceHandle, ServiceSetupError, ServiceStatus,
     admission::Screening,
     attachment::{Attachment, Service},
+    lock,
     results::Results,
     snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
 };
@@ -211,6 +212,10 @@ impl ServiceHost {
         if let Some(attachment) = &self.attachment {
             attachment.progress.set_delivered_height(height);
         }
+    }
+
+    pub fn set_epochs(&self, epochs: &EpochChain) {
+        self.attachment.iter().for_each(|attachment| lock(&attachment.epochs).clone_from(epochs));
     }
 
     pub fn has_service(&self) -> bool {

@@ -36,7 +36,7 @@ pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
 pub use status::{HeldResults, ServiceState, ServiceStatus};
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};
 pub use stockade_results::MAX_RESULT_BYTES;
-pub use stockade_types::{Digest, Message, ReplicaId};
+pub use stockade_types::{Digest, Membership, Message, ReplicaId};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a service lock")

@@ -37,6 +37,8 @@ pub(super) struct Health {
     /// The service has applied the block at this height with other results than the stored ones.
     pub mismatch_height: Option<u64>,
     pub runtime_version: Option<String>,
+    /// In ascending order; at most `MAX_SUPPORTED_VERSIONS`.
+    pub supported_versions: Vec<u64>,
     pub catch_up: CatchUpStatus,
     /// A disputed snapshot of a state that the service has since discarded.
     pub obsolete_snapshot_height: Option<u64>,

@@ -24,10 +24,12 @@ pub enum ServiceState {
     Foreign,
     /// `f + 1` members have another state or other results, or a replay has given other results than the stored ones.
     Diverged,
+    /// It does not support the `service_version` of its next block.
+    UnsupportedVersion,
 }
 
 impl ServiceState {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Current,
         Self::Lagging,
         Self::Down,
@@ -36,6 +38,7 @@ impl ServiceState {
         Self::Ahead,
         Self::Foreign,
         Self::Diverged,
+        Self::UnsupportedVersion,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -48,6 +51,7 @@ impl ServiceState {
             Self::Ahead => "ahead",
             Self::Foreign => "foreign",
             Self::Diverged => "diverged",
+            Self::UnsupportedVersion => "unsupported_version",
         }
     }
 }
@@ -85,6 +89,8 @@ pub struct ServiceStatus {
     /// Why the service is not current.
     pub service_error: Option<String>,
     pub service_applied_height: Option<u64>,
+    /// What the service stated when it last connected.
+    pub supported_service_versions: Option<Vec<u64>>,
     pub held_results: Option<HeldResults>,
     /// Of the complete snapshots on this replica's disk.
     pub snapshot_heights: Vec<u64>,

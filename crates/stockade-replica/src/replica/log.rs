@@ -309,7 +309,7 @@ impl Replica {
         }
         let (checkpoint, epoch_proofs) = (Arc::new(checkpoint), group.delivered_epochs.get_proofs().to_vec());
         let output = ServiceOutput::InstallCheckpoint { checkpoint, epoch_proofs, first_index };
-        self.outputs.extend([Output::Service(output), Output::SetEpochs(group.delivered_epochs.clone())]);
+        self.outputs.extend([Output::SetEpochs(group.delivered_epochs.clone()), Output::Service(output)]);
         self.own_lanes.record_final_block(&group.to_context(), &self.orderer, false);
         self.monitor.record_progress(group.now.instant);
         if epoch > group.membership.epoch.number { self.enter_epoch() } else { self.update_linked_members() }

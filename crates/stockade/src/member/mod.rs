@@ -7,6 +7,7 @@ mod changes;
 mod confirmation;
 mod history;
 mod quorum;
+mod service_version;
 mod signer;
 
 use std::{

@@ -24,7 +24,9 @@ use super::{
     connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal,
     history::check_history,
     quorum::wait_for_next_quorum,
-    require_proposal, wait_for_report,
+    require_proposal,
+    service_version::check_service_version,
+    wait_for_report,
 };
 use crate::{
     client::{TlsOptions, parse_seconds},
@@ -202,10 +204,10 @@ impl Signer {
     }
 
     /// Checks `next` against the limits on parameters, this replica's configuration and the running members.
-    async fn check_next_epoch(&self, next: Epoch, learners: MemberSet) -> anyhow::Result<()> {
-        let (current, next) = (self.epochs.get_newest(), Membership::new(self.epochs.get_group_id(), next)?);
-        check_epoch_limits(&self.config, current, &next)?;
-        wait_for_next_quorum(&self.client, self.entry_replica, &current.epoch, &next, learners).await
+    async fn check_next_epoch(&self, next: &Membership, learners: MemberSet) -> anyhow::Result<()> {
+        let current = self.epochs.get_newest();
+        check_epoch_limits(&self.config, current, next)?;
+        wait_for_next_quorum(&self.client, self.entry_replica, &current.epoch, next, learners).await
     }
 
     async fn submit_approval(
@@ -225,8 +227,13 @@ impl Signer {
             check_history(&self.client, members, &proposal.changes, has_learner, allow_unreachable)
                 .await
                 .map(|warnings| warnings.into_iter().for_each(|warning| preview.add_warning(warning)));
-        // `--force` overrides both checks, so neither error may hide the other.
-        let checks = [self.check_next_epoch(next.clone(), learners).await, history_check];
+        let next_membership = Membership::new(self.epochs.get_group_id(), next.clone())?;
+        let version_check =
+            check_service_version(&self.client, &self.epochs.get_newest().epoch, &next_membership)
+                .await
+                .map(|warning| warning.into_iter().for_each(|warning| preview.add_warning(warning)));
+        // `--force` overrides every check, so no error may hide another.
+        let checks = [self.check_next_epoch(&next_membership, learners).await, history_check, version_check];
         let errors: Vec<_> =
             checks.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
         if !errors.is_empty() {

@@ -7,6 +7,7 @@ A ledger that knows only version 1 rejects version 2, so the two would diverge d
 accepted transfer had version 1 therefore rejects version 2 as well, until the issuer activates it through the log.
 The earlier ledger also reports the entry replica, so before the activation only the issuer's version 2 is admitted.
 The issuer's first transfer activates it too, and `create_transfer` signs that only if every member knows version 2.
+From `service_version` 2 on, which the operators activate, transfers of version 2 need no activation by the issuer.
 """
 
 import contextlib
@@ -117,11 +118,16 @@ class Ledger(Service):
         CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID;
         CREATE VIEW created_by_version_2 AS SELECT 1;
     """
+    supported_versions = (1, 2)
 
     def __init__(self, issuer: bytes, database_path: Path | None = None) -> None:
         """Admission reads the activation from `database_path`, and without it admits version 2 at any time."""
         self._issuer, self._database_path = issuer, database_path
         self._is_activated = False
+        self._service_version = 1
+
+    def record_service_version(self, version: int) -> None:
+        self._service_version = version
 
     def initialize_state(self, database: sqlite3.Connection) -> None:
         database.execute("INSERT INTO accounts VALUES (?, ?, 0)", (self._issuer, SUPPLY))
@@ -138,7 +144,11 @@ class Ledger(Service):
         transfer = verify_transfer(group_id, payload)
         is_version_1 = len(payload) == TRANSFER_FORMAT.size + SIGNATURE_BYTES
         is_activation = (transfer.sender, transfer.recipient) == (self._issuer, ACTIVATION_RECIPIENT)
-        if self._database_path and not (self._is_activated or is_version_1 or is_activation):
+        if (
+            self._database_path
+            and self._service_version < 2
+            and not (self._is_activated or is_version_1 or is_activation)
+        ):
             uri = f"{self._database_path.resolve().as_uri()}?mode=ro"
             with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
                 database.execute("BEGIN")
@@ -156,7 +166,7 @@ class Ledger(Service):
             is_activation = recipient == ACTIVATION_RECIPIENT
             if is_activation and sender != self._issuer:
                 raise RejectionError("only the issuer can activate version 2")
-            if not is_activation:
+            if not is_activation and message.service_version < 2:
                 self._check_version_2(database)
             # A rejection undoes this too.
             database.execute("INSERT OR IGNORE INTO accounts VALUES (?, 0, 1)", (ACTIVATION_ACCOUNT,))
@@ -179,7 +189,7 @@ class Ledger(Service):
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
         version_2_fields = {}
         if query[ACCOUNT_BYTES:] == VERSION_2_QUERY_SUFFIX:
-            version_2_fields["is_activated"] = self._check_version_2(database)
+            version_2_fields["is_activated"] = self._service_version >= 2 or self._check_version_2(database)
             query = query[:ACCOUNT_BYTES]
         if len(query) != ACCOUNT_BYTES:
             raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the query has {len(query)}")

@@ -15,7 +15,7 @@ from typing import Any
 import grpc
 
 from . import service_pb2 as proto
-from .service import Message, RejectionError, Service
+from .service import INITIAL_VERSION, Message, RejectionError, Service
 from .state import MAX_QUERY_COUNT, MAX_RESULT_BYTES, State
 
 CHUNK_BYTES = 1 << 20
@@ -52,15 +52,22 @@ class Application:
 
     def get_applied_height(self, request: proto.AppliedHeightRequest, _context: object) -> proto.AppliedHeightResponse:
         height, self._group_id = self._state.bind_group(request.group_id)
+        if request.HasField("replica"):
+            self._service.record_replica(request.replica)
         return proto.AppliedHeightResponse(
             height=height,
             group_id=self._group_id,
             repeatable_block_count=self._state.count_repeatable_blocks(),
             runtime_version=self._state.describe_runtime(),
+            supported_versions=self._service.supported_versions,
         )
 
-    def admit_messages(self, request: proto.AdmitMessagesRequest, _context: object) -> proto.AdmitMessagesResponse:
+    def _record_versions(self, request: proto.AdmitMessagesRequest | proto.QueryStateRequest) -> None:
         self._service.record_first_header_version(request.first_header_version)
+        self._service.record_service_version(request.service_version or INITIAL_VERSION)
+
+    def admit_messages(self, request: proto.AdmitMessagesRequest, _context: object) -> proto.AdmitMessagesResponse:
+        self._record_versions(request)
         rejections = {}
         for index, message in enumerate(request.messages):
             try:
@@ -74,6 +81,7 @@ class Application:
         return proto.AdmitMessagesResponse(rejections=rejections)
 
     def apply_block(self, block: proto.ServiceBlock, _context: object) -> proto.ApplyBlockResponse:
+        members = {member.replica: member.public_key for member in block.members} if block.messages else {}
         messages = [
             Message(
                 self._group_id,
@@ -84,13 +92,16 @@ class Application:
                 entry.entry_replica,
                 entry.nonce,
                 entry.expires_at_ms,
+                block.service_version or INITIAL_VERSION,
+                block.epoch,
+                members,
             )
             for index, entry in enumerate(block.messages, block.first_index)
         ]
         return proto.ApplyBlockResponse(**self._state.apply_block(block.height, messages)._asdict())
 
     def query_state(self, request: proto.QueryStateRequest, context: grpc.ServicerContext) -> proto.QueryStateResponse:
-        self._service.record_first_header_version(request.first_header_version)
+        self._record_versions(request)
         try:
             return proto.QueryStateResponse(result=self._state.answer_query(request.query, context.is_active))
         except RejectionError as error:

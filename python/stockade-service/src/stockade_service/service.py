@@ -2,9 +2,11 @@
 
 import sqlite3
 from abc import ABC, abstractmethod
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 
 REJECTION_PREFIX = b"rejected: "
+INITIAL_VERSION = 1
 
 
 class RejectionError(Exception):
@@ -33,6 +35,11 @@ class Message:
     # with other values, so a signed payload should cover them.
     nonce: bytes = b""
     expires_at_ms: int = 0
+    # The version of the rules under which every member applies the message.
+    service_version: int = INITIAL_VERSION
+    # The number of the block's epoch, and the public key of each of its members by replica id.
+    epoch: int = 0
+    members: Mapping[int, bytes] = field(default_factory=dict, hash=False)
 
 
 class Service(ABC):
@@ -43,6 +50,9 @@ class Service(ABC):
 
     Its objects are fixed once a database exists. Only messages change them.
     """
+
+    supported_versions: Sequence[int] = (INITIAL_VERSION,)
+    """The values of `Message.service_version` that `apply_message` handles. It gets no other message."""
 
     def initialize_state(self, database: sqlite3.Connection) -> None:  # noqa: B027
         """Insert the rows that exist before the first block.
@@ -63,6 +73,12 @@ class Service(ABC):
 
         It is 0 if this replica lacks that block, so `apply_message` must not depend on it.
         """
+
+    def record_replica(self, replica: int) -> None:  # noqa: B027
+        """Receive the replica's own id when it connects. No state, result or answer may depend on it."""
+
+    def record_service_version(self, version: int) -> None:  # noqa: B027
+        """Receive the version of the next block before each admission and query."""
 
     def admit_payload(self, group_id: bytes, payload: bytes) -> None:  # noqa: B027
         """Raise `RejectionError` to refuse a client's message before it is ordered. It runs beside other methods."""

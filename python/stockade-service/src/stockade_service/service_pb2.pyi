@@ -8,22 +8,26 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AppliedHeightRequest(_message.Message):
-    __slots__ = ("group_id",)
+    __slots__ = ("group_id", "replica")
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_FIELD_NUMBER: _ClassVar[int]
     group_id: bytes
-    def __init__(self, group_id: _Optional[bytes] = ...) -> None: ...
+    replica: int
+    def __init__(self, group_id: _Optional[bytes] = ..., replica: _Optional[int] = ...) -> None: ...
 
 class AppliedHeightResponse(_message.Message):
-    __slots__ = ("height", "group_id", "repeatable_block_count", "runtime_version")
+    __slots__ = ("height", "group_id", "repeatable_block_count", "runtime_version", "supported_versions")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     REPEATABLE_BLOCK_COUNT_FIELD_NUMBER: _ClassVar[int]
     RUNTIME_VERSION_FIELD_NUMBER: _ClassVar[int]
+    SUPPORTED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     height: int
     group_id: bytes
     repeatable_block_count: int
     runtime_version: str
-    def __init__(self, height: _Optional[int] = ..., group_id: _Optional[bytes] = ..., repeatable_block_count: _Optional[int] = ..., runtime_version: _Optional[str] = ...) -> None: ...
+    supported_versions: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, height: _Optional[int] = ..., group_id: _Optional[bytes] = ..., repeatable_block_count: _Optional[int] = ..., runtime_version: _Optional[str] = ..., supported_versions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ServiceMessage(_message.Message):
     __slots__ = ("message_id", "payload", "nonce", "expires_at_ms", "entry_replica")
@@ -40,16 +44,30 @@ class ServiceMessage(_message.Message):
     def __init__(self, message_id: _Optional[bytes] = ..., payload: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., entry_replica: _Optional[int] = ...) -> None: ...
 
 class ServiceBlock(_message.Message):
-    __slots__ = ("height", "timestamp_ms", "first_index", "messages")
+    __slots__ = ("height", "timestamp_ms", "first_index", "messages", "service_version", "epoch", "members")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
     height: int
     timestamp_ms: int
     first_index: int
     messages: _containers.RepeatedCompositeFieldContainer[ServiceMessage]
-    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., first_index: _Optional[int] = ..., messages: _Optional[_Iterable[_Union[ServiceMessage, _Mapping]]] = ...) -> None: ...
+    service_version: int
+    epoch: int
+    members: _containers.RepeatedCompositeFieldContainer[ServiceMember]
+    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., first_index: _Optional[int] = ..., messages: _Optional[_Iterable[_Union[ServiceMessage, _Mapping]]] = ..., service_version: _Optional[int] = ..., epoch: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ServiceMember, _Mapping]]] = ...) -> None: ...
+
+class ServiceMember(_message.Message):
+    __slots__ = ("replica", "public_key")
+    REPLICA_FIELD_NUMBER: _ClassVar[int]
+    PUBLIC_KEY_FIELD_NUMBER: _ClassVar[int]
+    replica: int
+    public_key: bytes
+    def __init__(self, replica: _Optional[int] = ..., public_key: _Optional[bytes] = ...) -> None: ...
 
 class ApplyBlockResponse(_message.Message):
     __slots__ = ("results", "state_digest", "reported_replicas")
@@ -62,12 +80,14 @@ class ApplyBlockResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[bytes]] = ..., state_digest: _Optional[bytes] = ..., reported_replicas: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class QueryStateRequest(_message.Message):
-    __slots__ = ("query", "first_header_version")
+    __slots__ = ("query", "first_header_version", "service_version")
     QUERY_FIELD_NUMBER: _ClassVar[int]
     FIRST_HEADER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_VERSION_FIELD_NUMBER: _ClassVar[int]
     query: bytes
     first_header_version: int
-    def __init__(self, query: _Optional[bytes] = ..., first_header_version: _Optional[int] = ...) -> None: ...
+    service_version: int
+    def __init__(self, query: _Optional[bytes] = ..., first_header_version: _Optional[int] = ..., service_version: _Optional[int] = ...) -> None: ...
 
 class QueryStateResponse(_message.Message):
     __slots__ = ("result", "rejection")
@@ -104,12 +124,14 @@ class RestoreSnapshotResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class AdmitMessagesRequest(_message.Message):
-    __slots__ = ("messages", "first_header_version")
+    __slots__ = ("messages", "first_header_version", "service_version")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     FIRST_HEADER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_VERSION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[ServiceMessage]
     first_header_version: int
-    def __init__(self, messages: _Optional[_Iterable[_Union[ServiceMessage, _Mapping]]] = ..., first_header_version: _Optional[int] = ...) -> None: ...
+    service_version: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[ServiceMessage, _Mapping]]] = ..., first_header_version: _Optional[int] = ..., service_version: _Optional[int] = ...) -> None: ...
 
 class AdmitMessagesResponse(_message.Message):
     __slots__ = ("rejections",)

@@ -3,12 +3,12 @@
 //! Invariant: a block counts as applied only once its results are written or compared with the stored ones. While they
 //! cannot be written, they stay in their buffer and the service waits.
 
-use std::{io, thread, time::Instant};
+use std::{io, sync::Arc, thread, time::Instant};
 
 use stockade_replica::{ServiceInput, StateSample};
 use stockade_results::{MAX_UNSYNCED_BLOCKS, Recording, ResultBuffer};
 use stockade_storage::{ReadError, Reader};
-use stockade_types::{DeliverySummary, Digest, FinalBlock, MemberSet};
+use stockade_types::{DeliverySummary, Digest, FinalBlock, MemberSet, Membership};
 
 use super::{Applier, RETRY_DELAY};
 use crate::{
@@ -25,11 +25,19 @@ pub(super) struct LoadedBlock {
     epoch: u64,
 }
 
-pub(super) fn read_service_block(reader: &Reader, height: u64) -> Result<LoadedBlock, ReadError> {
-    build_service_block(reader, &*reader.read_block(height)?)
+pub(super) fn read_service_block(
+    reader: &Reader,
+    height: u64,
+    membership: Arc<Membership>,
+) -> Result<LoadedBlock, ReadError> {
+    build_service_block(reader, &*reader.read_block(height)?, membership)
 }
 
-fn build_service_block(reader: &Reader, block: &FinalBlock) -> Result<LoadedBlock, ReadError> {
+fn build_service_block(
+    reader: &Reader,
+    block: &FinalBlock,
+    membership: Arc<Membership>,
+) -> Result<LoadedBlock, ReadError> {
     let height = block.header.height;
     // The holder that supplied the record can have falsified `entry_replicas`.
     if block.is_unconfirmed() {
@@ -43,6 +51,8 @@ fn build_service_block(reader: &Reader, block: &FinalBlock) -> Result<LoadedBloc
         first_index: block.summary.first_index,
         messages,
         entry_replicas: lanes.map(|lane| lane.get_owner()).collect(),
+        service_version: membership.epoch.parameters.service_version,
+        membership,
     };
     Ok(LoadedBlock { content, summary: block.summary, epoch: block.header.epoch })
 }
@@ -87,9 +97,9 @@ impl Applier {
         } else if let Some(block) =
             self.executor.derive_record(&self.reader, height, || self.progress.is_running() && is_derivable())
         {
-            return build_service_block(&self.reader, &block);
+            return build_service_block(&self.reader, &block, self.find_membership(height));
         }
-        read_service_block(&self.reader, height)
+        read_service_block(&self.reader, height, self.find_membership(height))
     }
 
     pub(super) fn apply_block(
@@ -117,7 +127,9 @@ impl Applier {
         let block_count =
             self.application.count_repeatable_blocks().min(MAX_UNSYNCED_BLOCKS).min(applied_height);
         for height in applied_height - block_count + 1..=applied_height {
-            let Ok(block) = read_service_block(&self.reader, height) else { continue };
+            let Ok(block) = read_service_block(&self.reader, height, self.find_membership(height)) else {
+                continue;
+            };
             match self.execute_block(&block) {
                 Err(outage) if outage.state == ServiceState::Diverged => return Err(outage),
                 // A service that cannot keep its promise loses these results, but still applies later blocks.

@@ -17,9 +17,10 @@ mod queries;
 mod snapshots;
 #[cfg(test)]
 pub(super) mod tests;
+mod versions;
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -28,7 +29,7 @@ use stockade_recovery::LogExecutor;
 use stockade_replica::ServiceInput;
 use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
-use stockade_types::Digest;
+use stockade_types::{Digest, EpochChain};
 
 pub(super) use self::queries::OVERSIZED_ANSWER;
 use super::{
@@ -60,6 +61,10 @@ pub(super) struct Applier {
     pub executor: LogExecutor,
     pub results: Arc<Results>,
     pub recorder: ResultRecorder,
+    /// The event loop replaces it before it delivers a block that closes an epoch.
+    pub epochs: Arc<Mutex<EpochChain>>,
+    /// What the current connection of the service was last told.
+    pub announced_version: Option<u64>,
 }
 
 impl Applier {
@@ -92,6 +97,7 @@ impl Applier {
             self.forget_state_above(height)?;
         }
         self.progress.set_applied_height(height);
+        self.load_supported_versions()?;
         let runtime_version = self.application.get_runtime_version();
         let (log_height, mut health) = (self.progress.get_delivered_height(), lock(&self.progress.health));
         health.runtime_version = runtime_version;
@@ -116,9 +122,14 @@ impl Applier {
         }
         drop(health);
         self.repeat_blocks(height)?;
+        // A service without state may start from a snapshot instead of block 1.
+        self.announce_version(height + 1).or_else(|outage| if height == 0 { Ok(()) } else { Err(outage) })?;
+        // Only the next block or snapshot ends these states.
+        let lasting_states =
+            [ServiceState::Failing, ServiceState::Restoring, ServiceState::UnsupportedVersion];
         if lock(&self.progress.health)
             .outage
-            .take_if(|outage| !matches!(outage.state, ServiceState::Failing | ServiceState::Restoring))
+            .take_if(|outage| !lasting_states.contains(&outage.state))
             .is_some()
         {
             tracing::info!(applied_height = height, "the service is attached");
@@ -153,7 +164,10 @@ impl Applier {
         let mut parent_timestamp_ms = None;
         while self.progress.is_running() {
             let height = self.progress.get_applied_height() + 1;
-            self.answer_queries(height - 1);
+            let version_check = self.announce_version(height);
+            if version_check.is_ok() {
+                self.answer_queries(height - 1);
+            }
             // The required checkpoints are added before the applier is resumed.
             let is_paused = self.progress.is_paused();
             if self.progress.has_required_checkpoint(height - 1) {
@@ -171,8 +185,8 @@ impl Applier {
             }
             parent_timestamp_ms = match self.read_next_block(height) {
                 Ok(_) if height == 1 && self.restore_initial_state() => None,
-                Ok(block) => self
-                    .apply_block(&block, parent_timestamp_ms)
+                Ok(block) => version_check
+                    .and_then(|()| self.apply_block(&block, parent_timestamp_ms))
                     .map(|()| Some(block.summary.timestamp_ms))?,
                 Err(error) => self.restore_snapshot(height, error).map(|()| None)?,
             };

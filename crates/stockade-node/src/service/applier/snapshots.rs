@@ -128,6 +128,7 @@ impl Applier {
         let Some(size_bytes) = manifest.service_bytes.filter(|_| self.is_restorable(manifest)) else {
             return Ok(false);
         };
+        self.check_version(manifest.height + 1)?;
         let Ok(mut state) = self.store.open_service_state(manifest) else { return Ok(false) };
         let height = manifest.height;
         let message = format!("the service is restoring the snapshot at height {height}");

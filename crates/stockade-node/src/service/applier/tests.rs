@@ -9,6 +9,7 @@ use stockade_replica::SnapshotSource;
 use stockade_storage::{ReadError, StorageConfig};
 use stockade_types::{
     BlockHeader, DeliverySummary, FORMAT_VERSION, FinalBlock, LogRecord, MerkleTree, PublicKey, ReplicaId,
+    testing::TestGroup,
 };
 
 use super::{blocks::read_service_block, *};
@@ -61,7 +62,11 @@ fn refuses_an_unconfirmed_record_at_the_start_of_the_log() {
         let storage = stockade_storage::open(&config, drop).unwrap();
         storage.writer.append(LogRecord::Final(block.into()));
         assert!(storage.reader.wait_for_height(1, Duration::from_secs(60)));
-        assert_eq!(read_service_block(&storage.reader, 1).map(|block| block.summary.height), expected);
+        assert_eq!(
+            read_service_block(&storage.reader, 1, TestGroup::new(4).membership)
+                .map(|block| block.summary.height),
+            expected
+        );
     }
 }
 
@@ -138,6 +143,8 @@ fn create_applier(
         notifier,
         unreadable_since: None,
         executor: LogExecutor::new(group.epochs.get_genesis().clone()),
+        epochs: Arc::new(group.epochs.into()),
+        announced_version: None,
     };
     (applier, service, storage.writer)
 }
@@ -171,6 +178,17 @@ fn service_that_is_a_minute_behind_is_lagging() {
     let block = applier.read_next_block(1).unwrap();
     applier.apply_block(&block, None).unwrap();
     assert!(applier.progress.find_outage().is_some(), "the service is current 60 s behind the log");
+}
+
+#[test]
+fn service_gets_no_block_of_a_version_that_it_lacks() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut applier, _, _writer) = create_applier(&directory, create_second_block(), 0, false);
+    let parameters = stockade_types::Parameters { service_version: 2, ..Default::default() };
+    *lock(&applier.epochs) = TestGroup::with_parameters(4, parameters).epochs;
+    let outage = applier.attach_service().and_then(|()| applier.apply_blocks()).unwrap_err();
+    assert_eq!((outage.state, applier.progress.get_applied_height()), (ServiceState::UnsupportedVersion, 0));
+    assert!(outage.message.contains("height 1 has service_version 2, but the service supports only [1]"));
 }
 
 #[test]

@@ -19,14 +19,17 @@ use std::{
     io::{self, Read},
     os::unix::net::SocketAddr,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, OnceLock},
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
 use bytes::{Buf, Bytes};
 use hyper_util::rt::TokioIo;
 use stockade_storage::Reader;
-use stockade_types::{MemberSet, ReplicaId};
+use stockade_types::{INITIAL_SERVICE_VERSION, MemberSet, ReplicaId};
 use tokio::{net::UnixStream, runtime::Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
 
@@ -56,6 +59,8 @@ pub(super) struct RemoteApplication {
     call_record: CallRecord,
     reader: Reader,
     first_header_version: OnceLock<u32>,
+    replica: ReplicaId,
+    service_version: AtomicU64,
 }
 
 fn to_proto_message(message: &Message) -> proto::ServiceMessage {
@@ -90,7 +95,7 @@ impl RemoteApplication {
     pub fn start(
         socket_path: &Path,
         artifact_path: Option<&Path>,
-        data_directory: &Path,
+        (data_directory, replica): (&Path, ReplicaId),
         handle: &ServiceHandle,
         reader: Reader,
     ) -> Result<Self, ServiceSetupError> {
@@ -117,6 +122,8 @@ impl RemoteApplication {
             call_record: CallRecord::open_in(data_directory),
             reader,
             first_header_version: OnceLock::new(),
+            replica,
+            service_version: INITIAL_SERVICE_VERSION.into(),
         })
     }
 
@@ -172,7 +179,10 @@ impl Application for RemoteApplication {
     fn bind_group(&self, group_id: Digest) -> Result<Digest, ServiceError> {
         *lock(&self.channel) = None;
         let channel = self.runtime.block_on(self.connect_once())?;
-        let request = proto::AppliedHeightRequest { group_id: Bytes::copy_from_slice(&group_id.0) };
+        let request = proto::AppliedHeightRequest {
+            group_id: Bytes::copy_from_slice(&group_id.0),
+            replica: Some(self.replica.to_index() as u32),
+        };
         let response = self.run_call(create_client(channel.clone()).get_applied_height(request))?;
         self.call_record.check_previous_call(response.height)?;
         *lock(&self.channel) = Some(channel);
@@ -191,6 +201,15 @@ impl Application for RemoteApplication {
         Ok(lock(&self.report).height)
     }
 
+    fn list_supported_versions(&self) -> Vec<u64> {
+        let versions = lock(&self.report).supported_versions.clone();
+        if versions.is_empty() { vec![INITIAL_SERVICE_VERSION] } else { versions }
+    }
+
+    fn set_service_version(&self, version: u64) {
+        self.service_version.store(version, Ordering::Relaxed);
+    }
+
     fn count_repeatable_blocks(&self) -> u64 {
         lock(&self.report).repeatable_block_count
     }
@@ -204,14 +223,28 @@ impl Application for RemoteApplication {
         block: &ServiceBlock,
         push_result: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<BlockOutcome, ServiceError> {
-        let ServiceBlock { height, timestamp_ms, first_index, .. } = *block;
+        let ServiceBlock { height, timestamp_ms, first_index, service_version, .. } = *block;
         let messages = block.messages.iter().zip(&block.entry_replicas).map(|(message, replica)| {
             proto::ServiceMessage {
                 entry_replica: Some(replica.to_index() as u32),
                 ..to_proto_message(message)
             }
         });
-        let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages: messages.collect() };
+        let members = block.membership.epoch.members.iter().map(|member| proto::ServiceMember {
+            replica: member.replica.to_index() as u32,
+            public_key: Bytes::copy_from_slice(&member.public_key.0),
+        });
+        let (epoch, messages, members) =
+            (block.membership.epoch.number, messages.collect(), members.collect());
+        let request = proto::ServiceBlock {
+            height,
+            timestamp_ms,
+            first_index,
+            messages,
+            service_version,
+            epoch,
+            members,
+        };
         let channel = self.get_channel()?;
         self.call_record.record_call(height);
         let proto::ApplyBlockResponse { results, state_digest, reported_replicas } =
@@ -230,6 +263,7 @@ impl Application for RemoteApplication {
         let request = proto::QueryStateRequest {
             query: Bytes::copy_from_slice(query),
             first_header_version: self.read_first_header_version(),
+            service_version: self.service_version.load(Ordering::Relaxed),
         };
         let mut is_oversized = false;
         let response = self.call_optional(async {
@@ -290,6 +324,7 @@ impl Application for RemoteApplication {
         let request = proto::AdmitMessagesRequest {
             messages: messages.iter().map(to_proto_message).collect(),
             first_header_version: self.read_first_header_version(),
+            service_version: self.service_version.load(Ordering::Relaxed),
         };
         let rejections =
             self.call_optional(self.get_client()?.admit_messages(request))?.unwrap_or_default().rejections;
@@ -350,8 +385,14 @@ mod tests {
         storage.writer.append(LogRecord::Final(create_second_block().into()));
         assert!(storage.reader.wait_for_height(2, TIMEOUT));
         let (handle, reader) = (ServiceHandle::default(), storage.reader.clone());
-        let application =
-            RemoteApplication::start(Path::new("unused"), None, directory.path(), &handle, reader).unwrap();
+        let application = RemoteApplication::start(
+            Path::new("unused"),
+            None,
+            (directory.path(), ReplicaId::from_index(0)),
+            &handle,
+            reader,
+        )
+        .unwrap();
         assert_eq!(application.read_first_header_version(), 0);
         storage.writer.store_items(vec![stockade_types::HistoryItem::Record(create_first_block().into())]);
         let started_at = Instant::now();

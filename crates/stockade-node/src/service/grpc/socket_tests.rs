@@ -31,8 +31,14 @@ impl Sockets {
         let config = StorageConfig::new(path, Digest::ZERO, PublicKey([0; 32]));
         let reader = stockade_storage::open(&config, drop).unwrap().reader;
         let (socket_path, artifact_path) = (path.join("service.sock"), path.join("artifacts.sock"));
-        let application =
-            RemoteApplication::start(&socket_path, Some(&artifact_path), path, &handle, reader).unwrap();
+        let application = RemoteApplication::start(
+            &socket_path,
+            Some(&artifact_path),
+            (path, ReplicaId::from_index(0)),
+            &handle,
+            reader,
+        )
+        .unwrap();
         let priority = ArtifactPriority::Low;
         let kind = ArtifactKind { id: 0, max_bytes: 100_000, slot_count: 1, priority, bytes_per_s: 100_000 };
         handle.register_artifact_kinds(vec![kind]).unwrap();
@@ -80,7 +86,16 @@ fn blocks_are_applied_beside_an_unread_snapshot_of_small_frames() {
         let mut snapshot = sockets.application.create_snapshot(0).unwrap();
         thread::sleep(READ_PAUSE);
         let (messages, entry_replicas) = Default::default();
-        let block = ServiceBlock { height: 1, timestamp_ms: 0, first_index: 0, messages, entry_replicas };
+        let membership = stockade_types::testing::TestGroup::new(4).membership;
+        let block = ServiceBlock {
+            height: 1,
+            timestamp_ms: 0,
+            first_index: 0,
+            messages,
+            entry_replicas,
+            service_version: 1,
+            membership,
+        };
         sockets.application.execute_block_streaming(&block, &mut |_| Ok(())).unwrap();
         let mut state = Vec::new();
         snapshot.read_to_end(&mut state).unwrap();

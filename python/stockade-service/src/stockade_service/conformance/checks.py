@@ -5,6 +5,7 @@ Memory: the blocks that it sends, about 6 MiB besides the sample payloads, and a
 """
 
 import contextlib
+import functools
 import hashlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -25,6 +26,7 @@ START_TIMESTAMP_MS = 1_700_000_000_000
 HOSTILE_PAYLOADS = [b"", b"\0", b"\xff\xfe\xed\xa0\xbd", b"'\"; --", b"[" * 100_000, b"9" * 5000, bytes(range(256))]
 # These show that a call has no answer, and not that the service has refused it.
 TRANSPORT_CODES = (grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED)
+MEMBERS = [proto.ServiceMember(replica=replica, public_key=bytes([replica]) * 32) for replica in range(MEMBER_COUNT)]
 
 
 class Report(NamedTuple):
@@ -67,6 +69,10 @@ class Checker:
         # An early state, which the second instance restores.
         self._first_state = 0, b""
 
+    @functools.cached_property
+    def _newest_version(self) -> int:
+        return max(self._instance.get_applied_height().supported_versions, default=1)
+
     def _create_block(self, payloads: Sequence[bytes]) -> proto.ServiceBlock:
         height, first_index = len(self._history) + 1, sum(len(block.messages) for block, _ in self._history)
         timestamp_ms = START_TIMESTAMP_MS + 1000 * height
@@ -80,7 +86,14 @@ class Checker:
             )
             for index, payload in enumerate(payloads, first_index)
         ]
-        return proto.ServiceBlock(height=height, timestamp_ms=timestamp_ms, first_index=first_index, messages=messages)
+        return proto.ServiceBlock(
+            height=height,
+            timestamp_ms=timestamp_ms,
+            first_index=first_index,
+            messages=messages,
+            service_version=self._newest_version,
+            members=MEMBERS,
+        )
 
     def _apply_payloads(self, payloads: Sequence[bytes]) -> None:
         block = self._create_block(payloads)

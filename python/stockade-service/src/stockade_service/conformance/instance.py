@@ -32,7 +32,7 @@ class Instance:
         return call.future(request, timeout=CALL_TIMEOUT_S)
 
     def get_applied_height(self, group_id: bytes = GROUP_ID) -> proto.AppliedHeightResponse:
-        request = proto.AppliedHeightRequest(group_id=group_id)
+        request = proto.AppliedHeightRequest(group_id=group_id, replica=0)
         response: proto.AppliedHeightResponse = self.start_call("GetAppliedHeight", request).result()
         return response
 
