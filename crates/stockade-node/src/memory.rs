@@ -10,7 +10,7 @@ use stockade_storage::BACK_PRESSURE_BYTES;
 use stockade_transport::MemoryBound;
 use stockade_types::{Membership, Parameters, Thresholds};
 
-use crate::{ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BYTES};
+use crate::{ApiConfig, ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BYTES};
 
 /// Code, stacks, storage indexes, votes and proposals.
 const BASE_BYTES: u64 = 64 << 20;
@@ -18,6 +18,8 @@ const BASE_BYTES: u64 = 64 << 20;
 const CATCH_UP_BYTES: u64 = 32 << 20;
 /// The results of one block, the responses to the other calls, and the queued queries of a service.
 const SERVICE_BYTES: u64 = 56 << 20;
+/// Further API connections, up to `api.max_connections`, get only memory that nothing else needs.
+const MIN_CONNECTIONS: usize = 256;
 /// A slot holds an accepted artifact, one in validation, and one that a subscriber has not read.
 const ARTIFACT_COPY_COUNT: u64 = 3;
 
@@ -39,6 +41,8 @@ pub struct MemoryBudget {
     /// Submissions, delivered blocks, storage writes, catch-up and service calls.
     pub queue_bytes: u64,
     pub api_bytes: u64,
+    /// `api.max_connections`, or as many as `max_memory_bytes` has space for.
+    pub max_connections: usize,
     /// The limit that all links share, if `max_memory_bytes` has no space for a full send queue on each.
     #[serde(skip)]
     pub(crate) total_queue_bytes: Option<usize>,
@@ -57,13 +61,18 @@ impl MemoryBudget {
         let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
         let queue_bytes =
             MAX_QUEUED_SUBMISSION_BYTES + 2 * get_max_event_bytes(parameters) + BACK_PRESSURE_BYTES;
+        let api = ApiConfig {
+            max_connections: config.api.max_connections.min(MIN_CONNECTIONS),
+            ..config.api.clone()
+        };
         let mut budget = Self {
             base_bytes: BASE_BYTES,
             lane_bytes: get_max_data_path_bytes(membership),
             deduplication_bytes: parameters.max_live_messages * PEAK_DEDUPLICATION_ENTRY_BYTES,
             transport_bytes: receive_bytes as u64,
             queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + u64::from(has_service) * SERVICE_BYTES,
-            api_bytes: config.api.get_memory_bound_bytes(),
+            api_bytes: api.get_memory_bound_bytes(),
+            max_connections: api.max_connections,
             total_queue_bytes: None,
         };
         // A correct member on a slow link fills its queue as a hostile one does. A shared limit must leave one full
@@ -78,6 +87,12 @@ impl MemoryBudget {
         budget.transport_bytes += send_bytes;
         budget.total_queue_bytes =
             (send_bytes < link_count * link_bytes).then(|| (send_bytes - reserve_bytes) as usize);
+        // The other half is left to a service's artifacts.
+        let spare_bytes = config.max_memory_bytes.saturating_sub(budget.get_total_bytes()) / 2;
+        let extra_count = (spare_bytes / api.get_connection_bytes())
+            .min((config.api.max_connections - api.max_connections) as u64);
+        budget.max_connections += extra_count as usize;
+        budget.api_bytes += extra_count * api.get_connection_bytes();
         budget
     }
 
@@ -127,12 +142,26 @@ mod tests {
 
     /// `docs/performance.md` states this sum. It exceeds the target of 768 MiB, so it has no margin for growth.
     #[test]
-    fn default_configuration_of_40_members_declares_1056_mib() {
+    fn default_configuration_of_40_members_declares_1613_mib() {
         let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
         let address = "127.0.0.1:1".parse().unwrap();
         let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
         let budget = MemoryBudget::from_config(&config, &membership);
-        assert_eq!(budget.get_total_bytes(), 1_107_982_650, "{budget:?}");
+        assert_eq!(budget.get_total_bytes(), 1_690_990_906, "{budget:?}");
+    }
+
+    #[test]
+    fn tight_limit_lowers_max_connections() {
+        let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
+        let address = "127.0.0.1:1".parse().unwrap();
+        let mut config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
+        config.max_memory_bytes = 1_107_982_650;
+        let budget = MemoryBudget::from_config(&config, &membership);
+        budget.check_limit(config.max_memory_bytes).unwrap();
+        assert!(
+            (MIN_CONNECTIONS..config.api.max_connections).contains(&budget.max_connections),
+            "{budget:?}"
+        );
     }
 
     #[test]

@@ -105,8 +105,14 @@ fn run_replica<P: Protocol>(
 
     let latencies = notifier.latencies.clone();
     let mut api_config = config.clone();
+    if memory.max_connections < config.api.max_connections {
+        tracing::warn!(
+            connection_count = memory.max_connections,
+            "max_memory_bytes lowers api.max_connections"
+        );
+    }
     api_config.api.max_connections =
-        limit_connections(config.api.max_connections, epochs.get_newest().members.len())?;
+        limit_connections(memory.max_connections, epochs.get_newest().members.len())?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     let limits = get_transport_limits(config, &epochs.get_newest().epoch, &memory);

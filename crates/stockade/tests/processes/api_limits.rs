@@ -227,3 +227,49 @@ fn read_starts_no_thread() {
     assert_eq!(group.get(0, "/v1/evidence").0, 200);
     assert!(count_threads() <= initial_count);
 }
+
+/// Half of the clients use HTTP/1, and half keep a submission stream, as the libraries do. All share one address.
+#[test]
+fn replica_serves_ten_thousand_idle_clients_with_its_defaults() {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (_, open_file_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    assert!(open_file_limit >= 11_000, "the test needs 11,000 file descriptors, not {open_file_limit}");
+    setrlimit(Resource::RLIMIT_NOFILE, open_file_limit, open_file_limit).unwrap();
+    let mut group = Group::initialize("");
+    let replica = ReplicaProcess::start(&group, 11_000);
+    (1..4).for_each(|replica| group.start_replica(replica));
+    group.wait_until_ready();
+    let initial_mib = replica.read_peak_rss_mib();
+    let connect = || TcpStream::connect(("127.0.0.1", group.base_port)).unwrap();
+    let open_stream = |_| {
+        let (mut stream, head) = (connect(), encode_head(SUBMIT_STREAM_PATH));
+        stream
+            .write_all(&[encode_preface(65_535), encode_frame(HEADERS, END_HEADERS, 1, &head)].concat())
+            .unwrap();
+        let mut header = [0; 9];
+        while header[3] != HEADERS {
+            stream.read_exact(&mut header).unwrap();
+            stream.read_exact(&mut vec![0; header[2].into()]).unwrap();
+        }
+        assert_eq!(header[4] & END_STREAM, 0, "the submission stream is refused");
+        stream
+    };
+    let _streams: Vec<_> = (0..5_000).map(open_stream).collect();
+    let mut connections: Vec<_> = (0..5_000).map(|_| connect()).collect();
+    let body = create_request(b"").to_string();
+    let request = format!("POST /v1/messages HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    connections.iter_mut().for_each(|connection| connection.write_all(request.as_bytes()).unwrap());
+    for connection in &mut connections {
+        let mut start = [0; b"HTTP/1.1 200".len()];
+        connection.read_exact(&mut start).unwrap();
+        assert_eq!(String::from_utf8_lossy(&start), "HTTP/1.1 200");
+    }
+    assert_eq!(group.get(0, "/v1/status").0, 200);
+    group.save_message(0, &create_request(b"new client"));
+    let growth_mib = replica.read_peak_rss_mib() - initial_mib;
+    eprintln!("growth_mib is {growth_mib}");
+    assert!(
+        growth_mib < 10_000 * 49 / 1024,
+        "growth_mib {growth_mib} exceeds the declared 49 KiB per connection"
+    );
+}

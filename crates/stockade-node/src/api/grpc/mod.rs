@@ -8,4 +8,4 @@ mod result_stream;
 mod router;
 mod service;
 
-pub use router::{GrpcRouter, get_library_buffer_bytes, get_required_role, is_bidirectional};
+pub use router::{GrpcRouter, get_library_buffer_bytes, get_required_role, is_bidirectional, is_monitoring};

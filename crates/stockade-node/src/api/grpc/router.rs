@@ -57,6 +57,10 @@ pub fn get_required_role(path: &str) -> ClientRole {
     }
 }
 
+pub fn is_monitoring(path: &str) -> bool {
+    matches!(path, "/stockade.v1.Stockade/GetStatus" | "/grpc.health.v1.Health/Check")
+}
+
 pub fn is_bidirectional(path: &str) -> bool {
     path == SUBMIT_STREAM_PATH || path.starts_with("/grpc.reflection.")
 }

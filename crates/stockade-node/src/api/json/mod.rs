@@ -10,4 +10,5 @@ mod route;
 mod router;
 
 pub use input::discard_body;
+pub use route::is_monitoring;
 pub use router::{handle_request, refuse_request};

@@ -78,3 +78,9 @@ pub fn find_route(head: &Parts) -> Option<Route<'_>> {
         _ => None,
     }
 }
+
+/// Returns whether the request is for a probe, the status, the metrics or the status page.
+pub fn is_monitoring(head: &Parts) -> bool {
+    use Route::{Liveness, Metrics, Page, Readiness, Samples, Script, Status};
+    matches!(find_route(head), Some(Liveness | Readiness | Status | Metrics | Samples | Page | Script))
+}

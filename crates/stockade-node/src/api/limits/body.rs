@@ -12,26 +12,33 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
-use stockade_proto::{ErrorCode, MAX_REQUEST_BYTES};
+use hyper::{
+    Response, StatusCode,
+    body::{Body, Frame, Incoming, SizeHint},
+};
+use stockade_proto::{ERROR_CODE_HEADER, ErrorCode, MAX_REQUEST_BYTES};
 use tokio::time::{Instant, Sleep};
 use tonic::Status;
 
 use super::{
-    connection::{Connection, UnsentFrame},
+    connection::Connection,
     error::ApiError,
     mutex::lock,
-    quota::{Charge, ClientQuota},
-    sizes::WAITER_PERCENT,
+    quota::{Budget, Charge, ClientQuota},
+    sizes::{REQUEST_OVERHEAD_BYTES, WAITER_PERCENT},
+    unsent::PendingFrames,
 };
 
 /// Each received byte extends the timeout of an upload by this, so one of 100 kB/s or more never times out. An
 /// upload holds its charge for a whole timeout without sending anything, so this makes that no cheaper.
 const TIMEOUT_EXTENSION_PER_BYTE: Duration = Duration::from_micros(10);
 
-/// Each chunk that the HTTP library has written restarts the idle timeout and releases its charge, so a larger frame
+/// Each chunk that the HTTP library has written restarts the send timeout and releases its charge, so a larger frame
 /// is split.
 const MAX_RESPONSE_CHUNK_BYTES: usize = 64 << 10;
+
+/// The part of a request's overhead that is for its target and headers.
+const PREPAID_HEAD_BYTES: usize = 512;
 
 struct Unconsumed {
     /// Covers `received_bytes`, or the declared length of what is being received if that is larger.
@@ -216,32 +223,45 @@ impl MessageReader {
 /// Marks a request as active, from its headers until the HTTP library has written its response.
 pub struct ActiveRequest {
     connection: Arc<Connection>,
+    /// The connection's client, or its quota for monitoring.
+    pub client: Arc<ClientQuota>,
     /// Whether the response streams while the request does. Its bytes then count as in flight, so that a client
     /// that takes no results cannot send more.
     is_bidirectional: bool,
-    /// `None` for a refused request, which [`super::metered_stream`] accounts for.
-    _charge: Option<Charge>,
+    is_prepaid: bool,
+    /// Empty for a refused request, which [`super::metered_stream`] accounts for.
+    charge: Charge,
 }
 
 impl ActiveRequest {
-    pub fn start_request(
-        connection: Arc<Connection>,
-        charge: Option<Charge>,
-        is_bidirectional: bool,
-    ) -> Arc<Self> {
+    /// From here on the connection cannot be displaced.
+    pub fn start_request(connection: Arc<Connection>, client: Arc<ClientQuota>) -> Self {
         connection.update_activity(|activity| activity.request_count += 1);
-        Arc::new(Self { connection, is_bidirectional, _charge: charge })
+        let charge = client.in_flight_bytes.force_charge(0);
+        Self { connection, client, is_bidirectional: false, is_prepaid: false, charge }
     }
 
-    fn charge_response(&self, size_bytes: usize) -> Charge {
-        let client = &self.connection.client;
-        if self.is_bidirectional { &client.in_flight_bytes } else { &client.unsent_bytes }
-            .force_charge(size_bytes)
+    /// Charges the overhead and `buffer_bytes`. One request per connection is prepaid, so idle streams use no shared limit.
+    pub fn admit_request(&mut self, buffer_bytes: usize, is_bidirectional: bool) -> Result<(), ApiError> {
+        self.is_prepaid = buffer_bytes <= PREPAID_HEAD_BYTES
+            && !self.connection.is_prepaid_request_active.swap(true, Relaxed);
+        if !self.is_prepaid {
+            self.charge.try_raise_to(REQUEST_OVERHEAD_BYTES + buffer_bytes, 100)?;
+        }
+        self.is_bidirectional = is_bidirectional;
+        Ok(())
+    }
+
+    fn get_response_budget(&self) -> &Arc<Budget> {
+        if self.is_bidirectional { &self.client.in_flight_bytes } else { &self.client.unsent_bytes }
     }
 }
 
 impl Drop for ActiveRequest {
     fn drop(&mut self) {
+        if self.is_prepaid {
+            self.connection.is_prepaid_request_active.store(false, Relaxed);
+        }
         self.connection.update_activity(|activity| activity.request_count -= 1);
     }
 }
@@ -249,14 +269,13 @@ impl Drop for ActiveRequest {
 struct UnsentChunk {
     bytes: Bytes,
     request: Arc<ActiveRequest>,
-    frame: Arc<UnsentFrame>,
     _charge: Charge,
 }
 
 impl UnsentChunk {
-    fn new(bytes: Bytes, request: Arc<ActiveRequest>, frame: Arc<UnsentFrame>) -> Self {
+    fn new(bytes: Bytes, request: Arc<ActiveRequest>) -> Self {
         request.connection.update_activity(|activity| activity.unsent_chunk_count += 1);
-        Self { _charge: request.charge_response(bytes.len()), bytes, request, frame }
+        Self { _charge: request.get_response_budget().force_charge(bytes.len()), bytes, request }
     }
 }
 
@@ -268,7 +287,6 @@ impl AsRef<[u8]> for UnsentChunk {
 
 impl Drop for UnsentChunk {
     fn drop(&mut self) {
-        *lock(&self.frame.used_at) = Instant::now();
         self.request.connection.update_activity(|activity| activity.unsent_chunk_count -= 1);
     }
 }
@@ -279,18 +297,33 @@ pub struct ResponseBody {
     /// Covers a complete body that the HTTP library has not asked for yet.
     unpolled_charge: Charge,
     /// The chunks of at most one large frame of `inner`, and the frame after it.
-    pending_frames: VecDeque<Result<Frame<Bytes>, Status>>,
-    /// Whether this is a bidirectional stream whose last chunk is waiting, so that its request is not being read.
+    pending: Arc<Mutex<PendingFrames>>,
+    /// Whether this is a bidirectional stream that does not wait for its request, so that the request is not being read.
     is_request_unread: bool,
 }
 
 impl ResponseBody {
-    pub fn new(inner: tonic::body::Body, request: Arc<ActiveRequest>) -> Self {
-        let unpolled_charge = request.charge_response(inner.size_hint().lower() as usize);
-        Self { inner, request, unpolled_charge, pending_frames: VecDeque::new(), is_request_unread: false }
+    pub fn wrap_response(response: Response<tonic::body::Body>, request: ActiveRequest) -> Response<Self> {
+        let code = response.headers().get(ERROR_CODE_HEADER);
+        if response.status() == StatusCode::TOO_MANY_REQUESTS
+            || code.is_some_and(|code| code == ErrorCode::Busy.get_name())
+        {
+            request.connection.record_busy();
+        }
+        response.map(|body| Self::new(body, request))
     }
 
-    /// Moves the next frame of `inner`, if it has one, to `pending_frames`.
+    fn new(inner: tonic::body::Body, request: ActiveRequest) -> Self {
+        let unpolled_charge = request.get_response_budget().force_charge(inner.size_hint().lower() as usize);
+        let pending =
+            Arc::new(Mutex::new(PendingFrames { frames: VecDeque::new(), used_at: Instant::now() }));
+        let mut body =
+            Self { inner, request: request.into(), unpolled_charge, pending, is_request_unread: false };
+        body.set_request_unread(body.request.is_bidirectional);
+        body
+    }
+
+    /// Moves the next frame of `inner`, if it has one, to `pending`.
     fn poll_inner_frame(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let frame = Pin::new(&mut self.inner).poll_frame(context);
         self.set_request_unread(self.request.is_bidirectional && frame.is_ready());
@@ -299,15 +332,14 @@ impl ResponseBody {
         let bytes = match frame {
             Some(Ok(ref frame)) if let Some(bytes) = frame.data_ref() => bytes.clone(),
             last_frame => {
-                self.pending_frames.extend(last_frame);
+                lock(&self.pending).frames.extend(last_frame);
                 self.inner = tonic::body::Body::empty();
                 return Poll::Ready(());
             }
         };
-        let frame = Arc::new(UnsentFrame { used_at: Mutex::new(Instant::now()) });
-        let mut queue_chunk = |bytes| {
-            let chunk = UnsentChunk::new(bytes, self.request.clone(), frame.clone());
-            self.pending_frames.push_back(Ok(Frame::data(Bytes::from_owner(chunk))));
+        let queue_chunk = |bytes| {
+            let chunk = UnsentChunk::new(bytes, self.request.clone());
+            lock(&self.pending).frames.push_back(Ok(Frame::data(Bytes::from_owner(chunk))));
         };
         if bytes.len() <= MAX_RESPONSE_CHUNK_BYTES {
             queue_chunk(bytes);
@@ -316,7 +348,8 @@ impl ResponseBody {
         // Slices would keep the whole allocation until the last one is written.
         bytes.chunks(MAX_RESPONSE_CHUNK_BYTES).map(Bytes::copy_from_slice).for_each(queue_chunk);
         if !self.request.is_bidirectional {
-            self.request.connection.register_large_frame(&frame);
+            let budget = self.request.get_response_budget().clone();
+            self.request.connection.unsent_responses.register_response(&self.pending, budget);
             // The gRPC encoder shares the allocation of `bytes`, and is dropped once it has yielded its trailers.
             let _ = self.poll_inner_frame(context);
         }
@@ -324,12 +357,19 @@ impl ResponseBody {
     }
 
     fn set_request_unread(&mut self, is_unread: bool) {
-        let count = &self.request.connection.unread_body_count;
+        let connection = &self.request.connection;
         match (std::mem::replace(&mut self.is_request_unread, is_unread), is_unread) {
-            (false, true) => _ = count.fetch_add(1, Relaxed),
-            (true, false) => _ = count.fetch_sub(1, Relaxed),
+            (false, true) => _ = connection.unread_body_count.fetch_add(1, Relaxed),
+            (true, false) => {
+                connection.unread_body_count.fetch_sub(1, Relaxed);
+                connection.resume_reading();
+            }
             _ => {}
         }
+    }
+
+    fn has_pending_frames(&self) -> bool {
+        !lock(&self.pending).frames.is_empty()
     }
 }
 
@@ -348,17 +388,19 @@ impl Body for ResponseBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = self.get_mut();
-        if this.pending_frames.is_empty() {
+        if !this.has_pending_frames() {
             ready!(this.poll_inner_frame(context));
         }
-        Poll::Ready(this.pending_frames.pop_front())
+        let mut pending = lock(&this.pending);
+        pending.used_at = Instant::now();
+        Poll::Ready(pending.frames.pop_front())
     }
 
     fn is_end_stream(&self) -> bool {
-        self.pending_frames.is_empty() && self.inner.is_end_stream()
+        !self.has_pending_frames() && self.inner.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.pending_frames.is_empty() { self.inner.size_hint() } else { SizeHint::new() }
+        if self.has_pending_frames() { SizeHint::new() } else { self.inner.size_hint() }
     }
 }

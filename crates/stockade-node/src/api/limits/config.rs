@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::sizes::{CONNECTION_BYTES, LARGE_WINDOW_POOL_BYTES};
+use super::sizes::{CONNECTION_BYTES, MONITORING_BYTES, TLS_CONNECTION_BYTES};
 
 /// Each byte limit must admit the largest request or page.
 const MIN_LIMIT_BYTES: usize = 4 << 20;
@@ -31,11 +31,12 @@ pub enum ServeError {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
-    /// Lowered at start if the limit on file descriptors would otherwise leave too few for storage and peers.
+    /// Lowered at start to what `max_memory_bytes` and the limit on file descriptors have space for. At the limit, a new
+    /// connection displaces an idle one.
     pub max_connections: usize,
     pub client_max_connections: usize,
-    /// Request bodies being received, and messages waiting for a receipt. The HTTP/2 library's state for connections
-    /// and streams has a separate budget of the same size, and so have the requests of certificates that may not submit.
+    /// Request bodies being received, and messages waiting for a receipt. The HTTP/2 library's state for
+    /// streams has a separate budget of the same size, and so have the requests of certificates that may not submit.
     pub max_in_flight_bytes: usize,
     pub client_max_in_flight_bytes: usize,
     /// Response bytes that clients have not taken yet. At the limit no read starts.
@@ -51,8 +52,11 @@ pub struct ApiConfig {
     /// gets 1 s more per 100 kB that has arrived. Also for a large response that is not read while
     /// `max_unsent_bytes` refuses requests.
     pub request_timeout_ms: u64,
-    /// Closes a connection that has no request, or whose client takes no response data.
+    /// Closes a connection that has no request. It must exceed the timeout of a proxy in front, which could otherwise send
+    /// a request into the closure. Those are 60 to 600 s by default.
     pub idle_timeout_ms: u64,
+    /// Closes a connection whose client takes no response data.
+    pub send_timeout_ms: u64,
     /// Permits an `api_listen_address` beyond loopback without `tls`, which lets everyone who reaches it read and
     /// submit messages.
     pub allow_plaintext: bool,
@@ -84,8 +88,8 @@ pub struct TlsConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self {
-            max_connections: 768,
-            client_max_connections: 512,
+            max_connections: 12_288,
+            client_max_connections: 10_240,
             max_in_flight_bytes: 32 << 20,
             client_max_in_flight_bytes: 16 << 20,
             max_unsent_bytes: 16 << 20,
@@ -95,7 +99,8 @@ impl Default for ApiConfig {
             client_max_subscriptions: 64,
             submit_timeout_ms: 10_000,
             request_timeout_ms: 10_000,
-            idle_timeout_ms: 60_000,
+            idle_timeout_ms: 620_000,
+            send_timeout_ms: 60_000,
             allow_plaintext: false,
             tls: None,
         }
@@ -119,6 +124,7 @@ impl ApiConfig {
             ("submit_timeout_ms", self.submit_timeout_ms, MIN_TIMEOUT_MS, 50_000),
             ("request_timeout_ms", self.request_timeout_ms, MIN_TIMEOUT_MS, 3_600_000),
             ("idle_timeout_ms", self.idle_timeout_ms, MIN_TIMEOUT_MS, 86_400_000),
+            ("send_timeout_ms", self.send_timeout_ms, MIN_TIMEOUT_MS, 86_400_000),
         ];
         match ranges.into_iter().find(|(_, value, minimum, maximum)| !(minimum..=maximum).contains(&value)) {
             Some((name, value, minimum, maximum)) => {
@@ -141,15 +147,19 @@ impl ApiConfig {
         }
     }
 
+    pub(crate) fn get_connection_bytes(&self) -> u64 {
+        (CONNECTION_BYTES + self.tls.as_ref().map_or(0, |_| TLS_CONNECTION_BYTES)) as u64
+    }
+
     /// Returns the memory that clients can make the API hold under a valid configuration.
     pub fn get_memory_bound_bytes(&self) -> u64 {
-        let connection_bytes = self.max_connections * CONNECTION_BYTES;
+        let connection_bytes = self.max_connections * self.get_connection_bytes() as usize;
         let has_read_only_role =
             |tls: &TlsConfig| tls.read_client_ca_file.is_some() || tls.monitor_client_ca_file.is_some();
         let budget_count = 2 + usize::from(self.tls.as_ref().is_some_and(has_read_only_role));
         (budget_count * self.max_in_flight_bytes
             + self.max_unsent_bytes
-            + connection_bytes
-            + LARGE_WINDOW_POOL_BYTES) as u64
+            + 2 * MONITORING_BYTES
+            + connection_bytes) as u64
     }
 }

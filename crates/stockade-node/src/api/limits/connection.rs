@@ -1,119 +1,195 @@
 //! The state of one connection that its requests, its bodies and its timeouts share.
 //!
-//! Invariant: every state in which a connection waits for its client has a timeout.
+//! Invariant: every state in which a connection waits for its client has a timeout, and a connection with a request in
+//! progress is closed only if its client stops reading or loses its role. No connection has a timer of its own.
 
 use std::{
     sync::{
-        Arc, Mutex, OnceLock, Weak,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
+    task::Waker,
     time::Duration,
 };
 
-use tokio::time::{Instant, sleep, sleep_until};
+use futures_util::task::AtomicWaker;
+use tokio::time::Instant;
 
-use super::{error::ApiError, mutex::lock, quota::ClientQuota, role::ClientRole};
+use super::{
+    config::ApiConfig, error::ApiError, mutex::lock, quota::ClientQuota, role::ClientRole,
+    unsent::UnsentResponses,
+};
 
-const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
-const UNREAD_RESPONSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Oversized connections are replaced while a limit of HTTP/2 state is used beyond this share.
-const REPLACEMENT_PERCENT: usize = 50;
+/// For the request of a connection beyond a limit, and again for the acknowledgement of its GOAWAY.
+const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection that was used more recently is not displaced, because a request is likely to cross its closure.
+const MIN_DISPLACED_IDLE_TIME: Duration = Duration::from_secs(2);
+/// A burst of calls has ended once none has got `busy` for this long.
+const BURST_END_DELAY: Duration = Duration::from_secs(1);
 
-/// The state that the chunks of one response frame share.
-pub struct UnsentFrame {
-    /// When the frame was created, or the HTTP library last finished one of its chunks.
-    pub used_at: Mutex<Instant>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Open,
+    /// The client gets a GOAWAY, or `Connection: close`. Requests in progress and in flight are served.
+    Draining,
+    Closed,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Activity {
     pub request_count: usize,
     pub unsent_chunk_count: usize,
-    /// `None` before the first request.
-    changed_at: Option<Instant>,
+    has_had_request: bool,
+    changed_at: Instant,
+    /// When a request last got `busy`.
+    busy_at: Option<Instant>,
+    phase: Phase,
+    phase_started_at: Instant,
+}
+
+impl Activity {
+    fn enter_phase(&mut self, phase: Phase, now: Instant) {
+        self.phase = phase;
+        self.phase_started_at = now;
+    }
+
+    /// Returns when the phase ends, unless the client does something before.
+    fn find_deadline(&self, config: &ApiConfig, is_refused: bool) -> Option<Instant> {
+        let (start, timeout_ms) = match self.phase {
+            _ if is_refused => return Some(self.phase_started_at + REFUSED_CONNECTION_TIMEOUT),
+            _ if self.unsent_chunk_count > 0 => (self.changed_at, config.send_timeout_ms),
+            _ if self.request_count > 0 => return None,
+            Phase::Open if self.has_had_request => (self.changed_at, config.idle_timeout_ms),
+            _ => (self.changed_at.max(self.phase_started_at), config.request_timeout_ms),
+        };
+        Some(start + Duration::from_millis(timeout_ms))
+    }
 }
 
 pub struct Connection {
     pub client: Arc<ClientQuota>,
     pub role: ClientRole,
-    /// The reply to every request, if the connection is beyond a limit.
+    /// The earliest expiry in the client's certificate chain, as Unix time.
+    expires_at_ms: u64,
+    /// The reply to requests, if the connection is beyond a limit or has no role.
     pub refusal: OnceLock<ApiError>,
+    /// The reply to new requests while their HTTP/2 streams do not fit.
+    pub stream_refusal: Mutex<Option<ApiError>>,
     activity: Mutex<Activity>,
-    /// The response frames of more than one chunk. Bound: `client_max_unsent_bytes`.
-    large_frames: Mutex<Vec<Weak<UnsentFrame>>>,
-    /// What remains of `READ_BYTES_PER_POLL`.
-    pub read_allowance_bytes: AtomicUsize,
+    pub unsent_responses: UnsentResponses,
+    /// Whether a request uses the overhead that `CONNECTION_BYTES` includes.
+    pub is_prepaid_request_active: AtomicBool,
     /// Streams whose request body waits in the HTTP library until the client takes their responses.
     pub unread_body_count: AtomicUsize,
-    /// Whether most of the charge for its HTTP/2 streams is for ones that have ended.
-    pub is_oversized: AtomicBool,
+    pub is_http2: AtomicBool,
+    pub is_new_turn: AtomicBool,
+    pub is_read_paused: AtomicBool,
+    /// Whether a turn without any I/O could release a charge, or find capacity to read.
+    pub needs_periodic_turn: AtomicBool,
+    waker: AtomicWaker,
 }
 
 impl Connection {
-    pub fn new(client: Arc<ClientQuota>, role: ClientRole, refusal: Option<ApiError>) -> Arc<Self> {
+    pub fn new(
+        client: Arc<ClientQuota>,
+        role: ClientRole,
+        expires_at_ms: u64,
+        refusal: Option<ApiError>,
+    ) -> Arc<Self> {
+        let now = Instant::now();
         Arc::new(Self {
             client,
             role,
+            expires_at_ms,
             refusal: refusal.map(OnceLock::from).unwrap_or_default(),
-            activity: Mutex::default(),
-            large_frames: Mutex::default(),
-            read_allowance_bytes: AtomicUsize::default(),
+            stream_refusal: Mutex::default(),
+            activity: Mutex::new(Activity {
+                request_count: 0,
+                unsent_chunk_count: 0,
+                has_had_request: false,
+                changed_at: now,
+                busy_at: None,
+                phase: Phase::Open,
+                phase_started_at: now,
+            }),
+            unsent_responses: UnsentResponses::default(),
+            is_prepaid_request_active: AtomicBool::default(),
             unread_body_count: AtomicUsize::default(),
-            is_oversized: AtomicBool::default(),
+            is_http2: AtomicBool::default(),
+            is_new_turn: AtomicBool::default(),
+            is_read_paused: AtomicBool::default(),
+            needs_periodic_turn: AtomicBool::default(),
+            waker: AtomicWaker::new(),
         })
     }
 
     pub fn update_activity(&self, update: impl FnOnce(&mut Activity)) {
         let mut activity = lock(&self.activity);
         update(&mut activity);
-        activity.changed_at = Some(Instant::now());
+        activity.has_had_request = true;
+        activity.changed_at = Instant::now();
     }
 
-    /// Returns whether the client should move to a new connection, because only closing this one releases its charge.
-    pub fn needs_replacement(&self) -> bool {
-        self.is_oversized.load(Relaxed) && self.client.http2_bytes.is_used_beyond(REPLACEMENT_PERCENT)
+    /// The connection's task calls it before each poll of the HTTP library.
+    pub fn begin_turn(&self, waker: &Waker) -> Phase {
+        self.waker.register(waker);
+        self.is_new_turn.store(true, Relaxed);
+        lock(&self.activity).phase
     }
 
-    pub fn register_large_frame(&self, frame: &Arc<UnsentFrame>) {
-        let mut frames = lock(&self.large_frames);
-        frames.retain(|frame| frame.strong_count() > 0);
-        frames.push(Arc::downgrade(frame));
-    }
-
-    /// Returns once `max_unsent_bytes` refuses a request while a large response has not been read for `timeout`.
-    /// Only closing the connection releases a response that the HTTP library holds.
-    pub async fn wait_for_blocking_response(&self, timeout: Duration) {
-        loop {
-            let refusal_count = self.client.unsent_bytes.get_shared_refusal_count();
-            sleep(UNREAD_RESPONSE_CHECK_INTERVAL).await;
-            let is_unread = |frame: Arc<UnsentFrame>| lock(&frame.used_at).elapsed() >= timeout;
-            if self.client.unsent_bytes.get_shared_refusal_count() != refusal_count
-                && lock(&self.large_frames).iter().filter_map(Weak::upgrade).any(is_unread)
-            {
-                return;
-            }
+    pub fn resume_reading(&self) {
+        if self.is_read_paused.swap(false, Relaxed) {
+            self.waker.wake();
         }
     }
 
-    /// Returns once the client has sent no request, or has taken no response data, for too long.
-    pub async fn wait_until_stalled(&self, request_timeout: Duration, idle_timeout: Duration) {
-        // The preface of HTTP/2 can cause a refusal after this call has begun.
-        let request_deadline = Instant::now() + request_timeout;
-        sleep(REFUSED_CONNECTION_LIFETIME.min(request_timeout)).await;
-        if self.refusal.get().is_none() {
-            sleep_until(request_deadline).await;
+    pub fn record_busy(&self) {
+        lock(&self.activity).busy_at = Some(Instant::now());
+    }
+
+    /// Drains the connection, unless it is in a burst: some clients fail the calls that they have queued for it.
+    pub fn request_replacement(&self) {
+        if lock(&self.activity).busy_at.is_none_or(|at| at.elapsed() >= BURST_END_DELAY) {
+            self.start_draining();
         }
-        loop {
-            let activity = *lock(&self.activity);
-            let Some(changed_at) = activity.changed_at.filter(|_| self.refusal.get().is_none()) else {
-                return;
-            };
-            let is_handler_working = activity.request_count > 0 && activity.unsent_chunk_count == 0;
-            let deadline = if is_handler_working { Instant::now() } else { changed_at } + idle_timeout;
-            if deadline <= Instant::now() {
-                return;
-            }
-            sleep_until(deadline).await;
+    }
+
+    pub fn start_draining(&self) {
+        let mut activity = lock(&self.activity);
+        if activity.phase == Phase::Open {
+            activity.enter_phase(Phase::Draining, Instant::now());
+            self.waker.wake();
         }
+    }
+
+    /// Drains the connection if it is idle, and returns whether it is. Requests in flight get `refusal`.
+    pub fn try_displace(&self, now: Instant, refusal: &ApiError) -> bool {
+        let mut activity = lock(&self.activity);
+        let is_displaced = activity.request_count == 0
+            && now.saturating_duration_since(activity.changed_at) >= MIN_DISPLACED_IDLE_TIME
+            && self.refusal.set(refusal.clone()).is_ok();
+        if is_displaced && activity.phase == Phase::Open {
+            activity.enter_phase(Phase::Draining, now);
+            self.waker.wake();
+        }
+        is_displaced
+    }
+
+    /// Applies the timeouts. The wall clock can be set, so the certificate's expiry is compared on each call too.
+    pub fn handle_sweep(&self, now: Instant, unix_ms: u64, config: &ApiConfig) {
+        self.unsent_responses.cancel_blocking_responses(now, config);
+        let mut activity = lock(&self.activity);
+        let is_due = activity.find_deadline(config, self.refusal.get().is_some()).is_some_and(|at| at <= now);
+        let can_drain =
+            activity.phase == Phase::Open && activity.unsent_chunk_count == 0 && self.is_http2.load(Relaxed);
+        // A certificate is valid until the end of its last second.
+        if unix_ms / 1000 > self.expires_at_ms / 1000 || (is_due && !can_drain) {
+            activity.enter_phase(Phase::Closed, now);
+        } else if is_due {
+            activity.enter_phase(Phase::Draining, now);
+        } else if !self.needs_periodic_turn.load(Relaxed) {
+            return;
+        }
+        self.waker.wake();
     }
 }

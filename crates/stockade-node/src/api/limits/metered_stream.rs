@@ -1,14 +1,12 @@
 //! Charges a client for the memory that the HTTP/2 library holds for it outside any request.
 //!
-//! The library keeps a response until the socket takes it, never shrinks its stream tables, and pins a whole read
+//! The library keeps a response until the socket takes it, never shrinks its stream table, and pins a whole read
 //! buffer for each frame that a handler has not taken. It reports none of this, so this wrapper reads the frame
 //! headers in both directions.
 //!
-//! Invariant: until it closes, a connection is charged for its receive window and for the most streams that it ever had
-//! open at once. A connection whose window does not fit is refused, and needs no window since its bodies are dropped at once.
-//! A stream that does not fit closes the connection, because a refusal would be one more response to hold.
-//! Before that, connections whose charge far exceeds their use are replaced, which loses no reply.
-//! Memory: one id per charged stream.
+//! Invariant: a read takes only bytes and frames whose charge fits. A limit therefore refuses new requests and then
+//! pauses reading, and never closes the connection. An idle connection has no charge beyond `CONNECTION_BYTES`.
+//! Memory: one [`StreamTable`].
 
 use std::{
     io::{self, IoSlice},
@@ -17,168 +15,142 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use foldhash::HashSet;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::{
     connection::Connection,
-    error::ApiError,
+    frames::{DATA, FrameScanner, PREFACE},
+    mutex::lock,
     quota::Charge,
-    sizes::{HTTP2_CONNECTION_BYTES, READ_BYTES_PER_POLL},
+    sizes::{PREPAID_READ_BYTES, READ_BYTES_PER_TURN},
+    stream_table::StreamTable,
 };
 
-/// The library's tables, task and queued frames for one stream whose request is refused or finished.
-const STREAM_BYTES: usize = 3 << 10;
-/// New receive windows get this share of the limit, which leaves capacity for streams.
-const WINDOW_PERCENT: usize = 95;
-/// The library closes a connection that has about 130 unconsumed DATA frames below this size.
+/// The library's entry for a DATA frame below this size exceeds the frame.
 const SMALL_FRAME_BYTES: usize = 256;
-/// The handlers run after this many small frames or cancellations.
-const SMALL_FRAMES_PER_POLL: usize = 16;
-/// How far one read extends beyond the current frame, which bounds the small frames in it.
-const MAX_READ_AHEAD_BYTES: usize = 1 << 10;
+/// The handlers run after this many small frames or resets.
+const SMALL_FRAMES_PER_TURN: usize = 16;
+/// One read ends about 1 KiB after the current frame, which bounds the small frames in it.
+const MAX_FRAMES_PER_READ: usize = 113;
 /// The most requests that can be cancelled before a handler has taken them. The library closes a connection with more.
-pub const MAX_PENDING_RESET_STREAMS: usize =
-    SMALL_FRAMES_PER_POLL + MAX_READ_AHEAD_BYTES / FRAME_HEADER_BYTES + 1;
-/// A connection is worth replacing if that releases this many streams, and most of its charged ones.
-const MIN_RELEASED_STREAMS: usize = 16;
+pub const MAX_PENDING_RESET_STREAMS: usize = SMALL_FRAMES_PER_TURN + MAX_FRAMES_PER_READ + 1;
+/// Oversized connections are replaced while a limit of HTTP/2 state is used beyond this share.
+const REPLACEMENT_PERCENT: usize = 50;
 
-const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-const FRAME_HEADER_BYTES: usize = 9;
-const DATA: u8 = 0;
-const HEADERS: u8 = 1;
-const RST_STREAM: u8 = 3;
-const END_STREAM_FLAG: u8 = 1;
-
-struct FrameHeader {
-    kind: u8,
-    flags: u8,
-    stream_id: u32,
-}
-
-/// Finds the frame headers in one direction of a connection.
-#[derive(Default)]
-struct FrameScanner {
-    header: [u8; FRAME_HEADER_BYTES],
-    header_length: usize,
-    remaining_payload_bytes: usize,
-}
-
-impl FrameScanner {
-    /// Advances `bytes` past the next header, or to its end.
-    fn find_header(&mut self, bytes: &mut &[u8]) -> Option<FrameHeader> {
-        let skipped_count = self.remaining_payload_bytes.min(bytes.len());
-        self.remaining_payload_bytes -= skipped_count;
-        let copied_count = (FRAME_HEADER_BYTES - self.header_length).min(bytes.len() - skipped_count);
-        self.header[self.header_length..][..copied_count]
-            .copy_from_slice(&bytes[skipped_count..][..copied_count]);
-        *bytes = &bytes[skipped_count + copied_count..];
-        self.header_length += copied_count;
-        if self.header_length < FRAME_HEADER_BYTES {
-            return None;
-        }
-        let [high, middle, low, kind, flags, id @ ..] = self.header;
-        self.header_length = 0;
-        self.remaining_payload_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
-        Some(FrameHeader { kind, flags, stream_id: u32::from_be_bytes(id) & (u32::MAX >> 1) })
-    }
+#[derive(Clone, Copy)]
+enum Protocol {
+    /// With the part of the preface of HTTP/2 that has not arrived.
+    Unknown(&'static [u8]),
+    /// It has one request at a time, and the library reads a body only on demand.
+    Http1,
+    Http2,
 }
 
 pub struct MeteredStream<S> {
     inner: S,
     connection: Arc<Connection>,
-    /// The part of the preface that has not arrived. `None` for HTTP/1, which has one request at a time.
-    expected_preface: Option<&'static [u8]>,
+    protocol: Protocol,
     received: FrameScanner,
     sent: FrameScanner,
-    newest_stream_id: u32,
-    /// The streams whose last frame is not written.
-    open_stream_ids: HashSet<u32>,
+    streams: StreamTable,
     is_write_blocked: bool,
-    /// Streams that the client has reset while writes were blocked, which stay in the library's send queue.
-    reset_stream_count: usize,
-    charged_stream_count: usize,
-    window_charge: Charge,
-    stream_charge: Charge,
-    /// The bytes received since some request body was last left unread.
+    /// What this turn may still read. A turn is one poll of the connection, after which its handlers run.
+    allowance_bytes: usize,
+    /// Whether this turn has read anything, so that the next one may have a new allowance.
+    has_read: bool,
+    /// The bytes received since a turn last began with every request body read.
     pinned_charge: Charge,
 }
 
 impl<S> MeteredStream<S> {
     pub fn new(inner: S, connection: Arc<Connection>) -> Self {
+        let budget = &connection.client.http2_bytes;
         Self {
             inner,
-            expected_preface: Some(PREFACE),
+            protocol: Protocol::Unknown(PREFACE),
             received: FrameScanner::default(),
             sent: FrameScanner::default(),
-            newest_stream_id: 0,
-            open_stream_ids: HashSet::default(),
+            streams: StreamTable::new(budget.clone()),
             is_write_blocked: false,
-            reset_stream_count: 0,
-            charged_stream_count: 0,
-            window_charge: connection.client.http2_bytes.force_charge(0),
-            stream_charge: connection.client.http2_bytes.force_charge(0),
-            pinned_charge: connection.client.http2_bytes.force_charge(0),
+            allowance_bytes: 0,
+            has_read: false,
+            pinned_charge: budget.force_charge(0),
             connection,
         }
     }
 
-    fn charge_received(&mut self, mut bytes: &[u8]) -> Result<(), ApiError> {
-        let Some(preface) = self.expected_preface else { return Ok(()) };
-        let preface_length = preface.len().min(bytes.len());
-        self.expected_preface = preface.strip_prefix(&bytes[..preface_length]);
-        if self.expected_preface.is_none_or(|remainder| !remainder.is_empty()) {
-            return Ok(());
-        }
-        bytes = &bytes[preface_length..];
-        if self.connection.refusal.get().is_none()
-            && let Err(error) = self.window_charge.try_raise_to(HTTP2_CONNECTION_BYTES, WINDOW_PERCENT)
-        {
-            self.connection.refusal.get_or_init(|| error);
-        }
-        match self.connection.unread_body_count.load(Relaxed) {
-            0 => self.pinned_charge.release_all(),
-            _ => self.pinned_charge.try_increase(bytes.len())?,
+    fn begin_turn(&mut self) {
+        let (budget, mut prepaid_bytes) = (&self.connection.client.http2_bytes, 0);
+        if self.connection.unread_body_count.load(Relaxed) == 0 {
+            self.pinned_charge.release_all();
+            self.streams.record_bodies_read();
+            prepaid_bytes = PREPAID_READ_BYTES;
         }
         if !self.is_write_blocked {
-            self.reset_stream_count = 0;
+            self.streams.record_flush();
         }
-        while let Some(FrameHeader { kind, stream_id, .. }) = self.received.find_header(&mut bytes) {
-            if kind == RST_STREAM
-                || (kind == DATA && self.received.remaining_payload_bytes < SMALL_FRAME_BYTES)
-            {
-                let allowance = &self.connection.read_allowance_bytes;
-                allowance.store(
-                    allowance.load(Relaxed).saturating_sub(READ_BYTES_PER_POLL / SMALL_FRAMES_PER_POLL),
-                    Relaxed,
-                );
-            }
-            if kind == HEADERS && stream_id > self.newest_stream_id {
-                self.newest_stream_id = stream_id;
-                self.open_stream_ids.insert(stream_id);
-            } else if kind == RST_STREAM && self.open_stream_ids.remove(&stream_id) {
-                self.reset_stream_count += 1;
-            }
-        }
-        let stream_count = self.open_stream_ids.len() + self.reset_stream_count;
-        self.charged_stream_count = self.charged_stream_count.max(stream_count);
-        self.publish_use();
-        self.stream_charge.try_raise_to(stream_count * STREAM_BYTES, 100)
+        self.streams.remove_expired();
+        self.has_read = false;
+        self.allowance_bytes = match self.protocol {
+            Protocol::Http1 => READ_BYTES_PER_TURN,
+            _ => budget.get_capacity().clamp(prepaid_bytes, READ_BYTES_PER_TURN),
+        };
     }
 
-    fn publish_use(&self) {
-        let open_count = self.open_stream_ids.len();
-        let is_oversized = self.charged_stream_count - open_count >= MIN_RELEASED_STREAMS.max(open_count);
-        self.connection.is_oversized.store(is_oversized, Relaxed);
+    fn limit_read_bytes(&self) -> usize {
+        let frame_count = match self.protocol {
+            Protocol::Http1 => return self.allowance_bytes,
+            _ => self.streams.count_free_entries().min(MAX_FRAMES_PER_READ),
+        };
+        self.received.limit_read_bytes(frame_count).min(self.allowance_bytes)
+    }
+
+    fn record_received(&mut self, mut bytes: &[u8]) {
+        self.has_read = true;
+        self.allowance_bytes -= bytes.len();
+        if let Protocol::Unknown(preface) = self.protocol {
+            let (start, rest) = bytes.split_at(preface.len().min(bytes.len()));
+            self.protocol = match preface.strip_prefix(start) {
+                None => Protocol::Http1,
+                Some([]) => Protocol::Http2,
+                Some(remainder) => Protocol::Unknown(remainder),
+            };
+            self.connection.is_http2.store(matches!(self.protocol, Protocol::Http2), Relaxed);
+            bytes = rest;
+        }
+        let Protocol::Http2 = self.protocol else { return };
+        self.pinned_charge.force_increase(bytes.len());
+        while let Some(frame) = self.received.find_header(&mut bytes) {
+            let is_small = frame.kind == DATA && frame.payload_bytes < SMALL_FRAME_BYTES;
+            if self.streams.record_received(&frame) || is_small {
+                let cost_bytes = READ_BYTES_PER_TURN / SMALL_FRAMES_PER_TURN;
+                self.allowance_bytes = self.allowance_bytes.saturating_sub(cost_bytes);
+            }
+        }
+        let refusal = self.streams.admit_streams().err();
+        if refusal.is_some() {
+            // The refusals are written first, so that the next requests reuse their entries. A header block is completed.
+            self.allowance_bytes = self.allowance_bytes.min(self.received.limit_read_bytes(0));
+        }
+        *lock(&self.connection.stream_refusal) = refusal;
     }
 
     fn record_sent(&mut self, mut bytes: &[u8]) {
-        while let Some(FrameHeader { kind, flags, stream_id }) = self.sent.find_header(&mut bytes) {
-            if kind == RST_STREAM || (matches!(kind, DATA | HEADERS) && flags & END_STREAM_FLAG != 0) {
-                self.open_stream_ids.remove(&stream_id);
-            }
+        while let Some(frame) = self.sent.find_header(&mut bytes) {
+            self.streams.record_sent(&frame);
         }
-        self.publish_use();
+    }
+
+    /// Moves the client to a new connection, because only closing this one releases its charge and its count of resets.
+    fn drain_if_due(&self) {
+        if self.streams.has_too_many_resets() {
+            self.connection.start_draining();
+        }
+        if self.streams.is_oversized()
+            && self.connection.client.http2_bytes.is_used_beyond(REPLACEMENT_PERCENT)
+        {
+            self.connection.request_replacement();
+        }
     }
 }
 
@@ -189,20 +161,24 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        let allowance_bytes = this.connection.read_allowance_bytes.load(Relaxed);
-        if allowance_bytes == 0 {
-            context.waker().wake_by_ref();
+        if this.connection.is_new_turn.swap(false, Relaxed) {
+            this.begin_turn();
+        }
+        this.drain_if_due();
+        let max_bytes = this.limit_read_bytes();
+        let is_charged = this.pinned_charge.get_amount() > 0 || this.streams.is_oversized();
+        this.connection.is_read_paused.store(max_bytes == 0, Relaxed);
+        this.connection.needs_periodic_turn.store(max_bytes == 0 || is_charged, Relaxed);
+        if max_bytes == 0 {
+            if this.has_read {
+                context.waker().wake_by_ref();
+            }
             return Poll::Pending;
         }
         let start = buffer.filled().len();
-        let max_bytes = match this.expected_preface {
-            Some(_) => (this.received.remaining_payload_bytes + MAX_READ_AHEAD_BYTES) as u64,
-            None => u64::MAX,
-        };
-        ready!(Pin::new(&mut (&mut this.inner).take(max_bytes)).poll_read(context, buffer))?;
-        let bytes = &buffer.filled()[start..];
-        this.connection.read_allowance_bytes.store(allowance_bytes.saturating_sub(bytes.len()), Relaxed);
-        Poll::Ready(this.charge_received(bytes).map_err(io::Error::other))
+        ready!(Pin::new(&mut (&mut this.inner).take(max_bytes as u64)).poll_read(context, buffer))?;
+        this.record_received(&buffer.filled()[start..]);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -220,13 +196,15 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
         let result = Pin::new(&mut this.inner).poll_write_vectored(context, slices);
         this.is_write_blocked = result.is_pending();
         let written_bytes = ready!(result)?;
-        if this.expected_preface.is_some() {
+        if let Protocol::Http2 = this.protocol {
             let mut remaining_bytes = written_bytes;
             for slice in slices {
                 let length = slice.len().min(remaining_bytes);
                 this.record_sent(&slice[..length]);
                 remaining_bytes -= length;
             }
+            this.drain_if_due();
+            this.connection.resume_reading();
         }
         Poll::Ready(Ok(written_bytes))
     }

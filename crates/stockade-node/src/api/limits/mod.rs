@@ -4,25 +4,25 @@ mod body;
 mod config;
 mod connection;
 mod error;
+mod frames;
 mod live_counts;
 mod metered_stream;
 mod mutex;
 mod quota;
 mod role;
 mod sizes;
+mod stream_table;
 mod tls;
+mod unsent;
 
 pub use body::{ActiveRequest, BodyMeter, MessageReader, RequestBody, ResponseBody};
 pub use config::{ApiConfig, ServeError, TlsConfig};
-pub use connection::Connection;
+pub use connection::{Connection, Phase};
 pub(crate) use error::ApiError;
 pub use live_counts::LiveCounts;
 pub use metered_stream::{MAX_PENDING_RESET_STREAMS, MeteredStream};
 pub use mutex::lock;
 pub use quota::{Budget, Charge, ClientKey, ClientQuota, Quotas};
 pub use role::ClientRole;
-pub use sizes::{
-    BUFFER_BYTES, LARGE_WINDOW_BYTES, QUERY_CHARGE_BYTES, READ_BYTES_PER_POLL, RECEIVE_WINDOW_BYTES,
-    REQUEST_OVERHEAD_BYTES, WAITER_PERCENT,
-};
+pub use sizes::{BUFFER_BYTES, MAX_CONCURRENT_STREAMS, QUERY_CHARGE_BYTES, WAITER_PERCENT};
 pub use tls::{TlsContext, find_earliest_expiry_ms};

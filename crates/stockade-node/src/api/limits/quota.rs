@@ -22,7 +22,7 @@ use super::{
     config::ApiConfig,
     error::ApiError,
     mutex::lock,
-    sizes::{CLIENT_MAX_LARGE_WINDOWS, MAX_LARGE_WINDOWS, QUERY_CHARGE_BYTES},
+    sizes::{MONITORING_BYTES, QUERY_CHARGE_BYTES},
 };
 
 const RESERVE_DIVISOR: usize = 4;
@@ -128,6 +128,11 @@ impl Budget {
             .max(get_free_amount(parent.limit).min(free_basic_amount))
     }
 
+    /// Returns how much more the client may charge.
+    pub fn get_capacity(&self) -> usize {
+        self.limit.saturating_sub(self.get_used()).min(self.get_shared_capacity())
+    }
+
     /// For a response whose size is known only once it is built. It may exceed the client's own limit, but may not
     /// take the reserve of other clients.
     pub fn check_shared_capacity(&self, amount: usize) -> Result<(), ApiError> {
@@ -163,18 +168,31 @@ pub struct Charge {
 }
 
 impl Charge {
-    pub fn try_increase(&mut self, amount: usize) -> Result<(), ApiError> {
-        self.try_raise_to(self.amount + amount, 100)
+    pub fn get_amount(&self) -> usize {
+        self.amount
+    }
+
+    pub fn force_increase(&mut self, amount: usize) {
+        if amount > 0 {
+            self.budget.list_levels().for_each(|level| _ = level.used.fetch_add(amount, Relaxed));
+            self.amount += amount;
+        }
+    }
+
+    /// Passes the charge to another client, within that client's own limit. The shared limit has admitted it already.
+    pub fn try_move_to(&mut self, budget: &Arc<Budget>) -> Result<(), ApiError> {
+        if budget.get_used() + self.amount > budget.limit {
+            return Err(ApiError::at_limit(budget.name, budget.limit));
+        }
+        *self = budget.force_charge(self.amount);
+        Ok(())
     }
 
     /// Makes the charge at least `amount`, within `percent` of the limits.
     pub fn try_raise_to(&mut self, amount: usize, percent: usize) -> Result<(), ApiError> {
         if amount > self.amount {
             self.budget.check_capacity(amount - self.amount, percent)?;
-            self.budget
-                .list_levels()
-                .for_each(|level| _ = level.used.fetch_add(amount - self.amount, Relaxed));
-            self.amount = amount;
+            self.force_increase(amount - self.amount);
         }
         Ok(())
     }
@@ -207,6 +225,13 @@ impl RefusalCounts {
     }
 }
 
+/// Monitoring has limits of its own, so that the load which it should explain cannot exclude it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Pool {
+    General,
+    Monitoring,
+}
+
 pub struct ClientQuota {
     pub key: ClientKey,
     pub connections: Arc<Budget>,
@@ -219,7 +244,6 @@ pub struct ClientQuota {
     /// When the HTTP library last took a chunk of a slow page of any subscription.
     pub slow_page_read_at: Mutex<Option<Instant>>,
     pub subscriptions: Arc<Budget>,
-    pub large_windows: Arc<Budget>,
     pub http2_bytes: Arc<Budget>,
     pub reads: Arc<Semaphore>,
     pub queries: Semaphore,
@@ -237,9 +261,10 @@ pub struct Quotas {
     unsent_bytes: Arc<Budget>,
     subscriptions: Arc<Budget>,
     pub refusals: Arc<RefusalCounts>,
-    large_windows: Arc<Budget>,
     http2_bytes: Arc<Budget>,
-    clients: Mutex<HashMap<ClientKey, Weak<ClientQuota>>>,
+    monitoring_in_flight_bytes: Arc<Budget>,
+    monitoring_unsent_bytes: Arc<Budget>,
+    clients: Mutex<HashMap<(ClientKey, Pool), Weak<ClientQuota>>>,
 }
 
 impl Quotas {
@@ -253,35 +278,52 @@ impl Quotas {
             unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
             subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
             refusals: Arc::default(),
-            large_windows: Budget::new("large_windows", MAX_LARGE_WINDOWS, None),
-            http2_bytes: Budget::new("http2_bytes", config.max_in_flight_bytes, None),
+            http2_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
+            monitoring_in_flight_bytes: Budget::new("monitoring_bytes", MONITORING_BYTES, None),
+            monitoring_unsent_bytes: Budget::new("monitoring_bytes", MONITORING_BYTES, None),
             clients: Mutex::default(),
         }
     }
 
     pub fn get_client(&self, key: ClientKey) -> Arc<ClientQuota> {
+        self.get_quota(key, Pool::General)
+    }
+
+    pub fn get_monitoring_client(&self, key: ClientKey) -> Arc<ClientQuota> {
+        self.get_quota(key, Pool::Monitoring)
+    }
+
+    fn get_quota(&self, key: ClientKey, pool: Pool) -> Arc<ClientQuota> {
         let mut clients = lock(&self.clients);
-        if let Some(client) = clients.get(&key).and_then(Weak::upgrade) {
+        if let Some(client) = clients.get(&(key, pool)).and_then(Weak::upgrade) {
             return client;
         }
         if clients.len() == clients.capacity() {
             clients.retain(|_, client| client.strong_count() > 0);
         }
+        let mut client = self.create_quota(key);
+        if pool == Pool::Monitoring {
+            let create_budget =
+                |parent| Budget::new("client_monitoring_bytes", MONITORING_BYTES / 2, Some(parent));
+            client.in_flight_bytes = create_budget(&self.monitoring_in_flight_bytes);
+            client.unsent_bytes = create_budget(&self.monitoring_unsent_bytes);
+        }
+        let client = Arc::new(client);
+        clients.insert((key, pool), Arc::downgrade(&client));
+        client
+    }
+
+    fn create_quota(&self, key: ClientKey) -> ClientQuota {
         let config = &self.config;
-        let client = Arc::new(ClientQuota {
+        ClientQuota {
             key,
-            large_windows: Budget::new(
-                "client_large_windows",
-                CLIENT_MAX_LARGE_WINDOWS,
-                Some(&self.large_windows),
-            ),
             connections: Budget::new(
                 "client_max_connections",
                 config.client_max_connections,
                 Some(&self.connections),
             ),
             http2_bytes: Budget::new(
-                "client_http2_bytes",
+                "client_max_in_flight_bytes",
                 config.client_max_in_flight_bytes,
                 Some(&self.http2_bytes),
             ),
@@ -313,8 +355,6 @@ impl Quotas {
             refusals: self.refusals.clone(),
             reads: Arc::new(Semaphore::new(config.client_max_reads)),
             queries: Semaphore::new((config.client_max_in_flight_bytes / 2 / QUERY_CHARGE_BYTES).max(1)),
-        });
-        clients.insert(key, Arc::downgrade(&client));
-        client
+        }
     }
 }

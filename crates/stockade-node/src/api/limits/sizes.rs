@@ -1,20 +1,23 @@
 //! The fixed sizes from which charges and the memory bound are computed.
 
-/// The HTTP/2 receive window of a connection, which only a client that stops reading results can fill.
-pub const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
-/// The window of up to [`MAX_LARGE_WINDOWS`] HTTP/2 connections. A connection uploads one window per round trip.
-pub const LARGE_WINDOW_BYTES: u32 = 1 << 20;
-pub const MAX_LARGE_WINDOWS: usize = 16;
-pub const CLIENT_MAX_LARGE_WINDOWS: usize = 8;
-pub const LARGE_WINDOW_POOL_BYTES: usize = MAX_LARGE_WINDOWS * LARGE_WINDOW_BYTES as usize;
 /// Bounds HTTP/1 headers and the read buffer, and each HTTP/2 frame.
 pub const BUFFER_BYTES: u32 = 16 << 10;
-pub const CONNECTION_BYTES: usize = 2 * BUFFER_BYTES as usize;
-/// Charged to the client of an HTTP/2 connection, in addition to its streams.
-pub const HTTP2_CONNECTION_BYTES: usize = RECEIVE_WINDOW_BYTES as usize;
+pub const MAX_CONCURRENT_STREAMS: u32 = 1024;
+/// The library's table entry, task and queued frames for one stream whose request is refused or finished.
+pub const STREAM_BYTES: usize = 3 << 10;
+/// A submission stream, one more call, and one refusal need no capacity in any shared limit.
+pub const PREPAID_TABLE_BYTES: usize = 3 * STREAM_BYTES;
+/// What a connection may read per turn while its client has no capacity.
+pub const PREPAID_READ_BYTES: usize = 4 << 10;
+/// The read and the write buffer, the prepaid streams, and one request.
+pub const CONNECTION_BYTES: usize = 2 * BUFFER_BYTES as usize + PREPAID_TABLE_BYTES + REQUEST_OVERHEAD_BYTES;
+/// The session's state and its buffers, in addition.
+pub const TLS_CONNECTION_BYTES: usize = 2 * BUFFER_BYTES as usize;
+/// For the requests of monitoring, and again for their responses. One client gets half.
+pub const MONITORING_BYTES: usize = 4 << 20;
 /// Compressed headers expand about a hundredfold, and the library decodes all that it can read before it passes on
 /// the first request.
-pub const READ_BYTES_PER_POLL: usize = 128 << 10;
+pub const READ_BYTES_PER_TURN: usize = 128 << 10;
 /// Charged per request, for its headers, task and decoder buffer.
 pub const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 /// Waiters get this share of the in-flight limits, so that a stream can still be read and told `busy`.

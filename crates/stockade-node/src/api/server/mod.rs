@@ -1,7 +1,11 @@
 //! Accepts connections, and admits their requests.
 
 mod browser;
+mod connection_table;
+mod http;
 mod listener;
 mod request;
+mod socket;
 
-pub use listener::{MAX_REFUSED_CONNECTIONS, serve_api};
+pub use connection_table::MAX_REFUSED_CONNECTIONS;
+pub use listener::serve_api;

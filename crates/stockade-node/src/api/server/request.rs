@@ -13,12 +13,13 @@ use hyper::{
 };
 use stockade_proto::{ErrorCode, GROUP_ID_HEADER};
 use stockade_types::Digest;
+use tonic::body::Body;
 
 use super::browser::check_browser_request;
 use crate::api::{
     grpc::{self, GrpcRouter},
     json,
-    limits::{ActiveRequest, ApiError, Connection, REQUEST_OVERHEAD_BYTES, RequestBody, ResponseBody},
+    limits::{ActiveRequest, ApiError, ClientRole, Connection, RequestBody, ResponseBody, lock},
     operations::{Api, parse_value},
 };
 
@@ -60,36 +61,38 @@ impl Router {
         let (head, body) = request.into_parts();
         let content_type = head.headers.get(CONTENT_TYPE);
         let is_grpc = content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
-        let (client, role) = (connection.client.clone(), connection.role);
-        let admission = (connection.refusal.get().cloned().map_or(Ok(()), Err))
-            .and_then(|()| self.check_group_header(&head.headers))
-            .and_then(|()| check_browser_request(&self.api, &head))
-            .and_then(|()| match is_grpc {
-                // HTTP/1 reveals a closed connection only at a write, which a streaming call may never make.
-                true if head.version != Version::HTTP_2 => Err(ApiError::invalid("gRPC needs HTTP/2")),
-                true => role.check_role(grpc::get_required_role(head.uri.path())),
-                false => Ok(()),
-            })
+        let is_monitoring =
+            if is_grpc { grpc::is_monitoring(head.uri.path()) } else { json::is_monitoring(&head) };
+        let client = match is_monitoring {
+            true => self.api.quotas.get_monitoring_client(connection.client.key),
+            false => connection.client.clone(),
+        };
+        let mut active_request = ActiveRequest::start_request(connection.clone(), client.clone());
+        let stream_refusal = lock(&connection.stream_refusal).clone();
+        // A connection beyond a limit still serves monitoring.
+        let connection_refusal =
+            connection.refusal.get().filter(|refusal| !is_monitoring || refusal.code != ErrorCode::Busy);
+        let role = connection.role;
+        let admission = (stream_refusal.as_ref().or(connection_refusal).cloned().map_or(Ok(()), Err))
+            .and_then(|()| self.check_request(&head, role, is_grpc))
             .and_then(|()| {
-                let (copy, copied_bytes) = copy_head(&head);
-                let buffer_bytes = grpc::get_library_buffer_bytes(head.uri.path());
-                Ok((
-                    copy,
-                    client
-                        .in_flight_bytes
-                        .try_charge(REQUEST_OVERHEAD_BYTES + copied_bytes + buffer_bytes)?,
-                ))
+                let ((copy, copied_bytes), path) = (copy_head(&head), head.uri.path());
+                let buffer_bytes = copied_bytes + grpc::get_library_buffer_bytes(path);
+                active_request.admit_request(buffer_bytes, is_grpc && grpc::is_bidirectional(path))?;
+                Ok(copy)
             });
         let timeout = Duration::from_millis(self.api.config.request_timeout_ms);
-        let (head, charge) = match admission {
-            Ok(admitted) => admitted,
+        let head = match admission {
+            Ok(copy) => copy,
             Err(error) => {
                 let response = match is_grpc {
                     true => tonic::Status::from(error).into_http(),
                     false => json::refuse_request(&self.api, &head, error),
                 };
-                let request = ActiveRequest::start_request(connection.clone(), None, false);
-                let response = response.map(|body| ResponseBody::new(body, request));
+                // A body could wait for a window update, which is not read while this stream takes the last entry.
+                let response =
+                    response.map(|body| if stream_refusal.is_some() { Body::empty() } else { body });
+                let response = ResponseBody::wrap_response(response, active_request);
                 if head.version == Version::HTTP_2 {
                     return Either::Left(ready(response));
                 }
@@ -102,8 +105,6 @@ impl Router {
                 );
             }
         };
-        let is_bidirectional = is_grpc && grpc::is_bidirectional(head.uri.path());
-        let active_request = ActiveRequest::start_request(connection.clone(), Some(charge), is_bidirectional);
         let (router, request) =
             (self.clone(), Request::from_parts(head, RequestBody::new(body, &client, timeout)));
         let handle_request = async move {
@@ -111,9 +112,20 @@ impl Router {
                 true => router.grpc.handle_request(client, request).await,
                 false => json::handle_request(&router.api, &client, role, request).await,
             };
-            response.map(|body| ResponseBody::new(body, active_request))
+            ResponseBody::wrap_response(response, active_request)
         };
         Either::Right(handle_request.boxed())
+    }
+
+    fn check_request(&self, head: &Parts, role: ClientRole, is_grpc: bool) -> Result<(), ApiError> {
+        self.check_group_header(&head.headers)?;
+        check_browser_request(&self.api, head)?;
+        match is_grpc {
+            // HTTP/1 reveals a closed connection only at a write, which a streaming call may never make.
+            true if head.version != Version::HTTP_2 => Err(ApiError::invalid("gRPC needs HTTP/2")),
+            true => role.check_role(grpc::get_required_role(head.uri.path())),
+            false => Ok(()),
+        }
     }
 
     fn check_group_header(&self, headers: &HeaderMap) -> Result<(), ApiError> {

@@ -206,7 +206,7 @@ async fn connection_limit_applies_to_the_certificate_and_not_to_its_address() {
         (&writer, Some(ErrorCode::Busy)),
     ] {
         let mut stub = create_tls_stub(&server, &own, Some(client));
-        let error = stub.get_status(proto::StatusRequest {}).await.err();
+        let error = stub.get_epochs(proto::EpochsRequest::default()).await.err();
         assert_eq!(error.as_ref().map(ErrorCode::from_status), expected);
         stubs.push(stub);
     }

@@ -6,14 +6,24 @@ use stockade_proto as proto;
 use super::*;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
-const SETTINGS: u8 = 4;
-const GOAWAY: u8 = 7;
+pub const SETTINGS: u8 = 4;
+pub const GOAWAY: u8 = 7;
+const END_HEADERS: u8 = 4;
 const END_STREAM_AND_HEADERS: u8 = 5;
 
 pub fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+/// Returns the kind, the stream id and the payload.
+pub async fn read_frame(stream: &mut (impl tokio::io::AsyncRead + Unpin)) -> (u8, u32, Vec<u8>) {
+    let (prefix, _flags) = (stream.read_u32().await.unwrap(), stream.read_u8().await.unwrap());
+    let (stream_id, mut payload) = (stream.read_u32().await.unwrap(), vec![0; prefix as usize >> 8]);
+    stream.read_exact(&mut payload).await.unwrap();
+    (prefix as u8, stream_id, payload)
 }
 
 /// A paused replica finds the requests and their cancellations together in its socket.
@@ -30,13 +40,7 @@ async fn cancelled_calls_do_not_end_their_connection() {
     let bytes = [PREFACE.to_vec(), encode_frame(SETTINGS, 0, 0, &[])].into_iter().chain(frames).flatten();
     stream.write_all(&bytes.collect::<Vec<_>>()).await.unwrap();
     loop {
-        let (prefix, _flags, id) = (
-            stream.read_u32().await.unwrap(),
-            stream.read_u8().await.unwrap(),
-            stream.read_u32().await.unwrap(),
-        );
-        let (kind, mut payload) = (prefix as u8, vec![0; prefix as usize >> 8]);
-        stream.read_exact(&mut payload).await.unwrap();
+        let (kind, id, payload) = read_frame(&mut stream).await;
         assert_ne!(kind, GOAWAY, "{}", String::from_utf8_lossy(&payload));
         if id == last_id {
             return assert_eq!(kind, HEADERS);
@@ -69,39 +73,67 @@ fn assert_is_busy(status: &tonic::Status) {
     assert_eq!(status.code(), tonic::Code::ResourceExhausted, "the call ended without busy: {status}");
 }
 
-/// The receive windows of 64 connections equal the limit.
+/// The receive windows of 64 connections equal the limit, but only received bytes are charged.
 #[tokio::test]
-async fn connection_whose_window_does_not_fit_gets_busy() {
+async fn idle_receive_windows_leave_capacity_for_streams() {
     let server = TestServer::start(ApiConfig {
         client_max_in_flight_bytes: SMALL_LIMIT_BYTES,
         ..ApiConfig::default()
     });
     let mut stubs: Vec<_> = (0..100).map(|_| server.create_stub()).collect();
-    let mut refusals = Vec::new();
     for stub in &mut stubs {
-        refusals.extend(stub.get_status(proto::StatusRequest::default()).await.err());
+        stub.get_epochs(proto::EpochsRequest::default()).await.unwrap();
     }
-    refusals.iter().for_each(assert_is_busy);
-    assert!((36..50).contains(&refusals.len()), "refusal_count = {}", refusals.len());
-    // The admitted connections keep capacity for more streams.
-    let get_status = async |_| stubs[0].clone().get_status(proto::StatusRequest::default()).await.unwrap();
-    join_all((0..16).map(get_status)).await;
+    let get_epochs = async |_| stubs[0].clone().get_epochs(proto::EpochsRequest::default()).await.unwrap();
+    join_all((0..100).map(get_epochs)).await;
 }
 
-/// The windows of 56 connections leave capacity for fewer than 200 streams.
+/// The streams of the calls are seven times the limit.
 #[tokio::test]
-#[should_panic(expected = "the call ended without busy")]
 async fn burst_of_calls_whose_streams_do_not_fit_gets_busy() {
     let server = TestServer::start(ApiConfig {
         client_max_in_flight_bytes: SMALL_LIMIT_BYTES,
+        submit_timeout_ms: 50_000,
         ..ApiConfig::default()
     });
-    let mut stubs: Vec<_> = (0..56).map(|_| server.create_stub()).collect();
+    let mut stubs: Vec<_> = (0..20).map(|_| server.create_stub()).collect();
     for stub in &mut stubs {
         stub.get_status(proto::StatusRequest::default()).await.unwrap();
     }
     server.lock_replica().is_delivering = false;
-    let submit = async |_| stubs[0].clone().submit(proto::Submission::default()).await.err();
-    let mut calls: FuturesUnordered<_> = (0..500).map(submit).collect();
+    let submit =
+        async |index: usize| stubs[index % 20].clone().submit(proto::Submission::default()).await.err();
+    let mut calls: FuturesUnordered<_> = (0..10_000).map(submit).collect();
     assert_is_busy(&calls.next().await.flatten().expect("no block is delivered"));
+    server.lock_replica().is_delivering = true;
+    let failures: Vec<_> = calls.collect().await;
+    failures.iter().flatten().for_each(assert_is_busy);
+    let saved_count = failures.iter().filter(|failure| failure.is_none()).count();
+    assert_eq!(server.lock_replica().indexes.len(), saved_count);
+    assert!(saved_count > 0);
+}
+
+/// The library counts the small DATA frames of the 2,048 refused streams that it retains, and takes those of the others for
+/// protocol errors.
+#[tokio::test]
+async fn late_frames_of_refused_requests_do_not_end_their_connection() {
+    let server = TestServer::start(ApiConfig::default());
+    let (mut reader, mut writer) = server.connect_from(1).await.into_split();
+    writer.write_all(&[PREFACE, &encode_frame(SETTINGS, 0, 0, &[])].concat()).await.unwrap();
+    let (ids, last_id) = ((1..8_000).step_by(2), 8_001);
+    for id in ids.clone() {
+        let head = b"\x83\x86\x04\x04/x/y\x0f\x10\x10application/grpc";
+        writer.write_all(&encode_frame(HEADERS, END_HEADERS, id, head)).await.unwrap();
+        while !matches!(read_frame(&mut reader).await, (RST_STREAM, reset_id, _) if reset_id == id) {}
+    }
+    let probe = encode_frame(HEADERS, END_STREAM_AND_HEADERS, last_id, b"\x82\x86\x04\x06/livez");
+    let frames: Vec<_> = ids.flat_map(|id| encode_frame(DATA, 0, id, &[0])).chain(probe).collect();
+    writer.write_all(&frames).await.unwrap();
+    loop {
+        let (kind, id, payload) = read_frame(&mut reader).await;
+        assert_ne!(kind, GOAWAY, "{}", String::from_utf8_lossy(&payload));
+        if id == last_id {
+            return assert_eq!(kind, HEADERS);
+        }
+    }
 }

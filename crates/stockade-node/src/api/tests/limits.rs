@@ -8,11 +8,11 @@ const SUBMIT: &str = "POST /v1/messages";
 async fn connection_limit_applies_per_client() {
     let server = TestServer::start(ApiConfig { client_max_connections: 2, ..ApiConfig::default() });
     let idle_connections = [server.connect_from(1).await, server.connect_from(1).await];
-    let (status, reply) = server.call_json("GET /v1/status", "").await;
+    let (status, reply) = server.call_json("GET /v1/epochs", "").await;
     assert_eq!((status, reply.to_string().contains("client_max_connections = 2")), (429, true));
-    assert_eq!(read_response(server.send_request(2, "GET /v1/status", "").await).await.0, 200);
+    assert_eq!(read_response(server.send_request(2, "GET /v1/epochs", "").await).await.0, 200);
     drop(idle_connections);
-    call_until_status(&server, "GET /v1/status", "", 200).await;
+    call_until_status(&server, "GET /v1/epochs", "", 200).await;
 }
 
 #[tokio::test]
@@ -95,7 +95,7 @@ async fn every_connection_beyond_the_limit_gets_a_reply() {
     for _ in 0..70 {
         _idle_connections.push(server.connect_from(1).await);
     }
-    let calls = (0..200).map(async |_| server.call_json("GET /v1/status", "").await.0);
+    let calls = (0..200).map(async |_| server.call_json("GET /v1/epochs", "").await.0);
     assert_eq!(futures_util::future::join_all(calls).await, [429; 200]);
 }
 
@@ -277,7 +277,12 @@ async fn start_server_with_largest_message(config: ApiConfig) -> TestServer {
 
 #[tokio::test]
 async fn response_that_is_being_read_may_exceed_the_idle_timeout() {
-    let config = ApiConfig { request_timeout_ms: 3_000, idle_timeout_ms: 3_000, ..ApiConfig::default() };
+    let config = ApiConfig {
+        request_timeout_ms: 3_000,
+        idle_timeout_ms: 3_000,
+        send_timeout_ms: 3_000,
+        ..ApiConfig::default()
+    };
     let server = start_server_with_largest_message(config).await;
     let mut connection = server.send_request(1, READ_FIRST_MESSAGE, "").await;
     let mut response = Vec::new();

@@ -1,6 +1,7 @@
 //! The API against real storage and a scripted replica.
 
 mod access;
+mod connections;
 mod evidence;
 mod exhaustion;
 mod gaps;
