@@ -287,7 +287,7 @@ impl Dispatcher {
 
     fn choose_entry(&self, pending: &Pending) -> Option<ReplicaId> {
         let (mut preferred, mut candidates) = (pending.submission.options.entry, self.candidates);
-        if let Some(entry) = preferred.filter(|&entry| !candidates.is_trusted(entry)) {
+        if let Some(entry) = preferred.filter(|&entry| !candidates.is_timely(entry)) {
             // A third of the members that this client has never used may be hostile.
             let recent_start = self.now.checked_sub(3 * self.selector.get_hedge_delay(entry));
             let recent_start = recent_start.unwrap_or(self.started_at).max(self.started_at);
@@ -522,6 +522,11 @@ impl Dispatcher {
     fn handle_event(&mut self, event: LinkEvent) {
         match event {
             LinkEvent::Opened => self.has_reached_group = true,
+            LinkEvent::Late(replica) => {
+                if self.selector.record_lateness(self.now, replica) {
+                    self.update_candidates();
+                }
+            }
             LinkEvent::Saved { replica, messages, latency, newest_sent_at } => {
                 let hedge_delay = self.selector.get_hedge_delay(replica);
                 self.windows[replica.to_index()].release_attempts(messages.len());

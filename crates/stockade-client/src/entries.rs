@@ -1,7 +1,8 @@
 //! Chooses entry replicas and hedge delays from measured latency. No I/O.
 //!
 //! Invariant: group-wide estimates are medians over members, so `f` hostile members can neither attract more
-//! than their share of the messages nor postpone hedging beyond a fixed multiple of an honest latency.
+//! than their share of the messages nor postpone hedging beyond a fixed multiple of an honest latency. A member can state
+//! only its own lateness, and `f + 1` members never count as late, so a correct one is always among the preferred.
 //! Memory: O(`MAX_MEMBERS`).
 
 use std::time::Duration;
@@ -15,6 +16,8 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(30);
 pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A replica without a newer sample counts as adequate again, so that it gets measured again.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
+/// How long a member is avoided after a reply with `is_late`. It then gets one message as a probe.
+const LATENESS_LIFETIME: Duration = Duration::from_secs(30);
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
 /// The backoff doubles with each offence, and halves for each `BACKOFF_HALF_LIFE` without one.
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
@@ -51,6 +54,7 @@ struct Entry {
     /// Not used at all before this time.
     blocked_until: Instant,
     busy_until: Instant,
+    late_until: Instant,
     /// Set from a stall or a failure until the replica answers a probe: one message, which it holds alone until
     /// this time. The end of a backoff therefore exposes one message, not a hedge delay's worth.
     probed_until: Option<Instant>,
@@ -97,6 +101,7 @@ impl EntrySelector {
             refusing_until: now,
             blocked_until: now,
             busy_until: now,
+            late_until: now,
             probed_until: None,
             has_failed: false,
             newest_saved_sent_at: now,
@@ -164,14 +169,46 @@ impl EntrySelector {
             .filter_map(|member| Some((member, self.entries[member.to_index()].estimate?)))
             .filter(|(_, estimate)| now - estimate.sampled_at < SAMPLE_LIFETIME)
             .collect();
-        self.typical_bound = find_median(estimates.iter().map(|(_, estimate)| estimate.get_upper_bound()));
-        let median = find_median(estimates.iter().map(|(_, estimate)| estimate.mean)).unwrap_or_default();
+        // Late members and slow hostile ones are a majority together, and the others can have a hostile majority.
+        let find_typical = |get_value: fn(&Estimate) -> Duration| {
+            let medians = [MemberSet::EMPTY, self.list_late_members(now)].map(|omitted| {
+                let included = estimates.iter().filter(|(member, _)| !omitted.contains(*member));
+                find_median(included.map(|(_, estimate)| get_value(estimate)))
+            });
+            medians.into_iter().flatten().min()
+        };
+        let (typical_bound, median) = (
+            find_typical(Estimate::get_upper_bound),
+            find_typical(|estimate| estimate.mean).unwrap_or_default(),
+        );
+        self.typical_bound = typical_bound;
         let max_mean = median + median / 8 + HEDGE_MARGIN / 2;
         let max_bound = self.typical_bound.unwrap_or_default() * 5 / 4 + HEDGE_MARGIN;
         let slow =
             estimates.iter().filter(|(_, own)| own.mean > max_mean || own.get_upper_bound() > max_bound);
         (self.slow, self.typical_latency) = (slow.map(|&(member, _)| member).collect(), median);
         self.ranked_at = Some(now);
+    }
+
+    /// Records a reply with `is_late`. Returns whether that changes the candidates.
+    pub fn record_lateness(&mut self, now: Instant, replica: ReplicaId) -> bool {
+        let entry = &mut self.entries[replica.to_index()];
+        let is_new = std::mem::replace(&mut entry.late_until, now + LATENESS_LIFETIME) <= now;
+        entry.probed_until = Some(now);
+        let late = self.list_late_members(now);
+        if late.len() + self.members.len().saturating_sub(1) / 3 >= self.members.len()
+            && let Some(oldest) = late.iter().min_by_key(|member| self.entries[member.to_index()].late_until)
+        {
+            self.entries[oldest.to_index()].late_until = now;
+        }
+        if is_new {
+            self.rank_members(now);
+        }
+        is_new
+    }
+
+    fn list_late_members(&self, now: Instant) -> MemberSet {
+        self.members.iter().filter(|member| now < self.entries[member.to_index()].late_until).collect()
     }
 
     pub fn get_typical_latency(&self) -> Duration {
@@ -254,7 +291,8 @@ impl EntrySelector {
             });
         let busy_until = busy.iter().map(|member| self.entries[member.to_index()].busy_until).min();
         let retry_after = busy_until.map_or(RETRY_INTERVAL, |busy_until| busy_until - now);
-        Candidates { adequate: trusted - self.slow, trusted, usable, unblocked, retry_after }
+        let timely = trusted - self.list_late_members(now);
+        Candidates { adequate: timely - self.slow, timely, trusted, usable, unblocked, retry_after }
     }
 
     /// Returns how long a small message waits for the receipt of `replica` before another replica gets it too.
@@ -266,10 +304,12 @@ impl EntrySelector {
     }
 }
 
-/// Each of `adequate`, `trusted`, `usable` and `unblocked` is a subset of the next.
+/// Each of `adequate`, `timely`, `trusted`, `usable` and `unblocked` is a subset of the next.
 #[derive(Clone, Copy)]
 pub(crate) struct Candidates {
     adequate: MemberSet,
+    /// A preferred entry replica is used only if it is among these.
+    timely: MemberSet,
     trusted: MemberSet,
     usable: MemberSet,
     /// Includes the members that have no capacity.
@@ -284,8 +324,8 @@ impl Candidates {
         self.unblocked.is_empty()
     }
 
-    pub fn is_trusted(&self, replica: ReplicaId) -> bool {
-        self.trusted.contains(replica)
+    pub fn is_timely(&self, replica: ReplicaId) -> bool {
+        self.timely.contains(replica)
     }
 
     /// Omits the members that have stalled or failed. An overload would send them everything that the others refuse.
@@ -298,15 +338,15 @@ impl Candidates {
         Self { usable: self.unblocked, ..self }
     }
 
-    /// Prefers the trusted members among `serving`, so that colluders that stall together do not get the hedge.
+    /// Prefers the timely members among `serving`, so that colluders that stall together do not get the hedge.
     pub fn prefer_members(self, serving: MemberSet) -> Self {
-        let tiers = [self.adequate & serving, self.trusted & serving];
+        let tiers = [self.adequate & serving, self.timely & serving];
         Self { adequate: tiers.into_iter().find(|tier| !tier.is_empty()).unwrap_or(self.adequate), ..self }
     }
 
     pub fn choose_entry(&self, preferred: Option<ReplicaId>, excluded: MemberSet) -> Option<ReplicaId> {
-        preferred.filter(|&replica| (self.trusted - excluded).contains(replica)).or_else(|| {
-            let tiers = [self.adequate, self.trusted, self.usable].map(|tier| tier - excluded);
+        preferred.filter(|&replica| (self.timely - excluded).contains(replica)).or_else(|| {
+            let tiers = [self.adequate, self.timely, self.trusted, self.usable].map(|tier| tier - excluded);
             let best_tier = tiers.into_iter().find(|tier| !tier.is_empty())?;
             best_tier.iter().nth(rand::random_range(0..best_tier.len()))
         })
@@ -364,6 +404,64 @@ mod tests {
             .get_candidates(now, MemberSet::EMPTY)
             .prefer_members(selector.get_serving_members(sent_at));
         assert!((0..20).all(|_| candidates.choose_entry(None, MemberSet::EMPTY) == Some(honest)));
+    }
+
+    fn list_choices(selector: &EntrySelector, now: Instant, preferred: Option<ReplicaId>) -> MemberSet {
+        let candidates = selector.get_candidates(now, MemberSet::EMPTY);
+        (0..200).filter_map(|_| candidates.choose_entry(preferred, MemberSet::EMPTY)).collect()
+    }
+
+    #[test]
+    fn late_member_loses_its_preference_for_30_seconds_and_then_gets_one_probe() {
+        let start = Instant::now();
+        let (mut selector, [victim, ..]) = create_selector(start);
+        let is_chosen =
+            |selector: &EntrySelector, now| list_choices(selector, now, Some(victim)).contains(victim);
+        assert!(selector.record_lateness(start, victim));
+        selector.record_receipts(start, victim, None);
+        let now = start + LATENESS_LIFETIME;
+        assert!(!is_chosen(&selector, now - Duration::from_millis(1)));
+        assert!(is_chosen(&selector, now) && selector.record_attempt(now, victim));
+        assert!(!is_chosen(&selector, now));
+        selector.record_receipts(now, victim, None);
+        assert!(is_chosen(&selector, now));
+    }
+
+    #[test]
+    fn slow_hostile_member_that_denies_lateness_does_not_take_the_load_of_a_late_one() {
+        let mut now = Instant::now();
+        let members: Vec<_> = (0..7).map(ReplicaId::from_index).collect();
+        let mut selector = EntrySelector::new(now, members.iter().copied().collect());
+        for _ in 0..50 {
+            now += RANKING_INTERVAL;
+            for (&replica, latency_ms) in members.iter().zip([200, 200, 200, 900, 900, 900, 900]) {
+                selector.record_latency(now, replica, Duration::from_millis(latency_ms));
+            }
+        }
+        members[5..].iter().for_each(|&victim| _ = selector.record_lateness(now, victim));
+        assert_eq!(list_choices(&selector, now, None), members[..3].iter().copied().collect());
+        assert_eq!(selector.get_hedge_delay(members[0]), Duration::from_millis(280));
+    }
+
+    #[test]
+    fn outdated_lateness_of_all_correct_members_does_not_leave_only_the_hostile_one() {
+        let mut now = Instant::now();
+        let (mut selector, [hostile, correct @ ..]) = create_selector(now);
+        for replica in correct {
+            now += RETRY_INTERVAL;
+            selector.record_lateness(now, replica);
+        }
+        assert_eq!(list_choices(&selector, now, None), [hostile, correct[0]].into_iter().collect());
+    }
+
+    #[test]
+    fn late_member_is_chosen_before_a_stalled_one() {
+        let now = Instant::now();
+        let (mut selector, [late, stalled, others @ ..]) = create_selector(now);
+        selector.record_lateness(now, late);
+        selector.record_stall(now, stalled);
+        let candidates = selector.get_candidates(now, MemberSet::EMPTY);
+        assert!((0..20).all(|_| candidates.choose_entry(None, others.into_iter().collect()) == Some(late)));
     }
 
     #[test]

@@ -29,6 +29,8 @@ const MAX_ATTEMPT_AGE: Duration = Duration::from_secs(60);
 
 pub(crate) enum LinkEvent {
     Opened,
+    /// Precedes the results of a batch with `is_late`.
+    Late(ReplicaId),
     Saved {
         replica: ReplicaId,
         messages: Vec<(u64, SavedMessage)>,
@@ -116,6 +118,9 @@ impl Link {
     }
 
     async fn handle_results(&self, batch: proto::ResultBatch) -> Result<(), ReplicaFailure> {
+        if batch.is_late {
+            self.report_event(LinkEvent::Late(self.replica));
+        }
         for saved in batch.saved {
             self.handle_saved(saved).await?;
         }

@@ -10,6 +10,10 @@ tonic::include_proto!("stockade.v1");
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 /// Request header with the hex id of the group that the client expects.
 pub const GROUP_ID_HEADER: &str = "stockade-group-id";
+/// With the value 1, it asks for heartbeats on a submission stream. A replica that sends them repeats it.
+pub const HEARTBEAT_HEADER: &str = "stockade-heartbeat";
+/// The longest time between two result batches of such a stream, while a submission has no result.
+pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// Trailer with [`ErrorCode::get_name`] of a failed call.
 pub const ERROR_CODE_HEADER: &str = "stockade-error-code";
 pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 10);

@@ -58,6 +58,8 @@ pub enum Behavior {
     PruneLog,
     /// Sends a subscriber one block per page.
     ShortPages,
+    /// Saves messages, and replies with `is_late`.
+    Late,
 }
 
 pub struct Block {
@@ -254,6 +256,7 @@ impl Log {
                     code: code.into(),
                     message,
                     retry_after_ms: 20,
+                    ..Default::default()
                 });
             }
             Behavior::UnorderedFork => (&fork, 0),
@@ -398,6 +401,7 @@ impl Stockade for MockReplica {
             if log.behaviors[replica.index] == Behavior::MalformedStatus {
                 return Err(create_malformed_status());
             }
+            results.is_late = log.behaviors[replica.index] == Behavior::Late;
             Ok(results)
         }))))
     }

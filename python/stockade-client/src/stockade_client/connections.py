@@ -33,6 +33,7 @@ from .failures import (
     list_claimants,
 )
 from .group import Group, decode_block_proof, decode_summaries
+from .lateness import LateMembers
 from .messages import Message
 from .options import ClientOptions, FilePath, TlsOptions
 from .receipts import Receipt, decode_receipt
@@ -161,6 +162,7 @@ class Connections:
         self._closing_ancestors: dict[tuple[bytes, int], bytes] = {}
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
+        self.lateness = LateMembers()
         self.has_connected = False
         self._credentials = create_credentials(options.tls) if options.tls else None
         self._metadata = (("stockade-group-id", group.group_id.hex()),)
@@ -193,15 +195,19 @@ class Connections:
             self._channels.clear()
 
     def rank_replicas(self, rotation: int = 0) -> list[int]:
-        """Return the members in this client's random order, rotated by `rotation`; busy and avoided last."""
+        """Return the members in this client's random order, rotated by `rotation`; late, busy, avoided last."""
         now = time.monotonic()
         replicas = sorted((item.replica for item in self.group.get_newest_epoch().members), key=self._ranks.__getitem__)
         end_times = {replica: self._avoidances.get(replica, (0.0, 0.0))[0] for replica in replicas}
-        preferred = [replica for replica in replicas if end_times[replica] <= now]
+        usable, late = [replica for replica in replicas if end_times[replica] <= now], self.list_late_replicas()
+        preferred = [replica for replica in usable if replica not in late]
         avoided = sorted((replica for replica in replicas if end_times[replica] > now), key=end_times.__getitem__)
         offset = rotation % max(len(preferred), 1)
-        preferred = preferred[offset:] + preferred[:offset]
+        preferred = preferred[offset:] + preferred[:offset] + [replica for replica in usable if replica in late]
         return sorted(preferred, key=lambda replica: max(self._congestions.get(replica, 0.0), now)) + avoided
+
+    def list_late_replicas(self) -> set[int]:
+        return self.lateness.list_late_replicas(self.group.get_newest_epoch())
 
     def list_congested_replicas(self) -> set[int]:
         now = time.monotonic()
@@ -222,6 +228,8 @@ class Connections:
 
     def record_failure(self, replica: int, error: ReplicaError) -> None:
         self.has_connected |= error.code not in (*CONNECTION_CODES, "timeout")
+        if error.is_late:
+            self.lateness.record_reply(replica, is_late=True)
         if error.code == "busy":
             self._congestions[replica] = time.monotonic() + CONGESTION_LIFETIME_S
         elif error.code not in ("expired", "invalid", "too_large", "not_found"):

@@ -20,9 +20,9 @@ UNREACHABLE_PREFIXES = ("failed to connect to all addresses", "DNS resolution fa
 class ReplicaError(Exception):
     """One replica's unproven claim or failure. `code` is an API error code or one of the client's own."""
 
-    def __init__(self, code: str, detail: str) -> None:
+    def __init__(self, code: str, detail: str, *, is_late: bool = False) -> None:
         super().__init__(f"{code} ({detail[:MAX_DETAIL_LENGTH]!r})")
-        self.code = code
+        self.code, self.is_late = code, is_late
 
 
 REPLICA_ERRORS = (ReplicaError, grpc.RpcError, VerificationError)
@@ -37,7 +37,8 @@ def convert_error(error: Exception) -> ReplicaError:
     trailers: dict[str, Any] = dict(error.trailing_metadata() or ())  # type: ignore[arg-type]
     detail = error.details() or ""
     if (code := trailers.get("stockade-error-code")) is not None:
-        return ReplicaError(code if code in ERROR_CODE_NAMES.values() else "unspecified", detail)
+        is_late = trailers.get("stockade-is-late") == "true"
+        return ReplicaError(code if code in ERROR_CODE_NAMES.values() else "unspecified", detail, is_late=is_late)
     if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
         return ReplicaError("timeout", detail)
     return ReplicaError("unreachable" if detail.startswith(UNREACHABLE_PREFIXES) else "connection_lost", detail)

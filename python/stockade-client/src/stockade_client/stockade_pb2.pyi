@@ -58,20 +58,22 @@ class Submission(_message.Message):
     def __init__(self, payload: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("message_id", "index", "height", "receipt", "nonce", "expires_at_ms")
+    __slots__ = ("message_id", "index", "height", "receipt", "nonce", "expires_at_ms", "is_late")
     MESSAGE_ID_FIELD_NUMBER: _ClassVar[int]
     INDEX_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     NONCE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_LATE_FIELD_NUMBER: _ClassVar[int]
     message_id: bytes
     index: int
     height: int
     receipt: bytes
     nonce: bytes
     expires_at_ms: int
-    def __init__(self, message_id: _Optional[bytes] = ..., index: _Optional[int] = ..., height: _Optional[int] = ..., receipt: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ...) -> None: ...
+    is_late: bool
+    def __init__(self, message_id: _Optional[bytes] = ..., index: _Optional[int] = ..., height: _Optional[int] = ..., receipt: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., is_late: _Optional[bool] = ...) -> None: ...
 
 class SubmissionBatch(_message.Message):
     __slots__ = ("submissions",)
@@ -80,12 +82,16 @@ class SubmissionBatch(_message.Message):
     def __init__(self, submissions: _Optional[_Iterable[_Union[Submission, _Mapping]]] = ...) -> None: ...
 
 class ResultBatch(_message.Message):
-    __slots__ = ("saved", "refusals")
+    __slots__ = ("saved", "refusals", "is_late", "partial_batch_bytes")
     SAVED_FIELD_NUMBER: _ClassVar[int]
     REFUSALS_FIELD_NUMBER: _ClassVar[int]
+    IS_LATE_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_BATCH_BYTES_FIELD_NUMBER: _ClassVar[int]
     saved: _containers.RepeatedCompositeFieldContainer[SavedGroup]
     refusals: _containers.RepeatedCompositeFieldContainer[Refusal]
-    def __init__(self, saved: _Optional[_Iterable[_Union[SavedGroup, _Mapping]]] = ..., refusals: _Optional[_Iterable[_Union[Refusal, _Mapping]]] = ...) -> None: ...
+    is_late: bool
+    partial_batch_bytes: int
+    def __init__(self, saved: _Optional[_Iterable[_Union[SavedGroup, _Mapping]]] = ..., refusals: _Optional[_Iterable[_Union[Refusal, _Mapping]]] = ..., is_late: _Optional[bool] = ..., partial_batch_bytes: _Optional[int] = ...) -> None: ...
 
 class SavedGroup(_message.Message):
     __slots__ = ("height", "block_proof", "tags", "leaf_indexes", "siblings")
@@ -102,16 +108,18 @@ class SavedGroup(_message.Message):
     def __init__(self, height: _Optional[int] = ..., block_proof: _Optional[bytes] = ..., tags: _Optional[_Iterable[int]] = ..., leaf_indexes: _Optional[_Iterable[int]] = ..., siblings: _Optional[bytes] = ...) -> None: ...
 
 class Refusal(_message.Message):
-    __slots__ = ("tags", "code", "message", "retry_after_ms")
+    __slots__ = ("tags", "code", "message", "retry_after_ms", "cause")
     TAGS_FIELD_NUMBER: _ClassVar[int]
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
     tags: _containers.RepeatedScalarFieldContainer[int]
     code: ErrorCode
     message: str
     retry_after_ms: int
-    def __init__(self, tags: _Optional[_Iterable[int]] = ..., code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ...) -> None: ...
+    cause: str
+    def __init__(self, tags: _Optional[_Iterable[int]] = ..., code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., cause: _Optional[str] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("from_index", "limit", "allow_stale")

@@ -64,7 +64,8 @@ class ChunkSubmission:
         self, connections: Connections, checker: EpochChecker, messages: list[Message], rotation: int, entry: int | None
     ) -> None:
         self._connections, self._checker, self._options = connections, checker, connections.options
-        self._messages, self._rotation, self._entry = messages, rotation, entry
+        self._messages, self._rotation = messages, rotation
+        self._entry = None if entry in connections.list_late_replicas() else entry
         self._message_ids = [message.compute_id(connections.group.group_id) for message in messages]
         self._pending = set(range(len(messages)))
         self._results: dict[int, Receipt | StockadeError] = {}
@@ -129,8 +130,10 @@ class ChunkSubmission:
         replica = connections.rank_replicas(self._rotation)[0] if self._entry is None else self._entry
         request = pb.Submission(payload=message.payload, nonce=message.nonce, expires_at_ms=message.expires_at_ms)
         timeout_s = min(self._options.hedge_delay_s, self._options.timeout_s)
+        connections.lateness.record_attempt(replica)
         try:
             response = connections.call_method(replica, "Submit", request, pb.SubmitResponse, timeout_s)
+            connections.lateness.record_reply(replica, response.is_late)
             self._results[0] = connections.verify_receipt(replica, response.receipt, message)
             self._pending.clear()
         except REPLICA_ERRORS as cause:
@@ -169,6 +172,7 @@ class ChunkSubmission:
         if self._retry_times.get(replica, 0.0) > now:
             return self._retry_times[replica]
         self._retry_times[replica] = now + RETRY_DELAY_S
+        self._connections.lateness.record_attempt(replica)
         tags = self._pending - {tag for tag, claimants in excluded.items() if replica in claimants}
         byte_count = self._upload_bytes = sum(len(self._messages[tag].payload) for tag in tags)
         timeout_s = ATTEMPT_TIMEOUT_S + byte_count * ATTEMPT_TIMEOUT_S_PER_BYTE
@@ -232,6 +236,7 @@ class ChunkSubmission:
         try:
             if isinstance(response, ReplicaError):
                 raise response
+            self._connections.lateness.record_reply(stream.replica, response.is_late)
             for saved in response.saved:
                 self._handle_saved(stream, saved)
             for refusal in response.refusals:

@@ -13,7 +13,10 @@ use bytes::Bytes;
 use futures_util::Stream;
 use stockade_proto::{self as proto, ErrorCode};
 use stockade_types::{Message, UnhashedMessage};
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Sleep, sleep},
+};
 use tonic::Status;
 
 use crate::api::{
@@ -32,6 +35,9 @@ pub struct ResultStream {
     replies: mpsc::UnboundedReceiver<(Reply, Charge)>,
     /// Why the request ended early; reported after the results of the earlier batches.
     failure: Option<ApiError>,
+    has_heartbeats: bool,
+    /// Runs from the last batch, while the client waits for a result.
+    heartbeat_timer: Option<Pin<Box<Sleep>>>,
 }
 
 fn submit_batch(submissions: &Submissions, session: &Arc<Session>, encoding: Bytes) -> Result<(), ApiError> {
@@ -62,13 +68,47 @@ fn submit_batch(submissions: &Submissions, session: &Arc<Session>, encoding: Byt
 }
 
 impl ResultStream {
-    pub fn new(submissions: Arc<Submissions>, client: Arc<ClientQuota>, reader: MessageReader) -> Self {
+    pub fn new(
+        submissions: Arc<Submissions>,
+        client: Arc<ClientQuota>,
+        reader: MessageReader,
+        has_heartbeats: bool,
+    ) -> Self {
         let (session, replies) = Session::new(client);
-        Self { submissions, input: Some((reader, session)), replies, failure: None }
+        Self {
+            submissions,
+            input: Some((reader, session)),
+            replies,
+            failure: None,
+            has_heartbeats,
+            heartbeat_timer: None,
+        }
+    }
+
+    fn create_batch(&mut self) -> proto::ResultBatch {
+        self.heartbeat_timer = None;
+        let partial_bytes = self.input.as_ref().map_or(0, |(reader, _)| reader.get_partial_bytes());
+        proto::ResultBatch {
+            is_late: self.submissions.is_late(),
+            partial_batch_bytes: partial_bytes as u32,
+            ..Default::default()
+        }
+    }
+
+    fn poll_heartbeat(&mut self, context: &mut Context<'_>) -> Poll<proto::ResultBatch> {
+        // Each waiter refers to the session.
+        let is_idle = |(reader, session): &(MessageReader, _)| {
+            reader.get_partial_bytes() == 0 && Arc::strong_count(session) == 1
+        };
+        if !self.has_heartbeats || self.input.as_ref().is_some_and(is_idle) {
+            return Poll::Pending;
+        }
+        let timer = self.heartbeat_timer.get_or_insert_with(|| Box::pin(sleep(proto::HEARTBEAT_INTERVAL)));
+        timer.as_mut().poll(context).map(|()| self.create_batch())
     }
 
     fn collect_results(&mut self, first: Reply) -> proto::ResultBatch {
-        let (mut batch, mut size_bytes, mut next) = (proto::ResultBatch::default(), 0, Some(first));
+        let (mut batch, mut size_bytes, mut next) = (self.create_batch(), 0, Some(first));
         while let Some(reply) = next {
             size_bytes += reply.get_size_bytes();
             match reply {
@@ -86,6 +126,7 @@ impl ResultStream {
                     batch.refusals.push(proto::Refusal {
                         tags,
                         code,
+                        cause: error.get_cause().unwrap_or_default().into(),
                         message: error.message,
                         retry_after_ms,
                     });
@@ -99,6 +140,29 @@ impl ResultStream {
         }
         batch
     }
+
+    fn poll_results(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<proto::ResultBatch, Status>>> {
+        loop {
+            match self.replies.poll_recv(context) {
+                Poll::Ready(Some((reply, _))) => return Poll::Ready(Some(Ok(self.collect_results(reply)))),
+                Poll::Ready(None) => return Poll::Ready(self.failure.take().map(|error| Err(error.into()))),
+                Poll::Pending => {}
+            }
+            let Some((reader, session)) = &mut self.input else { return Poll::Pending };
+            // A client that always has another batch ready must not keep the thread.
+            let turn = ready!(tokio::task::coop::poll_proceed(context));
+            let received = ready!(reader.poll_message(context));
+            turn.made_progress();
+            let result =
+                received.transpose().map(|encoding| submit_batch(&self.submissions, session, encoding?));
+            if result != Some(Ok(())) {
+                (self.input, self.failure) = (None, result.and_then(Result::err));
+            }
+        }
+    }
 }
 
 impl Stream for ResultStream {
@@ -106,22 +170,9 @@ impl Stream for ResultStream {
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = self.get_mut();
-        loop {
-            match this.replies.poll_recv(context) {
-                Poll::Ready(Some((reply, _))) => return Poll::Ready(Some(Ok(this.collect_results(reply)))),
-                Poll::Ready(None) => return Poll::Ready(this.failure.take().map(|error| Err(error.into()))),
-                Poll::Pending => {}
-            }
-            let Some((reader, session)) = &mut this.input else { return Poll::Pending };
-            // A client that always has another batch ready must not keep the thread.
-            let turn = ready!(tokio::task::coop::poll_proceed(context));
-            let received = ready!(reader.poll_message(context));
-            turn.made_progress();
-            let result =
-                received.transpose().map(|encoding| submit_batch(&this.submissions, session, encoding?));
-            if result != Some(Ok(())) {
-                (this.input, this.failure) = (None, result.and_then(Result::err));
-            }
+        match this.poll_results(context) {
+            Poll::Pending => this.poll_heartbeat(context).map(|batch| Some(Ok(batch))),
+            results => results,
         }
     }
 }

@@ -65,7 +65,7 @@ impl Stockade for GrpcService {
         caller.meter.release_received();
         // The copy lets the request's buffer be freed while the call waits.
         let nonce = nonce.map(Vec::from);
-        let SavedMessage { receipt, nonce, expires_at_ms } =
+        let SavedMessage { receipt, nonce, expires_at_ms, is_late } =
             self.0.submissions.save_message(&caller.client, payload, nonce.as_deref(), expires_at_ms).await?;
         Ok(Response::new(proto::SubmitResponse {
             message_id: proto::encode_digests(&[receipt.inclusion.message_id]),
@@ -74,6 +74,7 @@ impl Stockade for GrpcService {
             receipt: encode(&receipt).into(),
             nonce: nonce.into(),
             expires_at_ms,
+            is_late,
         }))
     }
 
@@ -84,11 +85,14 @@ impl Stockade for GrpcService {
         let input = request.extensions_mut().remove::<StreamInput>().and_then(Arc::into_inner);
         let reader =
             input.and_then(|input| input.into_inner().ok()).expect("the router inserts the only reference");
-        Ok(Response::new(ResultStream::new(
-            self.0.submissions.clone(),
-            split_request(request).0.client,
-            reader,
-        )))
+        let heartbeat =
+            request.metadata().get(proto::HEARTBEAT_HEADER).filter(|value| *value == "1").cloned();
+        let (submissions, client) = (self.0.submissions.clone(), split_request(request).0.client);
+        let mut response = Response::new(ResultStream::new(submissions, client, reader, heartbeat.is_some()));
+        if let Some(value) = heartbeat {
+            response.metadata_mut().insert(proto::HEARTBEAT_HEADER, value);
+        }
+        Ok(response)
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {

@@ -46,11 +46,12 @@ pub async fn submit_message(
     };
     // Dropping the body releases its charge for the message to take.
     *body = None;
-    let SavedMessage { receipt, nonce, expires_at_ms } =
+    let SavedMessage { receipt, nonce, expires_at_ms, is_late } =
         api.submissions.save_message(client, payload, nonce.as_deref(), expires_at_ms).await?;
     let mut document = describe_receipt(&receipt);
     document["nonce"] = encode_base64(&nonce).into();
     document["expires_at_ms"] = expires_at_ms.into();
+    document["is_late"] = is_late.into();
     Ok(document)
 }
 

@@ -5,6 +5,7 @@
 
 mod input;
 mod messages;
+mod probes;
 mod response;
 mod route;
 mod router;

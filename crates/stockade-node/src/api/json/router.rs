@@ -16,6 +16,7 @@ use tonic::body::Body;
 use super::{
     input::{Query, decode_base64, discard_body, parse_body, read_body},
     messages::{lookup_message, read_messages, submit_message},
+    probes::answer_probe,
     response::{create_error_response, create_response, create_route_response},
     route::{Route, find_route, find_routes},
 };
@@ -41,19 +42,13 @@ struct RecordBody {
     record: String,
 }
 
-fn answer_probe(api: &Api, route: Route<'_>) -> Result<String, ApiError> {
-    let status = if matches!(route, Route::Readiness) {
-        api.progress.check_ready().map(|()| "ready")?
-    } else {
-        "alive"
-    };
-    Ok(json!({ "status": status }).to_string())
-}
-
 /// Returns the response to a request that was not admitted. Probes are answered regardless.
 pub fn refuse_request(api: &Api, head: &Parts, error: ApiError) -> Response<Body> {
     let result = match find_route(head) {
-        Some(route @ (Route::Liveness | Route::Readiness)) => answer_probe(api, route),
+        Some(route @ (Route::Liveness | Route::Readiness)) => {
+            Query::parse_query(head.uri.query().unwrap_or_default(), &["timely"])
+                .and_then(|query| answer_probe(api, route, &query))
+        }
         _ => Err(error),
     };
     result.map_or_else(|error| create_error_response(&error), |json| create_response(StatusCode::OK, json))
@@ -115,6 +110,7 @@ async fn handle_route(
         Route::Lookup(_) => &["expires_at_ms", "allow_stale"],
         Route::Block(_) | Route::MessageResult(_) | Route::ServiceQuery => &["allow_stale"],
         Route::Epochs => &["from_epoch"],
+        Route::Readiness => &["timely"],
         _ => &[],
     };
     let query = Query::parse_query(query, accepted_names)?;
@@ -123,7 +119,7 @@ async fn handle_route(
         client.unsent_bytes.check_capacity(0, 100)?;
     }
     let document = match route {
-        Route::Liveness | Route::Readiness => return answer_probe(api, route),
+        Route::Liveness | Route::Readiness => return answer_probe(api, route, &query),
         Route::Submit => submit_message(api, client, body).await?,
         Route::Read => return read_messages(api, client, &query).await,
         Route::Lookup(id) => lookup_message(api, client, parse_value("message_id", id)?, &query).await?,

@@ -191,6 +191,11 @@ impl MessageReader {
         Self { body, unread: Bytes::new(), partial: Vec::new() }
     }
 
+    /// Returns how much of the next message has arrived.
+    pub fn get_partial_bytes(&self) -> usize {
+        self.partial.len()
+    }
+
     /// Yields `None` at the end of the body.
     pub fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ApiError>> {
         let framed = loop {

@@ -49,10 +49,12 @@ impl ApiError {
     }
 
     pub fn from_problem(code: ErrorCode, problem: &Problem) -> Self {
-        Self {
-            details: vec![("cause", problem.cause.get_name().into())],
-            ..Self::new(code, &problem.message)
-        }
+        Self::new(code, &problem.message).with_cause(problem.cause.get_name())
+    }
+
+    pub fn with_cause(mut self, cause: &'static str) -> Self {
+        self.details.push(("cause", cause.into()));
+        self
     }
 
     /// For a replica that is not caught up. `node_status` may not show the cause yet, or no longer.
@@ -104,6 +106,10 @@ impl ApiError {
 
     pub fn get_retry_after_ms(&self) -> u32 {
         self.retry_after.map_or(0, |delay| u32::try_from(delay.as_millis()).unwrap_or(u32::MAX))
+    }
+
+    pub fn get_cause(&self) -> Option<&str> {
+        self.details.iter().find(|(name, _)| *name == "cause")?.1.as_str()
     }
 
     fn list_details(&self) -> impl Iterator<Item = (&'static str, Value)> {

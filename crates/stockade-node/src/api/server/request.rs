@@ -11,7 +11,7 @@ use hyper::{
     header::{CONTENT_TYPE, EXPECT, HeaderName, HeaderValue},
     http::request::Parts,
 };
-use stockade_proto::{ErrorCode, GROUP_ID_HEADER};
+use stockade_proto::{ErrorCode, GROUP_ID_HEADER, HEARTBEAT_HEADER};
 use stockade_types::Digest;
 use tonic::body::Body;
 
@@ -31,7 +31,8 @@ fn copy_head(head: &Parts) -> (Parts, usize) {
     copy.version = head.version;
     copy.uri = target.parse().unwrap_or_default();
     let mut size_bytes = target.len() + head.method.as_str().len();
-    for name in [EXPECT, HeaderName::from_static("grpc-encoding")] {
+    for name in [EXPECT, HeaderName::from_static("grpc-encoding"), HeaderName::from_static(HEARTBEAT_HEADER)]
+    {
         if let Some(value) =
             head.headers.get(&name).and_then(|value| HeaderValue::from_bytes(value.as_bytes()).ok())
         {

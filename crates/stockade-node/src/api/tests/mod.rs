@@ -6,6 +6,7 @@ mod evidence;
 mod exhaustion;
 mod gaps;
 mod http2;
+mod lateness;
 mod lease;
 mod limits;
 mod protocols;
@@ -69,6 +70,7 @@ struct MockReplica {
     is_judging: bool,
     /// The age of the echoes behind each node status's read lease.
     lease_lag: Duration,
+    timeliness: stockade_replica::Timeliness,
 }
 
 fn create_node_status(group: &TestGroup, is_ready: bool) -> NodeStatus {
@@ -128,6 +130,7 @@ impl MockReplica {
         self.is_ready = is_ready;
         let mut node_status = create_node_status(&self.group, is_ready);
         node_status.status.deduplication_used_percent = self.deduplication_used_percent;
+        node_status.status.timeliness = self.timeliness;
         node_status.read_lease_expiry -= self.lease_lag;
         self.driver.set_node_status(node_status);
     }
@@ -323,6 +326,7 @@ impl TestServer {
             is_passing_barriers: true,
             is_judging: true,
             lease_lag: Duration::ZERO,
+            timeliness: Default::default(),
         }));
         let weak_replica = Arc::downgrade(&replica);
         tokio::spawn(async move {

@@ -48,6 +48,7 @@ const STATUS_METRICS: &[Definition<StatusDocument>] = &[
     (Gauge, "stockade_caught_up", "1 if the replica has fresh evidence that its log is complete.", |d| d.is_caught_up.into()),
     (Gauge, "stockade_voter", "1 if the replica votes.", |d| (d.status.role == Role::Voter).into()),
     (Gauge, "stockade_draining", "1 if the replica is draining.", |d| d.status.is_draining.into()),
+    (Gauge, "stockade_late", "1 if the replica's own batches become final late.", |d| d.status.timeliness.is_late().into()),
     (Gauge, "stockade_epoch", "Current epoch.", |d| d.status.epoch as f64),
     (Gauge, "stockade_view", "Current view; it restarts with each epoch.", |d| d.status.view as f64),
     (Gauge, "stockade_leader", "Replica id of the leader.", |d| d.status.leader.to_index() as f64),

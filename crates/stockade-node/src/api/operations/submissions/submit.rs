@@ -89,6 +89,11 @@ impl Submissions {
         self.group_id
     }
 
+    /// Returns whether clients should prefer other members.
+    pub fn is_late(&self) -> bool {
+        self.node.get_node_status().status.timeliness.is_avoided()
+    }
+
     /// Returns the latencies of the messages that were saved since the previous call.
     pub fn take_latencies(&self) -> LatencyRecorder {
         std::mem::take(&mut lock(&self.waiters).latencies)
@@ -200,7 +205,7 @@ impl Submissions {
                 let inclusion = Inclusion { message_id, index, path: leaves.siblings };
                 let receipt =
                     Receipt { format_version: FORMAT_VERSION, inclusion, proof: proof.proof.clone() };
-                return Ok(SavedMessage { receipt, nonce, expires_at_ms });
+                return Ok(SavedMessage { receipt, nonce, expires_at_ms, is_late: self.is_late() });
             }
             Some(Reply::Refused { error, .. }) => error,
             None => self.create_timeout_error(),
@@ -208,6 +213,7 @@ impl Submissions {
         error.details.push(("message_id", message_id.to_string().into()));
         error.details.push(("nonce", encode_base64(&nonce).into()));
         error.details.push(("expires_at_ms", expires_at_ms.into()));
+        error.details.extend(self.is_late().then(|| ("is_late", true.into())));
         Err(error)
     }
 
@@ -338,6 +344,7 @@ pub struct SavedMessage {
     pub receipt: Receipt,
     pub nonce: Vec<u8>,
     pub expires_at_ms: u64,
+    pub is_late: bool,
 }
 
 /// The message may be saved, so `unavailable`, which means not admitted, would be wrong.

@@ -1,0 +1,42 @@
+"""The members whose replies say that the leader delays their messages.
+
+Invariant: a member can state only its own lateness, and f + 1 members never count as late, so a correct one is always
+among the preferred.
+Memory: one time per member.
+"""
+
+import threading
+import time
+
+from .codec import Epoch
+
+LATENESS_LIFETIME_S = 30.0
+# After that lifetime the member gets one attempt as a probe, and no other for this long unless it replies timely.
+PROBE_TIMEOUT_S = 2.0
+
+
+class LateMembers:
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        # An entry stays after its end, until the member has replied timely.
+        self._end_times: dict[int, float] = {}
+
+    def list_late_replicas(self, epoch: Epoch) -> set[int]:
+        if not self._end_times:
+            return set()
+        now, end_times = time.monotonic(), self._end_times.copy()
+        late = [member.replica for member in epoch.members if end_times.get(member.replica, now) > now]
+        late.sort(key=end_times.__getitem__, reverse=True)
+        return set(late[: len(epoch.members) - epoch.get_max_faulty() - 1])
+
+    def record_attempt(self, replica: int) -> None:
+        with self._lock:
+            if replica in self._end_times:
+                self._end_times[replica] = max(self._end_times[replica], time.monotonic() + PROBE_TIMEOUT_S)
+
+    def record_reply(self, replica: int, is_late: bool) -> None:
+        with self._lock:
+            if is_late:
+                self._end_times[replica] = time.monotonic() + LATENESS_LIFETIME_S
+            elif self._end_times.get(replica, 0.0) <= time.monotonic() + PROBE_TIMEOUT_S:
+                self._end_times.pop(replica, None)

@@ -1,0 +1,56 @@
+"""A member that replies `is_late` is avoided, and cannot use that to move the load of others."""
+
+import time
+
+import pytest
+
+from stockade_client import lateness
+
+
+def create_handlers(calls, late_replicas):
+    def create_replica_handlers(replica):
+        def handle_submit(forward, request, _context):
+            calls.append(replica)
+            response = forward(request)
+            response.is_late = replica in late_replicas
+            return response
+
+        def handle_stream(forward, requests, _context):
+            calls.append(replica)
+            for response in forward(requests):
+                response.is_late = replica in late_replicas
+                yield response
+
+        return {"Submit": handle_submit, "SubmitStream": handle_stream}
+
+    return {replica: create_replica_handlers(replica) for replica in range(4)}
+
+
+@pytest.mark.parametrize("entry", [None, 0])
+@pytest.mark.parametrize("payload", [b"unary", bytes(40_000)], ids=["unary", "streamed"])
+def test_late_member_gets_no_further_message(create_mocked_client, entry, payload):
+    calls = []
+    client = create_mocked_client(create_handlers(calls, {0}), range(4), hedge_delay_s=20)
+    for _ in range(4):
+        client.submit_message(payload, entry=entry)
+    assert calls == [0, 1, 1, 1]
+
+
+def test_member_is_used_again_after_a_timely_probe(create_mocked_client, monkeypatch):
+    monkeypatch.setattr(lateness, "LATENESS_LIFETIME_S", 0.1)
+    calls, late_replicas = [], {0}
+    client = create_mocked_client(create_handlers(calls, late_replicas), range(4), hedge_delay_s=20)
+    client.submit_message(b"late")
+    late_replicas.clear()
+    time.sleep(0.2)
+    for _ in range(3):
+        client.submit_message(b"timely")
+    assert calls == [0, 0, 0, 0]
+
+
+def test_outdated_lateness_of_all_correct_members_does_not_leave_only_the_hostile_one(create_mocked_client):
+    calls = []
+    client = create_mocked_client(create_handlers(calls, {0, 1, 2}), range(4), hedge_delay_s=20)
+    for _ in range(4):
+        client.submit_message(b"payload")
+    assert calls == [0, 1, 2, 0]
