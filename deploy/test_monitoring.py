@@ -20,7 +20,7 @@ from pathlib import Path
 
 import pytest
 from selenium import webdriver
-from stockade_test_support import Launcher, send_request, wait_until
+from stockade_test_support import Launcher, run_command, send_request, wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parent
 TIMEOUT_S = 150
@@ -64,7 +64,7 @@ def replicas(group):
 
 
 @pytest.fixture
-def wait_for_verdict(replicas, tmp_path, base_port):
+def browser(replicas, base_port):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     flags = [
@@ -82,7 +82,12 @@ def wait_for_verdict(replicas, tmp_path, base_port):
         lambda: send_request(base_port, "/readyz")[0], lambda status: status == 200
     )
     browser.get(f"http://127.0.0.1:{base_port}/")
+    yield browser
+    browser.quit()
 
+
+@pytest.fixture
+def wait_for_verdict(browser, tmp_path):
     def wait_for_text(state, detail):
         verdict = browser.find_element("id", "verdict")
         wait_for_value(
@@ -104,8 +109,7 @@ def wait_for_verdict(replicas, tmp_path, base_port):
             )
             assert verdict.rect["y"] + verdict.rect["height"] < 300
 
-    yield wait_for_text
-    browser.quit()
+    return wait_for_text
 
 
 class HostileTarget(http.server.BaseHTTPRequestHandler):
@@ -206,6 +210,45 @@ def test_lost_member_stall_and_dead_replicas(
         process.kill()
     wait_for_verdict("Unreachable", "does not answer")
     wait_for_value(list_group_alerts, lambda alerts: alerts == outage)
+
+
+def test_history_of_a_leader_change_and_a_stall(
+    group, replicas, browser, wait_for_verdict
+):
+    def read_text(element_id):
+        return browser.find_element("id", element_id).text
+
+    def run_script(expression):
+        return browser.execute_script(f"return {expression}")
+
+    browser.get(f"http://127.0.0.1:{group.base_port + 1}/")
+    wait_for_verdict("Healthy", "all members vote")
+    for _ in range(30):
+        assert group.call_api(1, "/v1/messages", {"payload": ""})[0] == 200
+        time.sleep(0.1)
+    replicas[0].kill()
+    wait_for_value(
+        lambda: read_text("events"), lambda text: "replaced leader 0: " in text
+    )
+    assert run_script("document.querySelectorAll('#latency .mark').length") >= 1
+    wait_for_value(
+        lambda: run_script("document.querySelector('#rows tr').innerText").split(),
+        lambda cells: cells[:2] == ["0", "unreachable"] and "0" not in cells[2:5],
+    )
+    wait_for_value(
+        lambda: run_command("doctor", "--group", group.directory / "group.toml"),
+        lambda text: "Recent events" in text and "replaced leader 0: " in text,
+    )
+
+    replicas[3].send_signal(signal.SIGSTOP)
+    wait_for_value(
+        lambda: run_script("document.querySelector('#latency').textContent"),
+        lambda labels: "1,000" in labels and "10,000" in labels,
+    )
+    assert run_script("document.querySelector('#latency .bad').getAttribute('d')")
+    replicas[3].send_signal(signal.SIGCONT)
+    wait_for_verdict("Degraded", "no votes from member 0")
+    assert "no message could be saved" in read_text("events")
 
 
 def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):

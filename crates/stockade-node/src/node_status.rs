@@ -119,6 +119,11 @@ impl NodeStatus {
         Cow::Owned(Health::from_problem(problem, self.health.warnings.clone()))
     }
 
+    /// Returns the time since the newest block, if an idle group would have delivered another.
+    pub fn get_stall_duration(&self) -> Option<Duration> {
+        Some(self.delivered_at.get_age()).filter(|age| *age > MAX_DELIVERY_AGE)
+    }
+
     /// Returns whether the replica has recently delivered a block. It may be an old one.
     pub fn is_delivering(&self) -> bool {
         self.is_fresh() && self.delivered_at.get_age() <= MAX_DELIVERY_AGE

@@ -8,9 +8,11 @@ use stockade_types::{Membership, ReplicaId, Thresholds};
 
 use super::{
     Causes, Verdict, View, Views,
+    events::{GroupEvent, list_group_events},
     fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
     findings::{Dispute, Finding, Sanction, Symptom, list_disputes, list_findings, list_sanctions},
     host_size::{SmallHost, list_advice, list_small_hosts},
+    leader_order::find_leader_advice,
     progress::Progress,
 };
 
@@ -40,6 +42,10 @@ pub(super) struct Diagnosis {
     pub sizing_advice: Vec<String>,
     /// Set if `f` outages would stop the pruning.
     pub pruning_advice: Option<String>,
+    /// Set if another leader would lower the latency by over a tenth.
+    pub leader_advice: Option<String>,
+    /// Newest first.
+    pub events: Vec<GroupEvent>,
     pub findings: Vec<Finding>,
     pub sanctions: Vec<Sanction>,
     pub disputes: Vec<Dispute>,
@@ -146,6 +152,8 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         sizing_advice: list_advice(membership, &small_hosts, total_bytes_per_s),
         small_hosts,
         pruning_advice: find_pruning_advice(membership, after),
+        leader_advice: progress.leader.and_then(|leader| find_leader_advice(membership, after, leader)),
+        events: list_group_events(after, thresholds.one_honest),
         busy_per_s,
         capacity_bytes_per_s: membership.epoch.parameters.capacity_bytes_per_s,
         name: membership.epoch.name.clone(),

@@ -110,6 +110,26 @@ pub(super) fn rank_leaders(
     estimates
 }
 
+/// Returns advice if another leader would lower an estimate by over a tenth, and by more than jitter explains.
+pub(super) fn find_leader_advice(
+    membership: &Membership,
+    views: &Views,
+    leader: ReplicaId,
+) -> Option<String> {
+    let estimates = rank_leaders(membership, views, &[]);
+    let (best, current) = (estimates.first()?, estimates.iter().find(|estimate| estimate.replica == leader)?);
+    let is_gain = |from_ms: f64, to_ms| {
+        from_ms.is_finite() && from_ms - to_ms > (from_ms / 10.0).max(2.0 * RESOLUTION_MS)
+    };
+    (is_gain(current.worst_ms, best.worst_ms) || is_gain(current.median_ms, best.median_ms)).then(|| {
+        format!(
+            "leader {} would change the network delay from {:.0} to {:.0} ms at the median entry, and from {:.0} to {:.0} ms \
+             at the slowest; `stockade group suggest-leaders` prints the order",
+            best.replica, current.median_ms, best.median_ms, current.worst_ms, best.worst_ms
+        )
+    })
+}
+
 pub async fn run_suggest_leaders(arguments: SuggestLeadersArguments) -> anyhow::Result<()> {
     let client = arguments.client.create_client(|config| config.request_timeout = REQUEST_TIMEOUT)?;
     let (views, errors) = collect_views(&client).await;

@@ -4,6 +4,7 @@
 //! `f + 1` witnesses, so at least one is honest. Text from a member is escaped before it reaches the terminal.
 
 mod doctor;
+mod events;
 mod fillers;
 mod findings;
 mod group;
@@ -24,7 +25,7 @@ pub use peers::{PeersArguments, run_peers};
 use serde::Deserialize;
 use stockade_accountability::{ComplaintTally, MemberState, MemberStatus, SanctionSummary};
 use stockade_client::Client;
-use stockade_node::{EventLoopLoad, Problem};
+use stockade_node::{Event, EventLoopLoad, Problem};
 use stockade_replica::{PeerStatus, ReplicaStatus};
 use stockade_types::ReplicaId;
 pub use verdict::{Causes, Verdict};
@@ -52,6 +53,7 @@ struct View {
     /// `None` if the member takes no snapshots.
     effective_interval_blocks: Option<u64>,
     has_service: bool,
+    events: Vec<Event>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]

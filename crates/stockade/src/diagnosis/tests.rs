@@ -32,7 +32,7 @@ pub fn create_status(observer: usize, height: u64) -> Value {
         "sanctions": [], "is_space_low": false, "damaged_block_count": 0, "is_file_copy": false,
         "timeliness": "timely",
         "is_deduplication_full": false, "is_group_space_low": false, "clock_offset_ms": 0, "block_interval_ms": 0,
-        "ordered_bytes": 0, "warnings": [], "busy_count": 0, "has_service": false,
+        "ordered_bytes": 0, "warnings": [], "busy_count": 0, "has_service": false, "events": [],
         "peers": (0..MEMBER_COUNT).map(create_peer).collect::<Vec<_>>(),
         "members": (0..MEMBER_COUNT).map(|replica| json!({"replica": replica, "state": "active", "is_lane_limited": false})).collect::<Vec<_>>(),
     })
@@ -348,4 +348,42 @@ fn advises_more_services_if_f_outages_would_stop_the_pruning() {
         let advice = diagnose_views(&views).pruning_advice;
         assert_eq!(advice.as_deref().and_then(|advice| advice.split("; ").nth(1)), expected);
     }
+}
+
+#[test]
+fn lists_only_the_events_of_f_plus_one_members_and_names_the_authors_of_the_text() {
+    let create_event = |member: usize, message: &str, unix_ms: u64| {
+        json!({"kind": "leader_change", "member": member, "cause": "epoch 0, view 3", "message": message,
+               "first_unix_ms": unix_ms, "last_unix_ms": unix_ms})
+    };
+    let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+        view["events"] = match observer {
+            0 | 1 => json!([
+                create_event(3, "false", u64::MAX),
+                create_event(4, "false", 9),
+                create_event(4, "false", 9)
+            ]),
+            2..5 => json!([create_event(3, "true", 1_000 * observer as u64)]),
+            _ => json!([]),
+        };
+    });
+    let lines: Vec<_> = diagnose_views(&views).events.iter().map(|event| event.format_line(9_000)).collect();
+    assert_eq!(lines, ["5 s ago: true (seen by 5 members; as stated by 2, 3, 4)"]);
+}
+
+#[test]
+fn advises_another_leader_only_if_it_lowers_the_latency_by_a_tenth() {
+    let find_advice = |distant_round_trip_ms: f64| {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            for peer in 0..MEMBER_COUNT {
+                let is_distant = observer == 0 || peer == 0;
+                view["peers"][peer]["round_trip_ms"] =
+                    json!(if is_distant { distant_round_trip_ms } else { 100.0 });
+            }
+        });
+        diagnose_views(&views).leader_advice
+    };
+    assert_eq!(find_advice(110.0), None);
+    let advice = find_advice(200.0).unwrap();
+    assert!(advice.starts_with("leader 1 would change the network delay from 300 to 200 ms"), "{advice}");
 }

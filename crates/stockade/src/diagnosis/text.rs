@@ -1,6 +1,6 @@
 //! The text form of a diagnosis.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::SystemTime};
 
 use stockade_types::Class;
 
@@ -100,15 +100,18 @@ impl fmt::Display for Diagnosis {
             let (total, capacity) = (sum_rates(&self.ordered_bytes_per_s), self.capacity_bytes_per_s);
             format!("the group orders {total} bytes/s, and capacity_bytes_per_s is {capacity}")
         });
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         for (heading, lines) in [
             ("Confirmed by f + 1 members", describe_findings(true)),
             ("Using up the capacity, with filler or with their clients' load", fillers.collect()),
             ("At capacity", refusals.chain(usage).collect()),
             ("Hosts that are too small for the parameters and the load", self.sizing_advice.clone()),
             ("Retention", Vec::from_iter(self.pruning_advice.clone())),
+            ("Leader order", Vec::from_iter(self.leader_advice.clone())),
             ("Sanctions", sanctions.collect()),
             ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
             ("Open complaints; either side may be at fault", disputes.collect()),
+            ("Recent events", self.events.iter().map(|event| event.format_line(now_ms)).collect()),
             ("Notes", notes.collect()),
         ] {
             if !lines.is_empty() {

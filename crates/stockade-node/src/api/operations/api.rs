@@ -78,6 +78,7 @@ impl Api {
                 progress: progress.clone(),
                 reader: reader.clone(),
                 quotas: quotas.clone(),
+                events: Default::default(),
             },
             sampler: Sampler::default(),
             latencies: latencies.clone(),
@@ -91,7 +92,7 @@ impl Api {
     pub async fn handle_events(&self, events: EventReceiver) {
         tokio::select! {
             () = self.submissions.handle_events(events) => {}
-            never = self.sampler.record_samples(&self.status, &self.submissions) => match never {},
+            never = self.sampler.record_samples(&self.status, &self.submissions, &self.latencies) => match never {},
         }
     }
 

@@ -3,6 +3,8 @@
 //! Invariant: a message costs one histogram increment, under a lock that its receipt already holds. Everything else
 //! is read from existing counters when it is requested.
 
+mod event_log;
+mod latency_rise;
 mod metrics;
 mod page;
 mod samples;

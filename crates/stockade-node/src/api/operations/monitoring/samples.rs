@@ -28,6 +28,7 @@ pub struct Counters {
     pub is_ready: bool,
     pub is_caught_up: bool,
     pub disk_headroom_bytes: u64,
+    pub stall_duration: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -42,6 +43,8 @@ pub struct Sample {
     /// Of the messages that entered at this replica; `None` without any.
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
+    /// The time since the newest block, while the replica delivers none. Clients wait at least this long.
+    stall_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -74,6 +77,7 @@ impl SampleLog {
                 busy_per_s: get_rate(counters.busy_count, previous.busy_count),
                 p50_ms: latencies.get_quantile_ms(0.5),
                 p99_ms: latencies.get_quantile_ms(0.99),
+                stall_ms: counters.stall_duration.map(|duration| duration.as_millis() as u64),
             }
         });
         if self.entries.len() == MAX_SAMPLES {
@@ -123,6 +127,7 @@ mod tests {
             is_ready: true,
             is_caught_up: true,
             disk_headroom_bytes,
+            stall_duration: None,
         }
     }
 

@@ -1,16 +1,45 @@
-//! Takes the samples behind the charts of the status page.
+//! Takes the samples behind the charts of the status page, and the observations behind its events.
 
 use std::{sync::Mutex, time::Duration};
 
 use stockade_proto::ErrorCode;
 
 use super::{
+    event_log::Observation,
+    latency_rise::{LatencyRise, RiseDetector},
     samples::{Counters, SampleLog},
     status::StatusSource,
 };
-use crate::api::{limits::lock, operations::submissions::Submissions};
+use crate::{
+    NodeStatus,
+    api::{limits::lock, operations::submissions::Submissions},
+    latency::StageLatencies,
+    node_status::get_unix_ms,
+};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+fn build_observation(node_status: &NodeStatus, latency_rise: Option<LatencyRise>) -> Observation {
+    let (status, problem) = (&node_status.status, node_status.get_health().problem.clone());
+    // A replica without a quorum, or behind one, knows nothing current about the others.
+    let is_current = node_status.get_complete_height().is_some();
+    let list_peers = || status.peers.iter().filter(|_| is_current);
+    let late_peers = list_peers().filter(|peer| peer.is_late).map(|peer| peer.replica);
+    Observation {
+        unix_ms: get_unix_ms(),
+        term: is_current.then_some((status.epoch, status.view, status.leader)),
+        view_change_cause: status.view_change_cause.clone(),
+        members: node_status.governance.get_member_states(),
+        sanctions: node_status.governance.list_sanctions(),
+        late_members: late_peers.chain(status.timeliness.is_late().then_some(status.replica)).collect(),
+        missing_voters: list_peers().filter(|peer| !peer.is_voting()).map(|peer| peer.replica).collect(),
+        quota_counts: (node_status.links.iter())
+            .map(|(peer, stats)| (*peer, stats.quota_drops.saturating_add(stats.read_pauses)))
+            .collect(),
+        problem,
+        latency_rise,
+    }
+}
 
 #[derive(Default)]
 pub struct Sampler {
@@ -22,9 +51,11 @@ impl Sampler {
         &self,
         source: &StatusSource,
         submissions: &Submissions,
+        stage_latencies: &StageLatencies,
     ) -> std::convert::Infallible {
         let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut detector = RiseDetector::default();
         loop {
             ticks.tick().await;
             let (latencies, summary) =
@@ -38,8 +69,12 @@ impl Sampler {
                     .map_or(node_status.status.message_count, |newest| newest.get_end_index()),
                 busy_count: source.quotas.refusals.get_count(ErrorCode::Busy),
                 disk_headroom_bytes: source.reader.get_disk_usage().headroom_bytes,
+                stall_duration: node_status.get_stall_duration(),
             };
             lock(&self.samples).add_sample(counters, &latencies);
+            let maxima = stage_latencies.take_maxima();
+            let rise = latencies.get_quantile_ms(0.99).and_then(|p99_ms| detector.add_sample(p99_ms, maxima));
+            lock(&source.events).add_observation(build_observation(&node_status, rise));
         }
     }
 

@@ -5,6 +5,8 @@ const REFRESH_INTERVAL_MS = 2000;
 const PLOT = { left: 68, right: 592, top: 8, bottom: 166 };
 const MAX_SAMPLE_GAP_MS = 2000;
 const CERTIFICATE_WARNING_MS = 14 * 86400000;
+const NOTICE_KINDS = ["sanction", "removal", "flooding"];
+const NOTICE_DURATION_MS = 3600000;
 let previous = null;
 let answeredAtMs = Date.now();
 
@@ -44,16 +46,31 @@ function renderVerdict({ state, since_unix_ms, message }) {
   replaceContent("verdict", [createElement("b", name), ` since ${formatTime(since_unix_ms)}: ${message}.`]);
 }
 
-function drawChart(id, samples, keys) {
-  if (samples.length === 0) return;
-  const peak = Math.max(4, ...samples.flatMap((sample) => keys.map((key) => sample[key] ?? 0)));
+// Returns the values of the grid lines, and the function that maps a value to its share of the height.
+function createLinearScale(values) {
+  const peak = Math.max(4, ...values);
   const magnitude = 10 ** Math.floor(Math.log10(peak / 4));
   const step = magnitude * [1, 1.5, 2, 3, 5, 10].find((factor) => 4 * factor * magnitude >= peak);
+  return { ticks: [0, 1, 2, 3, 4].map((index) => index * step), getShare: (value) => value / (4 * step) };
+}
+
+// It is logarithmic once a spike would flatten the other values.
+function createLatencyScale(values) {
+  const median = Math.max(1, values.toSorted((left, right) => left - right)[values.length >> 1] ?? 1);
+  if (Math.max(...values) <= 5 * median) return createLinearScale(values);
+  const [low, high] = [Math.floor(Math.log10(Math.max(1, Math.min(...values)))), Math.ceil(Math.log10(Math.max(...values)))];
+  const ticks = Array.from({ length: high - low + 1 }, (_, index) => 10 ** (low + index));
+  return { ticks, getShare: (value) => (Math.log10(Math.max(1, value)) - low) / (high - low) };
+}
+
+function drawChart(id, samples, keys, createScale, markTimes) {
+  if (samples.length === 0) return;
+  const scale = createScale(samples.flatMap((sample) => keys.flatMap((key) => sample[key] ?? [])));
   const endMs = samples.at(-1).unix_ms;
   const spanMs = Math.max(30000, endMs - samples[0].unix_ms);
   const toX = (timeMs) => PLOT.right - ((endMs - timeMs) / spanMs) * (PLOT.right - PLOT.left);
-  const toY = (value) => PLOT.bottom - (value / (4 * step)) * (PLOT.bottom - PLOT.top);
-  const grid = [0, 1, 2, 3, 4].map((index) => index * step).flatMap((value) => [
+  const toY = (value) => PLOT.bottom - scale.getShare(value) * (PLOT.bottom - PLOT.top);
+  const grid = scale.ticks.flatMap((value) => [
     createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: toY(value), y2: toY(value) }),
     createShape("text", { x: PLOT.left - 6, y: toY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
   ]);
@@ -66,14 +83,16 @@ function drawChart(id, samples, keys) {
     const isConnected = (sample, earlier) => (earlier?.[key] ?? null) !== null && sample.unix_ms - earlier.unix_ms <= MAX_SAMPLE_GAP_MS;
     const segments = samples.map((sample, index) => sample[key] === null ? ""
       : `${isConnected(sample, samples[index - 1]) ? "L" : "M"}${toX(sample.unix_ms)} ${toY(sample[key])}h0`);
-    return createShape("path", { d: segments.join(""), class: ["first", "second"][keyIndex] });
+    return createShape("path", { d: segments.join(""), class: ["first", "second", "bad"][keyIndex] });
   });
   const outages = samples.slice(1).flatMap((sample, index) => {
     const x = toX(samples[index].unix_ms);
     const attributes = { x, width: Math.max(0, toX(sample.unix_ms) - x), y: PLOT.top, height: PLOT.bottom - PLOT.top };
     return sample.is_ready ? [] : [createShape("rect", { ...attributes, "shape-rendering": "crispEdges" })];
   });
-  replaceContent(id, [...outages, ...grid, ...times, ...lines]);
+  const marks = markTimes.filter((timeMs) => timeMs >= endMs - spanMs).map((timeMs) => Math.min(toX(timeMs), PLOT.right))
+    .map((x) => createShape("line", { x1: x, x2: x, y1: PLOT.top, y2: PLOT.bottom, class: "mark" }));
+  replaceContent(id, [...outages, ...grid, ...marks, ...times, ...lines]);
 }
 
 function findEntry(entries, replica) {
@@ -97,6 +116,11 @@ function describeComplaints(status, replica) {
   return [...sanctions, ...tallies, ...violation].join("; ");
 }
 
+function createEventItem({ first_unix_ms, last_unix_ms, message }) {
+  const durationS = Math.round((last_unix_ms - first_unix_ms) / 1000);
+  return createParent("li", [createElement("time", formatTime(first_unix_ms)), `${message}${durationS > 0 ? ` (for ${durationS + 1} s)` : ""}`]);
+}
+
 function createMemberRow(status, { replica, state }, elapsedS) {
   const getValue = (list, key, source = status) => findEntry(source?.[list], replica)?.[key];
   const getRate = (list, key) => Math.max(0, getValue(list, key) - getValue(list, key, previous?.status ?? null)) / elapsedS;
@@ -106,12 +130,13 @@ function createMemberRow(status, { replica, state }, elapsedS) {
     ? Math.max(0, status.ordered_bytes - previous?.status.ordered_bytes) / elapsedS : getRate("peers", "ordered_bytes");
   const isAtQuota = getRate("links", "read_pause_count") > 0;
   const quotaPercent = Number.isFinite(receivedPerS) ? `${formatNumber((100 * receivedPerS) / status.peer_bytes_per_s)}%` : "–";
+  const isUnreachable = getValue("peers", "is_connected") === false || getValue("peers", "silence_ms") > MAX_SAMPLE_GAP_MS;
   const roles = [replica === status.replica && "this replica", replica === status.leader && "leader"].filter(Boolean);
   const cells = [
     [roles.length ? `${replica} (${roles.join(", ")})` : replica],
-    [state, { active: "good", demoted: "warning" }[state] ?? "bad"],
+    isUnreachable && state === "active" ? ["unreachable", "bad"] : [state, { active: "good", demoted: "warning" }[state] ?? "bad"],
     describeVotes(status, replica),
-    [formatNumber(getValue("peers", "round_trip_ms"))],
+    [formatNumber(isUnreachable ? null : getValue("peers", "round_trip_ms"))],
     [formatNumber(getValue("peers", "vote_lag_blocks"))],
     [formatNumber(orderedPerS / 1000)],
     [formatNumber(receivedPerS / 1000)],
@@ -121,7 +146,6 @@ function createMemberRow(status, { replica, state }, elapsedS) {
     describeCount("peers", "rejected_frame_count"),
     describeCount("peers", "stalled_request_count"),
     describeCount("peers", "hedged_request_count"),
-    [describeComplaints(status, replica)],
   ];
   return createParent("tr", cells.map((cell) => createElement("td", ...cell)));
 }
@@ -137,6 +161,9 @@ function renderStatus(status, samples) {
     ...status.warnings.filter((warning) => !status.verdict.message.includes(warning)).map((warning) => `Also: ${warning}.`),
     (status.certificate_expires_at_ms ?? Infinity) < Date.now() + CERTIFICATE_WARNING_MS
       && `The TLS certificate is valid until ${formatTime(status.certificate_expires_at_ms)}.`,
+    ...NOTICE_KINDS.map((kind) => [...new Set(status.events
+      .filter((event) => event.kind === kind && newest?.unix_ms - event.last_unix_ms < NOTICE_DURATION_MS).map((event) => event.message))])
+      .map((messages) => messages.length > 0 && `In the last hour: ${messages.join("; ")}.`),
   ];
   replaceContent("notices", notices.filter(Boolean).map((notice) => createElement("div", notice)));
   const figures = {
@@ -151,8 +178,12 @@ function renderStatus(status, samples) {
   };
   replaceContent("figures", Object.entries(figures).map(([name, value]) =>
     createParent("div", [createElement("dt", name), createElement("dd", ...value)])));
-  drawChart("latency", samples, ["p50_ms", "p99_ms"]);
-  drawChart("throughput", samples, ["saved_per_s", "busy_per_s"]);
+  const markTimes = status.events.filter((event) => event.kind === "leader_change").map((event) => event.first_unix_ms);
+  drawChart("latency", samples, ["p50_ms", "p99_ms", "stall_ms"], createLatencyScale, markTimes);
+  drawChart("throughput", samples, ["saved_per_s", "busy_per_s"], createLinearScale, markTimes);
+  replaceContent("events", status.events.length > 0 ? status.events.toReversed().map(createEventItem) : [createElement("li", "None")]);
+  replaceContent("complaints", status.members.map(({ replica }) => [replica, describeComplaints(status, replica)])
+    .filter(([, text]) => text).map(([replica, text]) => createElement("li", `Member ${replica}: ${text}`, "warning")));
   replaceContent("rows", status.members.map((member) => createMemberRow(status, member, (nowMs - previous?.timeMs) / 1000)));
   previous = { status, timeMs: nowMs };
 }

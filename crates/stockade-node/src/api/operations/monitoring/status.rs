@@ -1,6 +1,6 @@
 //! The document of `GET /v1/status`.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use serde::Serialize;
 use stockade_accountability::{ComplaintTally, MemberStatus, SanctionSummary};
@@ -11,10 +11,11 @@ use stockade_transport::PeerStats;
 use stockade_types::{Digest, HeightRanges, ReplicaId, Thresholds};
 use tokio::sync::watch;
 
+use super::event_log::EventLog;
 use crate::{
-    NodeConfig,
+    Event, NodeConfig,
     api::{
-        limits::{Quotas, TlsContext},
+        limits::{Quotas, TlsContext, lock},
         operations::log_progress::LogProgress,
     },
     health::Health,
@@ -109,6 +110,8 @@ pub struct StatusDocument {
     pub complaints: Vec<ComplaintTally>,
     sanctions: Vec<SanctionSummary>,
     links: Vec<LinkStatus>,
+    /// Oldest first.
+    events: Vec<Event>,
 }
 
 /// What the status document, the metrics and the samples are read from.
@@ -118,6 +121,7 @@ pub struct StatusSource {
     pub progress: Arc<LogProgress>,
     pub reader: Reader,
     pub quotas: Arc<Quotas>,
+    pub events: Mutex<EventLog>,
 }
 
 impl StatusSource {
@@ -141,6 +145,7 @@ impl StatusSource {
             complaints: node_status.governance.list_complaint_tallies(),
             sanctions: node_status.governance.list_sanctions(),
             links: node_status.links.iter().map(LinkStatus::from_stats).collect(),
+            events: lock(&self.events).list_events(),
             settings: self.settings,
             health,
             is_caught_up: node_status.get_complete_height().is_some(),

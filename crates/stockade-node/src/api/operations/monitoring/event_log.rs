@@ -1,0 +1,263 @@
+//! The recent events of one replica, derived from one observation per second. No I/O.
+//!
+//! Invariant: an event displaces only events of the same kind about the same member, so no member can erase another's.
+//! Memory: [`MAX_MEMBER_EVENTS`] events per kind and member, and [`MAX_OWN_EVENTS`] per kind without a member.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use stockade_accountability::{MemberState, MemberStatus, SanctionSummary};
+use stockade_types::{MemberSet, ReplicaId};
+
+use super::latency_rise::LatencyRise;
+use crate::{Event, EventKind, Problem};
+
+const MAX_MEMBER_EVENTS: usize = 2;
+const MAX_OWN_EVENTS: usize = 8;
+const RETENTION_MS: u64 = 24 * 3_600_000;
+/// A condition that returns within this time continues its event.
+const MAX_INTERRUPTION_MS: u64 = 10_000;
+
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    pub unix_ms: u64,
+    /// The epoch, the view and its leader; `None` while the replica catches up, since those are then of the past.
+    pub term: Option<(u64, u64, ReplicaId)>,
+    pub view_change_cause: Option<String>,
+    pub members: Vec<MemberStatus>,
+    pub sanctions: Vec<SanctionSummary>,
+    pub late_members: MemberSet,
+    pub missing_voters: MemberSet,
+    /// For each peer, how often its quota has delayed it or dropped its packets.
+    pub quota_counts: BTreeMap<ReplicaId, u64>,
+    pub problem: Option<Problem>,
+    pub latency_rise: Option<LatencyRise>,
+}
+
+#[derive(Default)]
+pub struct EventLog {
+    events: BTreeMap<(EventKind, Option<ReplicaId>), VecDeque<Event>>,
+    /// The newest observation with a term. Nothing is recorded before the first, so a start causes no event.
+    previous: Option<Observation>,
+    /// The highest p99 of the newest latency event.
+    peak_latency_ms: f64,
+}
+
+impl EventLog {
+    /// Returns the events, oldest first.
+    pub fn list_events(&self) -> Vec<Event> {
+        let mut events: Vec<_> = self.events.values().flatten().cloned().collect();
+        events.sort_by_key(|event| event.first_unix_ms);
+        events
+    }
+
+    pub fn add_observation(&mut self, observation: Observation) {
+        let unix_ms = observation.unix_ms;
+        self.events.retain(|_, events| {
+            events.retain(|event| unix_ms.saturating_sub(event.last_unix_ms) < RETENTION_MS);
+            !events.is_empty()
+        });
+        if let Some(previous) = self.previous.take() {
+            self.record_conditions(&previous, &observation);
+            if observation.term.is_some() {
+                self.record_leader_change(&previous, &observation);
+                self.record_sanctions(&previous, &observation);
+            }
+            self.previous = Some(previous);
+        }
+        if observation.term.is_some() && (self.previous.is_some() || observation.problem.is_none()) {
+            self.previous = Some(observation);
+        } else if let Some(previous) = &mut self.previous {
+            previous.quota_counts = observation.quota_counts;
+        }
+    }
+
+    /// Continues the newest event of `kind` about `member` if it is recent and `cause` is equal. Returns the event.
+    fn record_event(
+        &mut self,
+        unix_ms: u64,
+        (kind, member): (EventKind, Option<ReplicaId>),
+        cause: Option<String>,
+        message: String,
+    ) -> &mut Event {
+        let events = self.events.entry((kind, member)).or_default();
+        let is_continued = |event: &mut Event| {
+            (event.cause == cause || kind == EventKind::LatencyRise)
+                && unix_ms.saturating_sub(event.last_unix_ms) <= MAX_INTERRUPTION_MS
+        };
+        let continued = events.pop_back_if(is_continued);
+        if events.len() == member.map_or(MAX_OWN_EVENTS, |_| MAX_MEMBER_EVENTS) {
+            events.pop_front();
+        }
+        let event = Event { kind, member, cause, message, first_unix_ms: unix_ms, last_unix_ms: unix_ms };
+        events.push_back(Event { last_unix_ms: unix_ms, ..continued.unwrap_or(event) });
+        let index = events.len() - 1;
+        &mut events[index]
+    }
+
+    fn record_conditions(&mut self, previous: &Observation, observation: &Observation) {
+        let unix_ms = observation.unix_ms;
+        let is_flooding = |&(peer, count): &(&ReplicaId, &u64)| {
+            previous.quota_counts.get(peer).is_some_and(|previous_count| count > previous_count)
+        };
+        let flooders = observation.quota_counts.iter().filter(is_flooding).map(|(&peer, _)| peer).collect();
+        for (kind, members, predicate) in [
+            (EventKind::LateMember, observation.late_members, "stated that the leader serves it late"),
+            (EventKind::MissingVotes, observation.missing_voters, "sent no timely votes"),
+            (EventKind::Flooding, flooders, "exhausted its quota"),
+        ] {
+            for member in MemberSet::iter(members) {
+                self.record_event(
+                    unix_ms,
+                    (kind, Some(member)),
+                    None,
+                    format!("member {member} {predicate}"),
+                );
+            }
+        }
+        if let Some(Problem { cause, message, .. }) = &observation.problem {
+            let message = format!("no message could be saved: {message}");
+            self.record_event(unix_ms, (EventKind::Outage, None), Some(cause.get_name().into()), message);
+        }
+        if let Some(rise) = &observation.latency_rise {
+            let (cause, message) = (Some(rise.stage_name.to_owned()), rise.describe(observation));
+            let peak_latency_ms = self.peak_latency_ms;
+            let event = self.record_event(unix_ms, (EventKind::LatencyRise, None), None, String::new());
+            // The event describes its worst second.
+            if event.cause.is_none() || rise.latency_ms > peak_latency_ms {
+                (event.cause, event.message) = (cause, message);
+                self.peak_latency_ms = rise.latency_ms;
+            }
+        }
+    }
+
+    fn record_leader_change(&mut self, previous: &Observation, observation: &Observation) {
+        let Some(((old_epoch, old_view, old_leader), (epoch, view, leader))) =
+            previous.term.zip(observation.term)
+        else {
+            return;
+        };
+        if (old_epoch, old_view) == (epoch, view) || (old_leader == leader && view == 0) {
+            return;
+        }
+        let reason = match &observation.view_change_cause {
+            _ if view == 0 => "the epoch changed",
+            Some(cause) => cause,
+            None => "the other members left the view",
+        };
+        let message = format!("member {leader} replaced leader {old_leader}: {reason}");
+        let cause = Some(format!("epoch {epoch}, view {view}"));
+        self.record_event(observation.unix_ms, (EventKind::LeaderChange, Some(leader)), cause, message);
+    }
+
+    fn record_sanctions(&mut self, previous: &Observation, observation: &Observation) {
+        for member in &observation.members {
+            let replica = member.replica;
+            let Some(old) = previous.members.iter().find(|old| old.replica == replica) else { continue };
+            let (kind, name) = match member.state {
+                _ if member.is_lane_limited && !old.is_lane_limited => {
+                    (EventKind::Sanction, "limited to a minimal share")
+                }
+                state if state == old.state => continue,
+                MemberState::Active => continue,
+                MemberState::Demoted => (EventKind::Sanction, "demoted"),
+                MemberState::Disconnected => (EventKind::Sanction, "disconnected"),
+                MemberState::Removed => (EventKind::Removal, "removed"),
+            };
+            let mut sanctions = observation.sanctions.iter().chain(&previous.sanctions);
+            let reason = sanctions.find(|sanction| sanction.replica == replica);
+            let reason = reason.map(|sanction| format!(" for {}", sanction.reason)).unwrap_or_default();
+            let message = format!("member {replica} was {name}{reason}");
+            self.record_event(observation.unix_ms, (kind, Some(replica)), Some(name.into()), message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::Class;
+
+    use super::*;
+    use crate::Cause;
+
+    fn to_replica(index: usize) -> ReplicaId {
+        ReplicaId::from_index(index)
+    }
+
+    fn add_second(log: &mut EventLog, second: u64, edit: impl FnOnce(&mut Observation)) {
+        let create_member = |index| MemberStatus {
+            replica: to_replica(index),
+            state: MemberState::Active,
+            is_lane_limited: false,
+        };
+        let mut observation = Observation {
+            unix_ms: 1_000 * second,
+            term: Some((0, 0, to_replica(0))),
+            members: (0..4).map(create_member).collect(),
+            ..Observation::default()
+        };
+        edit(&mut observation);
+        log.add_observation(observation);
+    }
+
+    fn list_messages(log: &EventLog) -> Vec<String> {
+        log.list_events().into_iter().map(|event| event.message).collect()
+    }
+
+    #[test]
+    fn keeps_a_leader_change_and_a_removal_while_another_member_alternates() {
+        let log = &mut EventLog::default();
+        add_second(log, 0, |_| {});
+        let replace_leader = |observation: &mut Observation| {
+            observation.term = Some((0, 2, to_replica(2)));
+            observation.view_change_cause = Some("it was silent".into());
+            observation.members[0].state = MemberState::Removed;
+        };
+        add_second(log, 1, |observation| {
+            replace_leader(observation);
+            let reason = "equivocation".into();
+            observation.sanctions.push(SanctionSummary {
+                replica: to_replica(0),
+                class: Class::Provable,
+                reason,
+            });
+        });
+        for second in (20..2_000).step_by(20) {
+            add_second(log, second, |observation| {
+                replace_leader(observation);
+                observation.late_members.insert(to_replica(3));
+            });
+        }
+        let late = "member 3 stated that the leader serves it late";
+        let expected = [
+            "member 2 replaced leader 0: it was silent",
+            "member 0 was removed for equivocation",
+            late,
+            late,
+        ];
+        assert_eq!(list_messages(log), expected);
+        add_second(log, 100_000, replace_leader);
+        assert!(log.list_events().is_empty());
+    }
+
+    #[test]
+    fn records_an_outage_once_and_not_at_the_start() {
+        let log = &mut EventLog::default();
+        for second in 0..30 {
+            let problem = Problem { cause: Cause::NoQuorum, message: "no quorum".into(), since_unix_ms: 0 };
+            add_second(log, second, |observation| observation.problem = (second != 5).then_some(problem));
+        }
+        let events = log.list_events();
+        let spans: Vec<_> =
+            events.iter().map(|event| (event.kind, event.first_unix_ms, event.last_unix_ms)).collect();
+        assert_eq!(spans, [(EventKind::Outage, 6_000, 29_000)]);
+    }
+
+    #[test]
+    fn epoch_change_that_keeps_the_leader_is_no_leader_change() {
+        let log = &mut EventLog::default();
+        add_second(log, 0, |observation| observation.term = Some((0, 4, to_replica(0))));
+        add_second(log, 1, |observation| observation.term = Some((1, 0, to_replica(0))));
+        add_second(log, 2, |observation| observation.term = Some((2, 0, to_replica(1))));
+        assert_eq!(list_messages(log), ["member 1 replaced leader 0: the epoch changed"]);
+    }
+}

@@ -1,0 +1,80 @@
+//! The recent events that `f + 1` members have observed.
+//!
+//! Time: members' clocks differ, so events are matched by their content, and dated by the `f + 1`th newest report.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use stockade_node::{Event, EventKind};
+use stockade_types::ReplicaId;
+
+use super::{Views, select_attested};
+use crate::output::{escape_text, format_ids};
+
+const MAX_EVENTS: usize = 20;
+
+#[derive(Debug, Serialize)]
+pub(super) struct GroupEvent {
+    pub kind: EventKind,
+    pub member: Option<ReplicaId>,
+    pub cause: Option<String>,
+    /// When it was last observed.
+    pub unix_ms: u64,
+    pub witnesses: Vec<ReplicaId>,
+    /// The most frequent of the witnesses' messages, and who gave it.
+    pub message: String,
+    pub authors: Vec<ReplicaId>,
+}
+
+impl GroupEvent {
+    pub fn format_line(&self, now_ms: u64) -> String {
+        let (age_s, witness_count) = (now_ms.saturating_sub(self.unix_ms) / 1_000, self.witnesses.len());
+        let age = if age_s < 120 { format!("{age_s} s") } else { format!("{} min", age_s / 60) };
+        let source = match self.authors == self.witnesses {
+            true => String::new(),
+            false => format!("; as stated by {}", format_ids(&self.authors)),
+        };
+        format!("{age} ago: {} (seen by {witness_count} members{source})", escape_text(&self.message))
+    }
+}
+
+/// Returns up to [`MAX_EVENTS`], newest first.
+pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<GroupEvent> {
+    let mut reports = BTreeMap::<_, BTreeMap<ReplicaId, &Event>>::new();
+    for (&observer, view) in views {
+        for event in &view.events {
+            reports.entry((event.kind, event.member, &event.cause)).or_default().insert(observer, event);
+        }
+    }
+    let combine_reports =
+        |((kind, member, cause), reports): ((_, _, &Option<String>), BTreeMap<ReplicaId, &Event>)| {
+            let unix_ms = select_attested(reports.values().map(|event| event.last_unix_ms), witness_count)?;
+            let list_authors = |message: &String| -> Vec<_> {
+                reports
+                    .iter()
+                    .filter(|(_, event)| event.message == *message)
+                    .map(|(&author, _)| author)
+                    .collect()
+            };
+            let messages: BTreeSet<_> = reports.values().map(|event| &event.message).collect();
+            let message = messages.into_iter().max_by_key(|message| list_authors(message).len())?;
+            let (witnesses, authors) = (reports.keys().copied().collect(), list_authors(message));
+            Some(GroupEvent {
+                kind,
+                member,
+                cause: cause.clone(),
+                unix_ms,
+                witnesses,
+                message: message.clone(),
+                authors,
+            })
+        };
+    let mut events: Vec<_> = reports.into_iter().filter_map(combine_reports).collect();
+    // A member can renew its own lateness or silence at will, so those must not displace the rarer kinds.
+    let is_renewable =
+        |kind| matches!(kind, EventKind::LateMember | EventKind::MissingVotes | EventKind::Flooding);
+    events.sort_by_key(|event| (is_renewable(event.kind), std::cmp::Reverse(event.unix_ms)));
+    events.truncate(MAX_EVENTS);
+    events.sort_by_key(|event| std::cmp::Reverse(event.unix_ms));
+    events
+}
