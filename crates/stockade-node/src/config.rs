@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use stockade_storage::StorageConfig;
 use stockade_transport::{Limits, TransportError};
 use stockade_types::{
-    Digest, Epoch, MAX_MEMBERS, MAX_TOML_FILE_BYTES, Parameters, PublicKey, ReplicaId, TomlError, parse_toml,
-    read_text_file,
+    Digest, Epoch, MAX_MEMBERS, MAX_TOML_FILE_BYTES, Parameters, PublicKey, ReplicaId, Thresholds, TomlError,
+    parse_toml, read_text_file,
 };
 
 use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotConfig};
@@ -23,6 +23,8 @@ use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotCon
 /// By default the links share one second of the capacity as their windows, and at least this much.
 const MIN_GROUP_WINDOW_BYTES: u64 = 12 << 20;
 const MAX_DEFAULT_WINDOW_BYTES: u64 = 8 << 20;
+/// At this multiple, `f` members fetch two minutes of the reference load that they have missed in about 15 s.
+const BUDGET_PER_BASE_HISTORY_RATE: u64 = 4;
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = if cfg!(feature = "testing") { 16 << 20 } else { 512 << 20 };
@@ -302,6 +304,11 @@ impl NodeConfig {
             .clamp(default.window_bytes as u64, MAX_DEFAULT_WINDOW_BYTES) as usize;
         // The slices that `f` lagging members are not sent, and get history for, are about half of the capacity.
         let sync_bytes_per_s = default.sync_bytes_per_s.max(parameters.capacity_bytes_per_s / 16 * 15);
+        // The holders together offer three times the default to one member, in a group of any size.
+        let max_faulty = Thresholds::from_member_count(member_count).max_faulty.max(1) as u64;
+        let base_history_bytes_per_s = default.sync_bytes_per_s / max_faulty;
+        let budget_bytes_per_s =
+            default.sync_bytes_per_s.min(BUDGET_PER_BASE_HISTORY_RATE * base_history_bytes_per_s);
         Limits {
             peer_bytes_per_s: self.peer_bytes_per_s,
             uplink_bytes_per_s: self.uplink_bytes_per_s,
@@ -317,7 +324,8 @@ impl NodeConfig {
                 .throttled_packets_per_s
                 .unwrap_or(default.throttled_packets_per_s),
             sync_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(sync_bytes_per_s),
-            catch_up_budget_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
+            catch_up_budget_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(budget_bytes_per_s),
+            base_history_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(base_history_bytes_per_s),
             queue_bytes: overrides.queue_bytes.unwrap_or(default.queue_bytes),
             total_queue_bytes: None,
             window_bytes: overrides.window_bytes.unwrap_or(window_bytes),

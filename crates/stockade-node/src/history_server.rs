@@ -19,7 +19,7 @@ use bytes::Bytes;
 use nix::time::{ClockId, clock_gettime};
 use stockade_replica::{BlockContent, BlockRequest, CatchUpRequest, build_history_response};
 use stockade_transport::{Limits, Transport};
-use stockade_types::{Channel, HistoryReader, Instant, ReplicaId};
+use stockade_types::{Channel, HistoryReader, Instant, ReplicaId, Thresholds};
 
 use crate::driver::{Notification, Notifier};
 
@@ -29,7 +29,8 @@ const MAX_QUEUED_REQUESTS: usize = 32;
 const REFILL_BYTES: usize = 256 << 10;
 /// Per peer. It bounds the cost of requests whose responses are too small for the byte quota to do so.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
-/// A read costs its CPU time, or its duration up to this. A longer wait is due to a stalled disk or a pause.
+/// A read costs `f` times its CPU time, since larger groups have more holders, or its duration up to this. A longer wait
+/// is due to a stalled disk or a pause.
 const MAX_CHARGED_WAIT: Duration = Duration::from_millis(250);
 /// The name of each thread, and the inverse of the part of its time that reads may take.
 const THREADS: [(&str, u32); 2] = [("history", 2), ("listings", 8)];
@@ -81,9 +82,10 @@ impl HistoryServer {
     pub fn start(
         reader: impl HistoryReader + Send + Sync + 'static,
         limits: &Limits,
+        thresholds: Thresholds,
         notifier: Notifier,
     ) -> io::Result<Self> {
-        let reader = Arc::new(reader);
+        let (reader, cpu_factor) = (Arc::new(reader), thresholds.max_faulty.max(1) as u32);
         let start_thread = |(thread_index, (name, pause_factor)): (usize, (&str, u32))| {
             let ((reads, receiver), reader, notifier) = (mpsc::channel(), reader.clone(), notifier.clone());
             std::thread::Builder::new().name(name.into()).spawn(move || {
@@ -91,7 +93,7 @@ impl HistoryServer {
                     let (started_at, first_cpu_time) = (std::time::Instant::now(), get_thread_cpu_time());
                     let frame = build_history_response(&*reader, request_id, request, max_frame_bytes);
                     let cpu_time = get_thread_cpu_time().saturating_sub(first_cpu_time);
-                    let cost = started_at.elapsed().min(MAX_CHARGED_WAIT).max(cpu_time);
+                    let cost = started_at.elapsed().min(MAX_CHARGED_WAIT).max(cpu_factor * cpu_time);
                     let response = HistoryResponse { thread_index, peer, link_number, frame, cost };
                     notifier.send_notification(Notification::History(response));
                 }

@@ -121,7 +121,9 @@ fn run_replica<P: Protocol>(
         &config.data_directory,
         has_service && config.service.socket_path.is_none(),
     );
-    let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
+    let thresholds = epochs.get_newest().thresholds;
+    let history =
+        HistoryServer::start(service.create_history_reader(), &limits, thresholds, notifier.clone())?;
     let inspector = crate::disk_inspector::DiskInspector::start(reader.clone(), notifier.clone())?;
     let _group_file_monitor = start_group_file_monitor(config.group_file.clone(), notifier.clone())?;
     let transport = bind_transport(config, &key, limits)?;

@@ -2,15 +2,17 @@
 //!
 //! Invariant: the rate never exceeds the configured one, and never falls below a tenth of it or [`MIN_BYTES_PER_S`].
 //! History in place of omitted slices bypasses that rate, and both together stay within `sync_bytes_per_s`.
+//! History that a member has not saved up also stays within the base rate, which all members share.
 //! With fewer than ten peers the fraction is larger, so that the holders together still offer the configured rate.
 //! Rationale: any member may request data without end, and nothing shows whether it needs the data. Responses
-//! therefore get only the CPU that the votes leave. The link pacers cannot see this shortage, because they follow
+//! therefore get a small fixed rate, and only the CPU that the votes leave. The link pacers cannot see this shortage, because they follow
 //! the lowest round trip and a quorum waits for the highest. Measurements: `journal/floods.md`.
 
 use std::time::{Duration, Instant};
 
 use crate::{
     Limits,
+    live_share::LiveShare,
     token_bucket::{BUDGET_BURST, MIN_BURST_BYTES, TokenBucket, create_budget},
 };
 
@@ -24,6 +26,7 @@ const LIVE_SHARE_FRACTION: f64 = 0.75;
 
 pub(crate) struct CatchUpBudget {
     bucket: TokenBucket,
+    base: TokenBucket,
     live_share: TokenBucket,
     /// Charged for both. Its debt is at most the burst of `live_share`.
     total: TokenBucket,
@@ -42,6 +45,7 @@ impl CatchUpBudget {
         let live_bytes_per_s = LIVE_SHARE_FRACTION * limits.sync_bytes_per_s as f64;
         Self {
             bucket: create_budget(budget_bytes_per_s, now),
+            base: create_budget(limits.base_history_bytes_per_s, now),
             live_share: TokenBucket::new(live_bytes_per_s, BUDGET_BURST, MIN_BURST_BYTES / 2.0, now),
             total: create_budget(limits.sync_bytes_per_s, now),
             bytes_per_s,
@@ -54,6 +58,17 @@ impl CatchUpBudget {
 
     pub fn get_available_bytes(&mut self, now: Instant) -> f64 {
         self.bucket.get_tokens(now).min(self.total.get_tokens(now))
+    }
+
+    /// Returns the history that the member with `share` may be sent within [`Self::get_available_bytes`].
+    pub fn get_history_bytes(&mut self, share: &LiveShare, now: Instant) -> f64 {
+        share.saved_bytes as f64 + self.base.get_tokens(now).max(0.0)
+    }
+
+    pub fn charge_history(&mut self, share: &mut LiveShare, size_bytes: usize) {
+        let saved_bytes = share.saved_bytes.min(size_bytes);
+        share.saved_bytes -= saved_bytes;
+        self.base.charge_tokens((size_bytes - saved_bytes) as f64);
     }
 
     pub fn get_live_share_bytes(&mut self, now: Instant) -> f64 {

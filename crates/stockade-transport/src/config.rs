@@ -79,6 +79,8 @@ pub struct Limits {
     pub sync_bytes_per_s: u64,
     /// Limits the part of `sync_bytes_per_s` that is not sent in place of omitted slices.
     pub catch_up_budget_bytes_per_s: u64,
+    /// Limits the part of that budget which is history beyond the slices that its receiver has missed.
+    pub base_history_bytes_per_s: u64,
     /// Largest frame on [`Channel::Repair`], [`Channel::Bulk`] and [`Channel::Sync`].
     pub max_frame_bytes: usize,
     /// Frames that wait for one member, on its streams together and on its unreliable channels together. The
@@ -115,6 +117,7 @@ impl Default for Limits {
             uplink_bytes_per_s: 125_000_000,
             sync_bytes_per_s: 30_000_000,
             catch_up_budget_bytes_per_s: u64::MAX,
+            base_history_bytes_per_s: u64::MAX,
             max_frame_bytes: 3 << 20,
             queue_bytes: 1 << 20,
             total_queue_bytes: None,
@@ -135,7 +138,7 @@ impl Limits {
         const GIB: u128 = 1 << 30;
         let unbounded = u128::from(u64::MAX);
         let udp_payload_bytes = self.max_udp_payload_bytes.into();
-        let ranges: [(&'static str, u128, u128, u128); 18] = [
+        let ranges: [(&'static str, u128, u128, u128); 19] = [
             ("peer_bytes_per_s", self.peer_bytes_per_s.into(), 100_000, unbounded),
             ("peer_packets_per_s", self.peer_packets_per_s.into(), 400, unbounded),
             ("peer_datagrams_per_s", self.peer_datagrams_per_s.into(), 300, unbounded),
@@ -146,6 +149,7 @@ impl Limits {
             ("uplink_bytes_per_s", self.uplink_bytes_per_s.into(), 100_000, unbounded),
             ("sync_bytes_per_s", self.sync_bytes_per_s.into(), 10_000, unbounded),
             ("catch_up_budget_bytes_per_s", self.catch_up_budget_bytes_per_s.into(), 10_000, unbounded),
+            ("base_history_bytes_per_s", self.base_history_bytes_per_s.into(), 10_000, unbounded),
             ("max_frame_bytes", self.max_frame_bytes as u128, MAX_URGENT_FRAME_BYTES as u128, GIB),
             ("queue_bytes", self.queue_bytes as u128, 64 << 10, GIB),
             ("window_bytes", self.window_bytes as u128, 2 * MAX_URGENT_FRAME_BYTES as u128, GIB),

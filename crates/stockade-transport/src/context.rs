@@ -7,6 +7,7 @@ use stockade_types::ReplicaId;
 use crate::{
     Event, Limits, PeerStats,
     dial_tag::DialTagKey,
+    live_share::LiveShare,
     packing::Packer,
     quota::{ReadQuota, SendQuota},
     socket::{Received, Route, Socket},
@@ -40,6 +41,7 @@ pub(crate) struct Account {
     pub socket: Option<Socket>,
     pub read_quota: ReadQuota,
     pub send_quota: SendQuota,
+    pub live_share: LiveShare,
     pub stats: PeerStats,
 }
 

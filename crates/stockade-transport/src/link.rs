@@ -16,7 +16,6 @@ use crate::{
     context::{Account, Context},
     datagram::{Content, DatagramPath},
     link_error::{LinkError, check_limit},
-    live_share::LiveShare,
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     quota::ReadQuota,
@@ -48,7 +47,6 @@ pub(crate) struct Link {
     pub uplink_queue_delay: Duration,
     /// For each stream, the virtual time of the scheduler at which the link's last grant ended.
     pub served_bytes: [u64; STREAM_COUNT],
-    pub live_share: LiveShare,
     queues: [FrameQueue; STREAM_COUNT],
     opened_stream_count: usize,
     datagrams: DatagramPath,
@@ -115,7 +113,6 @@ impl Link {
             monitor: PathMonitor::new(connection.min_rtt(), now),
             uplink_queue_delay: Duration::ZERO,
             served_bytes: [0; STREAM_COUNT],
-            live_share: LiveShare::default(),
             queues: Default::default(),
             opened_stream_count: 0,
             datagrams: DatagramPath::new(*local_id, send_secret, receive_secret, now),
@@ -237,7 +234,7 @@ impl Link {
         );
         account.send_packets(self.route, Some(segment_bytes), single_count, context);
         self.pacer.record_unpaced_bytes(context.packet_buffer.len());
-        self.live_share.round_bytes += context.packet_buffer.len();
+        account.live_share.round_bytes += context.packet_buffer.len();
         context.packet_buffer.len()
     }
 
@@ -255,12 +252,12 @@ impl Link {
         let size_bytes = self.write_unpaced(stream_index, max_bytes, account, limits, now);
         if size_bytes > 0 {
             self.pacer.charge_bytes(size_bytes, is_urgent, now);
-            self.live_share.round_bytes += if is_urgent { size_bytes } else { 0 };
+            account.live_share.round_bytes += if is_urgent { size_bytes } else { 0 };
         }
         size_bytes
     }
 
-    /// Like [`Self::write_stream`], within the credit of [`LiveShare`] instead of the pacer.
+    /// Like [`Self::write_stream`], within the credit of [`Account::live_share`] instead of the pacer.
     pub fn write_live_share(
         &mut self,
         stream_index: usize,
@@ -269,9 +266,9 @@ impl Link {
         limits: &Limits,
         now: Instant,
     ) -> usize {
-        let max_bytes = max_bytes.min(self.live_share.credit_bytes);
+        let max_bytes = max_bytes.min(account.live_share.credit_bytes);
         let size_bytes = self.write_unpaced(stream_index, max_bytes, account, limits, now);
-        self.live_share.credit_bytes -= size_bytes;
+        account.live_share.credit_bytes -= size_bytes;
         self.pacer.record_unpaced_bytes(size_bytes);
         size_bytes
     }

@@ -124,6 +124,7 @@ impl Peer {
                 socket: None,
                 read_quota: ReadQuota::new(&context.limits, false, now),
                 send_quota: SendQuota::new(&context.limits, now),
+                live_share: Default::default(),
                 stats: PeerStats::default(),
             },
             link: None,

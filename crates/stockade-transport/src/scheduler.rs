@@ -159,12 +159,8 @@ impl Scheduler {
         now: Instant,
     ) {
         let Some(stream_index) = stream::get_stream_index(Channel::Sync) else { return };
-        let has_credit = |index: &&usize| {
-            peers[**index]
-                .link
-                .as_ref()
-                .is_some_and(|link| link.live_share.credit_bytes as f64 >= MIN_GRANT_BYTES)
-        };
+        let has_credit =
+            |index: &&usize| peers[**index].account.live_share.credit_bytes as f64 >= MIN_GRANT_BYTES;
         let credited_count = self.backlogged_indexes.iter().filter(has_credit).count();
         let max_share_bytes = self.catch_up_budget.get_live_share_bytes(now) / credited_count.max(1) as f64;
         for &index in &self.backlogged_indexes {
@@ -172,7 +168,7 @@ impl Scheduler {
             let spare_bytes =
                 context.uplink.get_tokens(now) - granted_bytes as f64 - context.uplink.get_burst() / 2.0;
             let share_bytes = max_share_bytes.min(spare_bytes / self.backlogged_indexes.len() as f64);
-            if share_bytes.min(link.live_share.credit_bytes as f64) >= MIN_GRANT_BYTES {
+            if share_bytes.min(account.live_share.credit_bytes as f64) >= MIN_GRANT_BYTES {
                 let size_bytes =
                     link.write_live_share(stream_index, share_bytes as usize, account, &context.limits, now);
                 self.pacer.record_unpaced_bytes(size_bytes);
@@ -203,12 +199,23 @@ impl Scheduler {
         while !indexes.is_empty() {
             indexes.retain(|index| {
                 let Peer { link: Some(link), account, .. } = &mut peers[*index] else { return false };
-                let quantum_bytes = QUANTUM_BYTES.min(budget_bytes.saturating_sub(total_bytes));
+                let mut quantum_bytes = QUANTUM_BYTES.min(budget_bytes.saturating_sub(total_bytes));
+                if channel == Channel::Sync {
+                    let history_bytes = self.catch_up_budget.get_history_bytes(&account.live_share, now);
+                    quantum_bytes = if history_bytes < MIN_GRANT_BYTES {
+                        0
+                    } else {
+                        quantum_bytes.min(history_bytes as usize)
+                    };
+                }
                 if quantum_bytes == 0 {
                     return false;
                 }
                 let size_bytes = link.write_stream(stream_index, quantum_bytes, account, limits, now);
                 total_bytes += size_bytes;
+                if channel == Channel::Sync {
+                    self.catch_up_budget.charge_history(&mut account.live_share, size_bytes);
+                }
                 if size_bytes > 0 {
                     let served_bytes = &mut link.served_bytes[stream_index];
                     *virtual_bytes = (*virtual_bytes).max(*served_bytes);
@@ -238,11 +245,13 @@ impl Scheduler {
         self.queue_delays.rotate_right(1);
         self.queue_delays[0] = uplink_round.queue_delay;
         let queue_delay = self.queue_delays.into_iter().fold(Duration::ZERO, Duration::max);
-        let links = peers.iter().filter_map(|peer| peer.link.as_ref());
-        let typical_bytes = select_typical_bytes(links.map(|link| link.live_share.round_bytes).collect());
-        for link in peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
-            link.uplink_queue_delay = queue_delay;
-            link.live_share.finish_round(typical_bytes, link.get_queued_bytes(Channel::Sync));
+        let linked = peers.iter().filter(|peer| peer.link.is_some());
+        let typical_bytes =
+            select_typical_bytes(linked.map(|peer| peer.account.live_share.round_bytes).collect());
+        for peer in peers {
+            let queued_bytes = get_queued_bytes(peer, Channel::Sync);
+            peer.account.live_share.finish_round(duration, typical_bytes, queued_bytes);
+            peer.link.iter_mut().for_each(|link| link.uplink_queue_delay = queue_delay);
         }
     }
 }
