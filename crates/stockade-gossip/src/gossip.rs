@@ -75,9 +75,8 @@ struct Quotas {
 
 impl Quotas {
     fn new(limits: &Limits) -> Self {
-        let rate = limits.assured_response_bytes_per_s;
         Self {
-            responses: TokenBucket::new(rate, rate / 2),
+            responses: limits.assured_responses.create_bucket(),
             signature_checks: std::array::from_fn(|_| {
                 TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST)
             }),
@@ -125,10 +124,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             limits,
             links: Links::new(&limits),
             quotas: (0..MAX_MEMBERS).map(|_| Quotas::new(&limits)).collect(),
-            shared_responses: TokenBucket::new(
-                limits.shared_response_bytes_per_s,
-                limits.shared_response_bytes_per_s,
-            ),
+            shared_responses: limits.shared_responses.create_bucket(),
             fetcher: Fetcher::new(seed),
             assembler: Assembler::new(),
             unforwarded: None,
@@ -150,21 +146,19 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             self.small_symbols = create_small_symbol_quota(&limits);
         }
         (self.members, self.limits) = (members, limits);
-        self.shared_responses.set_rate(limits.shared_response_bytes_per_s);
+        self.shared_responses.set_rate(limits.shared_responses.bytes_per_s);
         self.quotas
             .iter_mut()
-            .for_each(|quotas| quotas.responses.set_rate(limits.assured_response_bytes_per_s));
+            .for_each(|quotas| quotas.responses.set_rate(limits.assured_responses.bytes_per_s));
     }
 
     /// Adapts the credit of the other members to the load. Call it a few times per block, with the lanes' `allowances` while this
     /// member leads or may lead soon.
     pub fn update_credit(&mut self, now: Instant, allowances: Option<&LaneAllowances>) {
-        self.links.update_accounts(
-            now,
-            (self.members.without(self.id), self.leader),
-            &self.limits,
-            allowances,
-        );
+        let peers = self.members.without(self.id);
+        let slice_bytes = self.links.update_accounts(now, (peers, self.leader), &self.limits, allowances);
+        // A member that the leader starves needs as many bytes again, as recoded slices or as repairs.
+        peers.iter().for_each(|peer| self.quotas[peer.to_index()].responses.add_tokens(slice_bytes));
     }
 
     pub fn set_leader(&mut self, leader: ReplicaId) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stockade_types::{MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
 
-use crate::{Layout, credit::CREDIT_KIND_COUNT, tuning::*};
+use crate::{Layout, TokenBucket, credit::CREDIT_KIND_COUNT, tuning::*};
 
 /// The encoding of a proposal with a tip for each of 256 lanes, and of a batch's prefix.
 const MAX_BODY_HEADER_BYTES: u64 = 17 << 10;
@@ -21,6 +21,12 @@ pub(crate) struct CreditLimit {
     pub window: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ResponseLimit {
+    pub bytes_per_s: u64,
+    pub burst_bytes: u64,
+}
+
 /// What a member grants to each other member, and what it keeps for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -34,11 +40,12 @@ pub struct Limits {
     pub(crate) small_symbols_per_s: u64,
     /// What every member gets, indexed by [`crate::CreditKind`]. [`crate::links`] adds to it.
     pub(crate) credit: [CreditLimit; CREDIT_KIND_COUNT],
-    pub(crate) leader_symbol_bytes_per_s: u64,
+    pub(crate) leader_credit: [CreditLimit; CREDIT_KIND_COUNT],
     /// The time from a frame's arrival until a status renews its credit.
     pub(crate) grant_delay: Duration,
-    pub(crate) assured_response_bytes_per_s: u64,
-    pub(crate) shared_response_bytes_per_s: u64,
+    /// The responses to one member, apart from those in place of a slice, and the responses that all members share.
+    pub(crate) assured_responses: ResponseLimit,
+    pub(crate) shared_responses: ResponseLimit,
 }
 
 impl Limits {
@@ -62,11 +69,21 @@ impl Limits {
             + bodies_per_s * get_slice_bytes(0);
         let response_rate = parameters.capacity_bytes_per_s.max(Parameters::default().capacity_bytes_per_s)
             / CAPACITY_PER_RESPONSE_RATE;
-        let frames_per_s = BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s;
-        let requests_per_s = MAX_REQUESTS_PER_S.div_ceil(thresholds.max_faulty.max(1) as u64);
-        let symbol_window =
-            symbol_rate * MAX_CREDITED_ROUND_TRIP.as_millis() as u64 / 1_000 + largest_slice_bytes;
+        let max_faulty = thresholds.max_faulty.max(1) as u64;
         let [frame_window, request_window, batch_window, _] = INITIAL_CREDIT;
+        let leader_frames_per_s = BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s;
+        let frames = CreditLimit {
+            rate_per_s: BASE_FRAMES_PER_S,
+            burst: leader_frames_per_s / 2,
+            window: frame_window.max(leader_frames_per_s),
+        };
+        let requests_per_s = MAX_REQUESTS_PER_S.div_ceil(max_faulty);
+        let requests =
+            CreditLimit { rate_per_s: requests_per_s, burst: MAX_REQUEST_BURST, window: request_window };
+        let batches =
+            CreditLimit { rate_per_s: BASE_BATCH_BYTES_PER_S, burst: batch_window, window: batch_window };
+        let window = symbol_rate * MAX_CREDITED_ROUND_TRIP.as_millis() as u64 / 1_000 + largest_slice_bytes;
+        let symbols = CreditLimit { rate_per_s: window / SYMBOL_WINDOW_REFILL_S, burst: window, window };
         Self {
             max_body_bytes: (max_payload_bytes + BODY_OVERHEAD_BYTES).min(MAX_BODY_BYTES as u64),
             symbol_buffer_bytes: BUFFERED_SLICES * largest_slice_bytes,
@@ -74,24 +91,28 @@ impl Limits {
             max_forwarding_delay: Duration::from_millis(parameters.block_interval_ms)
                 / INTERVAL_PER_FORWARDING_DELAY,
             small_symbols_per_s: SMALL_SYMBOLS_PER_BLOCK * blocks_per_s,
-            credit: [
-                CreditLimit {
-                    rate_per_s: frames_per_s,
-                    burst: frames_per_s / 2,
-                    window: frame_window.max(frames_per_s),
-                },
-                CreditLimit { rate_per_s: requests_per_s, burst: MAX_REQUEST_BURST, window: request_window },
-                CreditLimit { rate_per_s: BASE_BATCH_BYTES_PER_S, burst: batch_window, window: batch_window },
-                CreditLimit {
-                    rate_per_s: symbol_window / SYMBOL_WINDOW_REFILL_S,
-                    burst: symbol_window,
-                    window: symbol_window,
-                },
+            credit: [frames, requests, batches, symbols],
+            leader_credit: [
+                CreditLimit { rate_per_s: leader_frames_per_s, ..frames },
+                requests,
+                batches,
+                CreditLimit { rate_per_s: symbol_rate, ..symbols },
             ],
-            leader_symbol_bytes_per_s: symbol_rate,
             grant_delay: Duration::from_millis(parameters.block_interval_ms) + GRANT_MARGIN,
-            assured_response_bytes_per_s: response_rate / thresholds.max_faulty.max(1) as u64,
-            shared_response_bytes_per_s: response_rate,
+            assured_responses: ResponseLimit {
+                bytes_per_s: response_rate / max_faulty / max_faulty,
+                burst_bytes: response_rate / max_faulty / 2,
+            },
+            shared_responses: ResponseLimit {
+                bytes_per_s: response_rate / max_faulty,
+                burst_bytes: response_rate,
+            },
         }
+    }
+}
+
+impl ResponseLimit {
+    pub fn create_bucket(self) -> TokenBucket {
+        TokenBucket::new(self.bytes_per_s, self.burst_bytes)
     }
 }

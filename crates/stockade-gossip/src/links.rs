@@ -2,9 +2,9 @@
 //!
 //! | Credit | Rate | Window |
 //! |---|---|---|
-//! | Control frames | Fixed, from the block rate | At least a second of that rate |
+//! | Control frames | A base rate, and 5/4 of the typical link's frames. The leader's link gets four per block instead | At least a second of the leader's rate |
 //! | Requests | A base rate, and 5/4 of the typical link's requests | Fixed |
-//! | Symbols | A base rate, and 5/4 of the typical link's bytes. The leader's link gets the capacity | Half a second at the capacity |
+//! | Symbols | A base rate, and 5/4 of the typical link's bytes. The leader's link gets the capacity instead | Half a second at the capacity |
 //! | Batches | A base rate, and 5/4 of the lanes' allowance at a leader | Three batches, and a round trip of that allowance |
 //!
 //! The *typical* link has the `f + 1`-th highest recent usage, so it uses no more than some correct member's link.
@@ -52,10 +52,6 @@ pub fn get_frame_charge<C, A>(frame: &Frame<C, A>) -> Option<(CreditKind, u64)> 
 
 fn get_bytes_in(duration: Duration, bytes_per_s: u64) -> u64 {
     (u128::from(bytes_per_s) * duration.as_micros() / 1_000_000) as u64
-}
-
-fn add_margin(amount: u64) -> u64 {
-    amount + amount / AMOUNT_PER_CREDIT_MARGIN
 }
 
 /// Returns the `f + 1`-th highest of the other members' `values`.
@@ -108,8 +104,8 @@ fn create_accounts(limits: &Limits) -> [Account; CREDIT_KIND_COUNT] {
 pub(crate) struct Links {
     /// Indexed by replica id.
     members: Vec<Member>,
-    /// Indexed by [`CreditKind`].
-    typical_usages: [f64; CREDIT_KIND_COUNT],
+    /// Indexed by [`CreditKind`]: the usage at the last update, and the fraction of a token that was left over.
+    typical_usages: [(f64, f64); CREDIT_KIND_COUNT],
     updated_at: Instant,
     has_allowances: bool,
 }
@@ -166,9 +162,16 @@ impl Links {
 
     /// Charges `frame` to the link of `peer`, and applies its grants.
     pub fn receive_frame<C, A>(&mut self, peer: ReplicaId, frame: &Frame<C, A>) -> Result<(), CreditOverrun> {
-        let Some(link) = &mut self.members[peer.to_index()].link else { return Ok(()) };
+        let Member { link: Some(link), accounts, .. } = &mut self.members[peer.to_index()] else {
+            return Ok(());
+        };
         if let Some((kind, amount)) = get_frame_charge(frame) {
             link[kind as usize].receive_amount(amount)?;
+            if kind == CreditKind::BatchBytes && !self.has_allowances {
+                // Only a leader needs many small batches. The debt delays later grants, so it is no overrun.
+                let surcharge = MIN_FOLLOWER_BATCH_CHARGE_BYTES.saturating_sub(amount);
+                accounts[kind as usize].tokens.consume_with_debt(self.updated_at, surcharge);
+            }
         }
         let (Frame::Control { credit, .. } | Frame::Request { credit, .. } | Frame::Credit(credit)) = frame
         else {
@@ -178,13 +181,14 @@ impl Links {
     }
 
     /// Sets the rates and windows of `peers`. `allowances` is `None` unless this member leads or may lead soon.
+    /// Returns the symbol bytes that it has added for each relay.
     pub fn update_accounts(
         &mut self,
         now: Instant,
         (peers, leader): (MemberSet, ReplicaId),
         limits: &Limits,
         allowances: Option<&LaneAllowances>,
-    ) {
+    ) -> u64 {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let decay = 1.0 / (1.0 + elapsed.div_duration_f64(USAGE_DECAY));
         let mut linked = MemberSet::EMPTY;
@@ -195,17 +199,22 @@ impl Links {
                 account.usage = decay * account.usage + (credit.get_peer_spent() - account.counted) as f64;
                 account.counted = credit.get_peer_spent();
             }
-            let mut credit = limits.credit;
-            if peer == leader {
-                credit[CreditKind::SymbolBytes as usize].rate_per_s = limits.leader_symbol_bytes_per_s;
-            }
+            let credit = if peer == leader { &limits.leader_credit } else { &limits.credit };
             for kind in [CreditKind::Frames, CreditKind::Requests, CreditKind::SymbolBytes] {
                 member.accounts[kind as usize].set_limit(now, credit[kind as usize]);
             }
         }
-        self.add_typical_spending(CreditKind::Requests, peers, None, decay);
+        let mut add_typical_spending = |kind: CreditKind, recipients: MemberSet, source| {
+            let amount = self.take_typical_spending(kind, peers, source, decay);
+            for peer in recipients.iter() {
+                self.members[peer.to_index()].accounts[kind as usize].tokens.add_tokens(amount);
+            }
+            amount
+        };
+        add_typical_spending(CreditKind::Frames, peers.without(leader), None);
+        add_typical_spending(CreditKind::Requests, peers, None);
         // Correct relays forward what the leader sends, even if too few of them are linked to be typical.
-        self.add_typical_spending(CreditKind::SymbolBytes, peers, Some(leader), decay);
+        let slice_bytes = add_typical_spending(CreditKind::SymbolBytes, peers.without(leader), Some(leader));
         self.update_batch_accounts(
             now,
             (peers, linked),
@@ -218,25 +227,23 @@ impl Links {
                 member.accounts[CreditKind::BatchBytes as usize].tokens.add_tokens(u64::MAX);
             }
         }
+        slice_bytes
     }
 
-    /// Gives each of `peers` the tokens that the typical link, or `source`, has spent since the last call.
-    fn add_typical_spending(
+    /// Returns what the typical link of `peers`, or that of `source`, has spent since the last call, with the margin.
+    fn take_typical_spending(
         &mut self,
         kind: CreditKind,
         peers: MemberSet,
         source: Option<ReplicaId>,
         decay: f64,
-    ) {
+    ) -> u64 {
         let get_usage = |peer: ReplicaId| self.members[peer.to_index()].get_usage(kind);
         let usage = select_typical(peers.iter().map(get_usage).collect()).max(source.map_or(0.0, get_usage));
-        let previous_usage = decay * self.typical_usages[kind as usize];
-        let added = add_margin((usage - previous_usage) as u64);
-        // A fraction of a token is kept for the next call.
-        self.typical_usages[kind as usize] = usage - (usage - previous_usage).max(0.0).fract();
-        for peer in peers.iter().filter(|&peer| Some(peer) != source) {
-            self.members[peer.to_index()].accounts[kind as usize].tokens.add_tokens(added);
-        }
+        let (previous_usage, fraction) = self.typical_usages[kind as usize];
+        let amount = fraction + CREDIT_MARGIN * (usage - decay * previous_usage).max(0.0);
+        self.typical_usages[kind as usize] = (usage, amount.fract());
+        amount as u64
     }
 
     /// A member is *backlogged* while it sends more than its guaranteed rate. Those members share the limit, equally
@@ -278,7 +285,7 @@ impl Links {
             let own_bytes = base.window + get_bytes_in(horizon, guaranteed_rate);
             let limit = CreditLimit {
                 rate_per_s: base.rate_per_s
-                    + add_margin(guaranteed_rate + (share * limit_rate as f64) as u64),
+                    + (CREDIT_MARGIN * (guaranteed_rate as f64 + share * limit_rate as f64)) as u64,
                 burst: own_bytes + shared_bytes,
                 window: own_bytes + (share * shared_bytes as f64) as u64,
             };

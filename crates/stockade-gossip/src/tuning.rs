@@ -52,18 +52,18 @@ const INITIAL_BYTE_CREDIT: u64 = 3 * RESERVED_BATCH_CREDIT;
 const INITIAL_FRAME_CREDIT: u64 = 200;
 /// The time constant of a link's usage: about the round trip in which its credit returns.
 pub(crate) const USAGE_DECAY: Duration = MAX_CREDITED_ROUND_TRIP.checked_div(2).unwrap();
-/// A link is granted this fraction more than it is expected to need, for retransmissions and for lost frames.
-pub(crate) const AMOUNT_PER_CREDIT_MARGIN: u64 = 4;
+/// A link is granted this multiple of what it is expected to need, for retransmissions and for lost frames.
+pub(crate) const CREDIT_MARGIN: f64 = 1.25;
 /// Windows cover a round trip up to this. A batch window also covers a longer one that `f + 1` links have.
 pub(crate) const MAX_CREDITED_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A grant waits for the next status, which a slow host or a stretched interval delays by about this.
 pub(crate) const GRANT_MARGIN: Duration = Duration::from_millis(100);
 /// A link that spends more symbols than the typical one regains its window in this many seconds.
 pub(crate) const SYMBOL_WINDOW_REFILL_S: u64 = 30;
-/// Control frames that are granted per second for heartbeats and adverts, and per block for statuses and proposals.
-pub(crate) const BASE_FRAMES_PER_S: u64 = 50;
+/// Control frames that are granted per second for heartbeats and adverts, and to the leader per block.
+pub(crate) const BASE_FRAMES_PER_S: u64 = 25;
 pub(crate) const FRAMES_PER_BLOCK: u64 = 4;
-/// A member assures `f` requesters together of this fraction of the capacity, and all share as much again.
+/// `f` members together serve this fraction of the capacity to `f` requesters, and as much again to whoever asks first.
 pub(crate) const CAPACITY_PER_RESPONSE_RATE: u64 = 8;
 /// Signature checks that a member can cause outside the quorums that are needed anyway: 0.5% of a core.
 pub(crate) const SIGNATURE_CHECKS_PER_S: u64 = 100;
@@ -75,6 +75,8 @@ pub(crate) const RESERVED_FRAME_CREDIT: u64 = INITIAL_FRAME_CREDIT / 4;
 pub(crate) const RESERVED_BATCH_CREDIT: u64 = MAX_BATCH_BODY_BYTES as u64 + 2 * BATCH_CHARGE_BYTES;
 /// Covers an overdue chain, and a forwarded batch of each lane, per interval of those.
 pub(crate) const BASE_BATCH_BYTES_PER_S: u64 = INITIAL_BYTE_CREDIT + RESERVED_BATCH_CREDIT;
+/// A member that does not lead thus grants about as many batch frames as base control frames.
+pub(crate) const MIN_FOLLOWER_BATCH_CHARGE_BYTES: u64 = BASE_BATCH_BYTES_PER_S / BASE_FRAMES_PER_S;
 /// A data frame spends at least the charge of an empty batch, which bounds the number of frames.
 pub(crate) const MIN_FRAME_CHARGE_BYTES: u64 = BATCH_CHARGE_BYTES;
 /// A longer burst of batches goes on a stream, which the transport paces.

@@ -24,7 +24,7 @@ use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotCon
 const MIN_GROUP_WINDOW_BYTES: u64 = 12 << 20;
 const MAX_DEFAULT_WINDOW_BYTES: u64 = 8 << 20;
 /// At this multiple, `f` members fetch two minutes of the reference load that they have missed in about 15 s.
-const BUDGET_PER_BASE_HISTORY_RATE: u64 = 4;
+const BUDGET_PER_BASE_HISTORY_RATE: u64 = 8;
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = if cfg!(feature = "testing") { 16 << 20 } else { 512 << 20 };
@@ -304,9 +304,9 @@ impl NodeConfig {
             .clamp(default.window_bytes as u64, MAX_DEFAULT_WINDOW_BYTES) as usize;
         // The slices that `f` lagging members are not sent, and get history for, are about half of the capacity.
         let sync_bytes_per_s = default.sync_bytes_per_s.max(parameters.capacity_bytes_per_s / 16 * 15);
-        // The holders together offer three times the default to one member, in a group of any size.
+        // The holders together offer at least 3/2 of the default to one member, in a group of any size.
         let max_faulty = Thresholds::from_member_count(member_count).max_faulty.max(1) as u64;
-        let base_history_bytes_per_s = default.sync_bytes_per_s / max_faulty;
+        let base_history_bytes_per_s = default.sync_bytes_per_s / (2 * max_faulty - 1);
         let budget_bytes_per_s =
             default.sync_bytes_per_s.min(BUDGET_PER_BASE_HISTORY_RATE * base_history_bytes_per_s);
         Limits {

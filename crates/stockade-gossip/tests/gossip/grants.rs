@@ -90,7 +90,7 @@ fn flood_beside(honest_rate_per_s: u64) -> impl Fn(usize) -> u64 {
 #[test]
 fn floods_of_f_members_get_little_more_than_honest_links_use() {
     for (kind, honest_rate, max_hostile_rate) in [
-        (CreditKind::Frames, 50, 150),
+        (CreditKind::Frames, 50, 90),
         (CreditKind::Requests, 0, 8),
         (CreditKind::Requests, 100, 135),
         (CreditKind::SymbolBytes, 110_000, 180_000),

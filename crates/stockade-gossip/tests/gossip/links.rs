@@ -236,6 +236,7 @@ fn stream_frames_cannot_exhaust_the_frame_credit_of_statuses() {
     let (mut sender, mut receiver) = (create_member(0), create_member(1));
     for time_ms in (0..20_000).step_by(40) {
         let now = at_ms(time_ms);
+        receiver.update_credit(now, None);
         assert!(sender.send_control(now, PEER, Channel::Control, &()), "time_ms={time_ms}");
         while sender.send_control(now, PEER, Channel::Control, &()) {}
         for channel in [Channel::Datagram, Channel::Duplicated, Channel::Duplicated, Channel::Protected] {
@@ -297,4 +298,19 @@ fn successor_of_a_failed_holder_is_asked_and_a_late_response_is_not_blamed() {
     member.replace_link(PEER, true);
     let response = Frame::<(), ()>::Response { request_id: 2, body: None }.encode();
     assert!(matches!(member.handle_frame(at_ms(0), PEER, response), Ok(None::<Received<(), ()>>)));
+}
+
+#[test]
+fn member_that_does_not_lead_grants_few_small_batches() {
+    let (mut sender, mut receiver, mut batch_count) = (create_member(0), create_member(1), 0);
+    for now in (0..60_000).step_by(20).map(at_ms) {
+        batch_count += count_sendable_batches(&mut sender);
+        for transmit in drain_transmits(&mut sender) {
+            receiver.handle_frame::<()>(now, SOURCE, transmit.frame).unwrap();
+        }
+        receiver.update_credit(now, None);
+        receiver.send_control(now, SOURCE, Channel::Datagram, &());
+        sender.handle_frame::<()>(now, PEER, receiver.poll_transmit().unwrap().frame).unwrap();
+    }
+    assert!((20 * 60..30 * 60).contains(&batch_count), "batch_count={batch_count}");
 }
