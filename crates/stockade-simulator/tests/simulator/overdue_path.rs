@@ -107,7 +107,9 @@ fn accuses_no_leader_at_which_forwarded_votes_have_exhausted_its_signature_quota
         };
         let frame =
             create_control_frame(Control::ConflictingVote { epoch: 0, view: 0, signer: to_replica(3), vote });
-        (0..if step < 25 { 6 } else { 1 }).for_each(|_| simulation.misattribute_frame(1, 0, frame.encode()));
+        // Each costs two checks, so one per 20 ms keeps the quota exhausted.
+        (0..if step < 25 { 6 } else { step % 2 })
+            .for_each(|_| simulation.misattribute_frame(1, 0, frame.encode()));
         if step == 25 {
             simulation.inject_frame(3, 1, create_overdue_frame(&chain).encode());
         }
