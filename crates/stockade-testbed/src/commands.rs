@@ -82,6 +82,45 @@ impl ReportArguments {
     }
 }
 
+#[derive(clap::Args)]
+pub(crate) struct ProcessArguments {
+    /// Keep the replicas' output in this directory
+    #[arg(long, value_name = "DIRECTORY")]
+    logs: Option<PathBuf>,
+    /// Parent of the replicas' temporary data [default: /var/tmp, or /dev/shm for storage = "tmpfs"]
+    #[arg(long, value_name = "DIRECTORY")]
+    work_directory: Option<PathBuf>,
+    /// The replica binary [default: stockade beside this program]
+    #[arg(long, value_name = "FILE")]
+    stockade_binary: Option<PathBuf>,
+    /// First of the 1,300 ports in which free ones are sought; with --inventory, each host's first port
+    #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
+    base_port: u16,
+}
+
+impl ProcessArguments {
+    pub(crate) fn to_options(&self) -> anyhow::Result<RunOptions> {
+    let testbed_binary = std::env::current_exe()?;
+    let stockade_binary =
+        self.stockade_binary.clone().unwrap_or_else(|| testbed_binary.with_file_name("stockade"));
+    ensure!(
+        stockade_binary.is_file(),
+        "the replica binary {} does not exist; build it with `cargo build --release --workspace`, or pass --stockade-binary",
+        stockade_binary.display()
+    );
+        Ok(RunOptions {
+            previous_binary: None,
+            testbed_binary,
+            stockade_binary: std::path::absolute(stockade_binary)?,
+            work_directory: self.work_directory.clone(),
+            records_directory: None,
+            logs_directory: self.logs.clone(),
+            base_port: self.base_port,
+            fleet: None,
+        })
+    }
+}
+
 /// Run a scenario with real replica processes and check the promises
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 passed, 1 violation, 2 error, 3 invalid run.\n\nExample:\n  \
@@ -97,21 +136,11 @@ pub struct RunArguments {
     /// Write the records for an independent checker to this directory
     #[arg(long, value_name = "DIRECTORY")]
     records: Option<PathBuf>,
-    /// Keep the replicas' output in this directory
-    #[arg(long, value_name = "DIRECTORY")]
-    logs: Option<PathBuf>,
-    /// Parent of the replicas' temporary data [default: /var/tmp, or /dev/shm for storage = "tmpfs"]
-    #[arg(long, value_name = "DIRECTORY")]
-    work_directory: Option<PathBuf>,
-    /// The replica binary [default: stockade beside this program]
-    #[arg(long, value_name = "FILE")]
-    stockade_binary: Option<PathBuf>,
+    #[command(flatten)]
+    processes: ProcessArguments,
     /// The replica binary of an earlier release, which runs until the scenario's upgrade fault
     #[arg(long, value_name = "FILE")]
     previous_binary: Option<PathBuf>,
-    /// First of the 1,300 ports in which free ones are sought; with --inventory, each host's first port
-    #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
-    base_port: u16,
     /// Run only this host's share, with the hosts in this file: one "NAME [ADDRESS [REGION]]" per line
     #[arg(long, value_name = "FILE", requires_all = ["host", "start_at_unix_ms", "output_directory"], conflicts_with_all = ["report", "json", "records"])]
     inventory: Option<PathBuf>,
@@ -138,14 +167,6 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
     let available_names: Vec<_> = kinds.iter().map(ToString::to_string).collect();
     kinds.retain(|kind| arguments.runs.contains(kind));
     ensure!(!kinds.is_empty(), "--runs selects none of the scenario's runs: {}", available_names.join(", "));
-    let testbed_binary = std::env::current_exe()?;
-    let stockade_binary =
-        arguments.stockade_binary.clone().unwrap_or_else(|| testbed_binary.with_file_name("stockade"));
-    ensure!(
-        stockade_binary.is_file(),
-        "the replica binary {} does not exist; build it with `cargo build --release --workspace`, or pass --stockade-binary",
-        stockade_binary.display()
-    );
     let has_upgrade = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Upgrade { .. }));
     ensure!(
         has_upgrade == arguments.previous_binary.is_some(),
@@ -153,13 +174,8 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
     );
     let options = RunOptions {
         previous_binary: arguments.previous_binary.as_ref().map(std::path::absolute).transpose()?,
-        testbed_binary,
-        stockade_binary: std::path::absolute(stockade_binary)?,
-        work_directory: arguments.work_directory.clone(),
         records_directory: arguments.records.clone(),
-        logs_directory: arguments.logs.clone(),
-        base_port: arguments.base_port,
-        fleet: None,
+        ..arguments.processes.to_options()?
     };
     let execute_runs = async {
         let RunArguments {
@@ -187,6 +203,11 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
         };
         run_host_share(&scenario, &kinds, &options, &fleet).await.map(|()| ExitCode::SUCCESS)
     };
+    run_until_signal(execute_runs)
+}
+
+/// Dropping `execute_runs` ends its processes.
+pub(crate) fn run_until_signal<T>(execute_runs: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let [interrupt, terminate, hangup] =
             [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);

@@ -1,16 +1,24 @@
 //! Decides when a strategy is active and whom it targets.
 //!
-//! Invariant: both are functions of the plan and the wall clock, so colluders agree without communicating.
+//! Invariant: both are functions of the plan, the wall clock and the view, so colluders agree without communicating.
 
 use anyhow::{Context as _, ensure};
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use stockade_types::{MemberSet, ReplicaId};
+use stockade_types::MemberSet;
 
 use super::{
+    context::Context,
     plan::PlannedStrategy,
     strategies::{Strategy, create_strategy},
 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum LeaderKind {
+    Hostile,
+    Honest,
+}
 
 /// The parameters that every strategy accepts.
 #[derive(Debug, Deserialize)]
@@ -22,6 +30,10 @@ struct CommonParameters {
     /// The strategy acts only during the first `burst_s` of each period.
     period_s: Option<f64>,
     burst_s: Option<f64>,
+    /// The strategy acts only under such a leader.
+    leader: Option<LeaderKind>,
+    /// The strategy acts only from this long after the member has entered its view.
+    view_onset_s: Option<f64>,
     #[serde(flatten)]
     specific: Map<String, Value>,
 }
@@ -30,6 +42,8 @@ pub(super) struct ScheduledStrategy {
     pub plan: PlannedStrategy,
     pub strategy: Box<dyn Strategy>,
     common: CommonParameters,
+    /// The member's view, and the time at which the strategy first saw it.
+    view_start: Option<(u64, f64)>,
 }
 
 fn parse_strategy(
@@ -59,22 +73,21 @@ pub fn validate_strategy(name: &str, parameters: &Map<String, Value>) -> anyhow:
 impl ScheduledStrategy {
     pub fn new(plan: PlannedStrategy) -> anyhow::Result<Self> {
         let (common, strategy) = parse_strategy(&plan.name, &plan.parameters)?;
-        Ok(Self { plan, strategy, common })
+        Ok(Self { plan, strategy, common, view_start: None })
     }
 
     pub fn contains_time(&self, time_s: f64) -> bool {
         (self.plan.start_s..self.plan.end_s).contains(&time_s)
     }
 
-    /// Returns the targets of `member` at `time_s`. The set is empty between its bursts and its turns.
-    pub fn get_targets(
-        &self,
-        time_s: f64,
-        member: ReplicaId,
-        colluders: MemberSet,
-        honest: MemberSet,
-    ) -> MemberSet {
-        let CommonParameters { rotate_s, turn_s, period_s, burst_s, .. } = self.common;
+    /// Returns the member's targets at `time_s`. The set is empty outside its bursts, its turns and its views.
+    pub fn update_targets(&mut self, time_s: f64, context: &Context) -> MemberSet {
+        let CommonParameters { rotate_s, turn_s, period_s, burst_s, leader, view_onset_s, .. } = self.common;
+        let (member, colluders, view) = (context.id, context.colluders, context.position.view);
+        self.view_start.take_if(|start| start.0 != view);
+        let view_age_s = time_s - self.view_start.get_or_insert((view, time_s)).1;
+        let is_in_view = view_age_s >= view_onset_s.unwrap_or(0.0)
+            && leader.is_none_or(|kind| (kind == LeaderKind::Hostile) == context.is_leader_hostile());
         let elapsed_s = time_s - self.plan.start_s;
         let count_intervals = |interval_s: f64| (elapsed_s / interval_s) as usize;
         let is_in_burst =
@@ -82,10 +95,10 @@ impl ScheduledStrategy {
         let has_turn = turn_s.is_none_or(|turn_s| {
             colluders.iter().nth(count_intervals(turn_s) % colluders.len()) == Some(member)
         });
-        if !is_in_burst || !has_turn {
+        if !is_in_view || !is_in_burst || !has_turn {
             return MemberSet::EMPTY;
         }
-        let honest: Vec<_> = honest.iter().collect();
+        let honest: Vec<_> = context.get_honest_members().iter().collect();
         let shift = rotate_s.map_or(0, count_intervals) * self.plan.targets.len();
         let indexes = (0..honest.len()).filter(|&index| self.plan.targets.contains(&honest[index]));
         indexes.map(|index| honest[(index + shift) % honest.len()]).collect()

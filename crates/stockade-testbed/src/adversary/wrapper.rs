@@ -88,12 +88,10 @@ impl Adversary {
     }
 
     fn update_active_strategies(&mut self) {
-        let Context { now, id, colluders, .. } = self.context;
-        let (time_s, honest) =
-            ((now.unix_ms as f64 - self.start_unix_ms as f64) / 1e3, self.context.get_honest_members());
-        let active = self.strategies.iter().enumerate().filter(|(_, entry)| entry.contains_time(time_s));
+        let time_s = (self.context.now.unix_ms as f64 - self.start_unix_ms as f64) / 1e3;
+        let active = self.strategies.iter_mut().enumerate().filter(|(_, entry)| entry.contains_time(time_s));
         self.active =
-            active.map(|(index, entry)| (index, entry.get_targets(time_s, id, colluders, honest))).collect();
+            active.map(|(index, entry)| (index, entry.update_targets(time_s, &self.context))).collect();
     }
 
     /// Returns `encoding` if the replica gets it.

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The time in which messages may be late, per hostile leader that is replaced.
-const MAX_LATE_S_PER_LEADER: f64 = 1.3;
+pub const MAX_LATE_S_PER_LEADER: f64 = 1.3;
 /// Beside hostile members, one honest leader may be replaced in this time.
 const HONEST_REPLACEMENT_INTERVAL_S: f64 = 120.0;
 

@@ -75,10 +75,15 @@ impl Outcome {
         baseline: Option<&Self>,
         control: Option<&Self>,
     ) -> TargetSummary {
+        self.summarize_targets_after(self.run.scenario.warmup_s, kind, baseline, control)
+    }
+
+    /// Like [`Self::summarize_targets`], for the messages from `warmup_s` on.
+    pub fn summarize_targets_after(&self, warmup_s: f64, kind: RunKind, baseline: Option<&Self>, control: Option<&Self>) -> TargetSummary {
         let bin_edges_s: Vec<_> = (0..=self.seconds.len() as u64).collect();
         let [baseline, control] = [baseline, control].map(|outcome| Some(&outcome?.run.group));
         let runs = ComparedRuns { kind, bin_edges_s: &bin_edges_s, run: &self.run.group, baseline, control };
-        TargetSummary::create(&self.run.scenario, runs)
+        TargetSummary::create(&Scenario { warmup_s, ..self.run.scenario.clone() }, runs)
     }
 
     /// Returns the worst p99 ratio in any window: of the group, and of an entry replica against itself.

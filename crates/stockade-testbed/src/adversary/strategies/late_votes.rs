@@ -1,9 +1,9 @@
-//! Sends the targets every vote, but late. The member stays responsive and is in no quorum that can do without it.
+//! Sends the targets its votes late, or not at all. The member stays responsive and is in no quorum that can do without it.
 
 use std::{collections::VecDeque, time::Duration};
 
 use serde::Deserialize;
-use stockade_consensus::Vote;
+use stockade_consensus::{Phase, Vote};
 use stockade_replica::wire::{Control, Status};
 use stockade_types::{Instant, ReplicaId};
 
@@ -18,11 +18,21 @@ struct DelayedVotes {
     votes: Vec<Vote>,
 }
 
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum AffectedPhase {
+    Prepare,
+    Commit,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct LateVotes {
     /// Defaults to 150.
     delay_ms: Option<u32>,
+    /// Defaults to both.
+    phase: Option<AffectedPhase>,
+    withholds: bool,
     #[serde(skip)]
     queue: VecDeque<DelayedVotes>,
     #[serde(skip)]
@@ -45,16 +55,20 @@ impl Strategy for LateVotes {
 
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
         let peer = outgoing.peer;
-        if let Some(status) = outgoing
-            .get_status_mut()
-            .filter(|status| context.targets.contains(peer) && !status.votes.is_empty())
-        {
+        let Some(status) = outgoing.get_status_mut().filter(|_| context.targets.contains(peer)) else { return true };
+        let is_affected = |vote: &mut Vote| {
+            self.phase.is_none_or(|phase| (phase == AffectedPhase::Commit) == (vote.phase == Phase::Commit))
+        };
+        let votes: Vec<_> = status.votes.extract_if(.., is_affected).collect();
+        if self.withholds {
+            self.vote_count += votes.len() as u64;
+        } else if !votes.is_empty() {
             self.queue.push_back(DelayedVotes {
                 release_at: context.now.instant + Duration::from_millis(self.delay_ms.unwrap_or(150).into()),
                 peer,
                 epoch: status.position.epoch,
                 view: status.position.view,
-                votes: std::mem::take(&mut status.votes),
+                votes,
             });
         }
         true

@@ -5,6 +5,7 @@ mod complaint_abuse;
 mod delivery_flood;
 mod equivocation;
 mod false_distance;
+mod false_lateness;
 mod false_reports;
 mod filler;
 mod handshake_flood;
@@ -16,6 +17,7 @@ mod invalid_signatures;
 mod late_votes;
 mod partial_adverts;
 mod request_flood;
+mod selective_delay;
 mod slow_leader;
 mod slow_reader;
 mod throttling_leader;
@@ -89,6 +91,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("delivery_flood", parse_parameters::<delivery_flood::DeliveryFlood>),
     ("equivocation", parse_parameters::<equivocation::Equivocation>),
     (false_distance::NAME, parse_parameters::<false_distance::FalseDistance>),
+    ("false_lateness", parse_parameters::<false_lateness::FalseLateness>),
     ("false_reports", parse_parameters::<false_reports::FalseReports>),
     ("filler", parse_parameters::<filler::Filler>),
     ("handshake_flood", parse_parameters::<handshake_flood::HandshakeFlood>),
@@ -100,6 +103,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("late_votes", parse_parameters::<late_votes::LateVotes>),
     ("partial_adverts", parse_parameters::<partial_adverts::PartialAdverts>),
     ("request_flood", parse_parameters::<request_flood::RequestFlood>),
+    ("selective_delay", parse_parameters::<selective_delay::SelectiveDelay>),
     ("slow_leader", parse_parameters::<slow_leader::SlowLeader>),
     ("slow_reader", parse_parameters::<slow_reader::SlowReader>),
     ("throttling_leader", parse_parameters::<throttling_leader::ThrottlingLeader>),

@@ -25,6 +25,8 @@ use crate::adversary::context::{Context, Outgoing, Pacer};
 pub(super) struct ThrottlingLeader {
     /// For all targets together. Defaults to 600,000.
     bytes_per_s: Option<u32>,
+    /// Each batch also waits for this long.
+    delay_ms: u32,
     /// For this long after the strategy's start, the leader only pretends.
     onset_s: u32,
     #[serde(skip)]
@@ -42,7 +44,7 @@ pub(super) struct ThrottlingLeader {
     /// The newest sequence of each lane in `queue`.
     #[serde(skip)]
     held_sequences: BTreeMap<LaneId, u64>,
-    /// The batches that waited for more than a block interval.
+    /// The batches that waited for `delay_ms`, or for more than a block interval.
     #[serde(skip)]
     throttled_batch_count: u64,
     #[serde(skip)]
@@ -62,11 +64,19 @@ impl Strategy for ThrottlingLeader {
         self.credit_bytes +=
             self.pacer.take_due_count(now.instant, self.bytes_per_s.unwrap_or(600_000).into()) as i64;
         let interval = Duration::from_millis(context.membership.epoch.parameters.block_interval_ms);
+        // The later batches of a former target pass, so its earlier ones must precede them.
+        self.held_sequences.retain(|lane, _| context.targets.contains(lane.get_owner()));
+        let released: VecDeque<_>;
+        (self.queue, released) = self.queue.drain(..).partition(|held| context.targets.contains(held.1));
+        for (_, peer, encoding) in released {
+            context.replica.handle_input(now, Input::Frame { peer, frame: Frame::Batch(encoding).encode() });
+        }
+        let delay = Duration::from_millis(self.delay_ms.into());
         while let Some((arrived_at, peer, encoding)) =
-            self.queue.pop_front_if(|_| self.credit_bytes > 0 || !self.is_throttling)
+            self.queue.pop_front_if(|held| self.credit_bytes > 0 && now.instant >= held.0 + delay || !self.is_throttling)
         {
             self.credit_bytes -= encoding.len() as i64;
-            self.throttled_batch_count += u64::from(now.instant - arrived_at > interval);
+            self.throttled_batch_count += u64::from(now.instant - arrived_at > interval || !delay.is_zero());
             self.released_bytes += encoding.len() as u64;
             context.replica.handle_input(now, Input::Frame { peer, frame: Frame::Batch(encoding).encode() });
         }
