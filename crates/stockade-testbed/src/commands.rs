@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::Write,
+    num::NonZeroUsize,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -96,18 +97,21 @@ pub(crate) struct ProcessArguments {
     /// First of the 1,300 ports in which free ones are sought; with --inventory, each host's first port
     #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
     base_port: u16,
+    /// Give the scenario's hostile members this many cores, and the other replicas the rest; for finding causes
+    #[arg(long, value_name = "COUNT")]
+    hostile_cores: Option<NonZeroUsize>,
 }
 
 impl ProcessArguments {
     pub(crate) fn to_options(&self) -> anyhow::Result<RunOptions> {
-    let testbed_binary = std::env::current_exe()?;
-    let stockade_binary =
-        self.stockade_binary.clone().unwrap_or_else(|| testbed_binary.with_file_name("stockade"));
-    ensure!(
-        stockade_binary.is_file(),
-        "the replica binary {} does not exist; build it with `cargo build --release --workspace`, or pass --stockade-binary",
-        stockade_binary.display()
-    );
+        let testbed_binary = std::env::current_exe()?;
+        let stockade_binary =
+            self.stockade_binary.clone().unwrap_or_else(|| testbed_binary.with_file_name("stockade"));
+        ensure!(
+            stockade_binary.is_file(),
+            "the replica binary {} does not exist; build it with `cargo build --release --workspace`, or pass --stockade-binary",
+            stockade_binary.display()
+        );
         Ok(RunOptions {
             previous_binary: None,
             testbed_binary,
@@ -116,6 +120,7 @@ impl ProcessArguments {
             records_directory: None,
             logs_directory: self.logs.clone(),
             base_port: self.base_port,
+            hostile_core_count: self.hostile_cores,
             fleet: None,
         })
     }
@@ -207,7 +212,9 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
 }
 
 /// Dropping `execute_runs` ends its processes.
-pub(crate) fn run_until_signal<T>(execute_runs: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+pub(crate) fn run_until_signal<T>(
+    execute_runs: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let [interrupt, terminate, hangup] =
             [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);

@@ -9,6 +9,7 @@ pub mod histogram;
 pub mod inventory;
 pub mod measurements;
 mod parallel;
+pub mod peak;
 pub mod ports;
 pub mod report;
 pub mod runner;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stockade_testbed::{adversary, artifact_service, commands, emulator, search, simulation, table};
+use stockade_testbed::{adversary, artifact_service, commands, emulator, peak, search, simulation, table};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,9 +18,12 @@ enum Command {
     Merge(commands::MergeArguments),
     Placement(commands::PlacementArguments),
     /// Run a scenario in the deterministic simulator, and print its ratios
-    #[command(after_help = "Example:\n  stockade-testbed simulate scenarios/starving_leader.toml --each --control --set duration_s=40")]
+    #[command(
+        after_help = "Example:\n  stockade-testbed simulate scenarios/starving_leader.toml --each --control --set duration_s=40"
+    )]
     Simulate(simulation::SimulateArguments),
     Table(table::TableArguments),
+    Peak(peak::PeakArguments),
     Search(search::SearchArguments),
     /// A hostile member, which `run` starts
     #[command(hide = true)]
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
         Command::Placement(arguments) => commands::print_placement(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Simulate(arguments) => simulation::simulate_scenario(&arguments),
         Command::Table(arguments) => table::run_table(&arguments),
+        Command::Peak(arguments) => peak::find_peak(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Search(arguments) => search::run_search(&arguments),
         Command::Adversary(arguments) => adversary::run_adversary(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Member(arguments) => artifact_service::run_member(&arguments).map(|()| ExitCode::SUCCESS),

@@ -153,7 +153,8 @@ impl TableArguments {
         let path = self.scenario_directory.join(format!("{name}.toml"));
         let mut overrides: Vec<_> = target.get_overrides().iter().map(ToString::to_string).collect();
         overrides.extend(setting.iter().chain(&self.overrides).cloned());
-        let (full, max_duration_s) = (Scenario::read_from(&path, &overrides)?, f64::from(self.max_duration_s));
+        let (full, max_duration_s) =
+            (Scenario::read_from(&path, &overrides)?, f64::from(self.max_duration_s));
         let has_stages = full.hostile.as_ref().is_some_and(|hostile| hostile.stage.is_some());
         let stage_count = full.get_stage_starts_s().len();
         if full.duration_s > max_duration_s {
@@ -166,8 +167,9 @@ impl TableArguments {
                 false => format!("time_scale={}", max_duration_s / full.duration_s),
             });
         }
-        let read_stage =
-            |stage| Scenario::read_from(&path, &[&overrides[..], &[format!("hostile.stage={stage}")]].concat());
+        let read_stage = |stage| {
+            Scenario::read_from(&path, &[&overrides[..], &[format!("hostile.stage={stage}")]].concat())
+        };
         let scenario = Scenario::read_from(&path, &overrides)?;
         let stages = match target {
             Target::AllHonest => Vec::new(),
@@ -178,7 +180,8 @@ impl TableArguments {
     }
 
     fn list_cases(&self) -> anyhow::Result<Vec<Case>> {
-        let names = SCENARIOS.iter().flat_map(|&(target, names)| names.iter().map(move |name| (target, name)));
+        let names =
+            SCENARIOS.iter().flat_map(|&(target, names)| names.iter().map(move |name| (target, name)));
         let mut cases = Vec::new();
         for (target, name) in
             names.filter(|(_, name)| self.only.is_empty() || self.only.iter().any(|text| name.contains(text)))
@@ -205,8 +208,13 @@ fn simulate_case(case: &Case) -> anyhow::Result<Vec<Row>> {
     let control = simulate_run(&case.scenario, RunKind::Control)?;
     let simulate_stage = |stage| {
         let attack = simulate_run(stage, RunKind::Attack)?;
-        let causes = attack.missing_strategies.iter().map(|index| format!("strategy {index} did not take place"));
-        Ok(Row::new(stage, attack.summarize_targets(RunKind::Attack, Some(&baseline), Some(&control)), causes.collect()))
+        let causes =
+            attack.missing_strategies.iter().map(|index| format!("strategy {index} did not take place"));
+        Ok(Row::new(
+            stage,
+            attack.summarize_targets(RunKind::Attack, Some(&baseline), Some(&control)),
+            causes.collect(),
+        ))
     };
     case.stages.iter().map(simulate_stage).collect()
 }
@@ -260,7 +268,8 @@ pub fn run_table(arguments: &TableArguments) -> anyhow::Result<ExitCode> {
             row.violations.iter().for_each(|message| println!("VIOLATION {}: {message}", row.get_label()));
         }
     }
-    let has_miss = |row: &Row| matches!(row.targets.verdict, Verdict::Missed(_)) || !row.violations.is_empty();
+    let has_miss =
+        |row: &Row| matches!(row.targets.verdict, Verdict::Missed(_)) || !row.violations.is_empty();
     Ok(if rows.iter().any(has_miss) {
         VIOLATION_EXIT_CODE.into()
     } else if rows.iter().any(|row| !row.invalid_causes.is_empty()) {

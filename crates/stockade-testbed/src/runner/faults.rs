@@ -53,13 +53,15 @@ pub(super) fn prepare_faults(group: &Group) -> anyhow::Result<()> {
         );
         for replica in targets.iter().filter_map(|id| group.replicas.get(&id)) {
             write_clock_offset(replica, 0.0)?;
-            replica.set_environment(vec![
-                ("LD_PRELOAD", library.clone().into()),
-                ("FAKETIME_TIMESTAMP_FILE", get_clock_path(replica).into()),
-                ("FAKETIME_CACHE_DURATION", "1".into()),
-                ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
-                ("NO_FAKE_STAT", "1".into()),
-            ]);
+            replica.preload_library(
+                &library,
+                vec![
+                    ("FAKETIME_TIMESTAMP_FILE", get_clock_path(replica).into()),
+                    ("FAKETIME_CACHE_DURATION", "1".into()),
+                    ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+                    ("NO_FAKE_STAT", "1".into()),
+                ],
+            );
         }
     }
     Ok(())

@@ -15,7 +15,7 @@ use stockade_node::{NodeConfig, initialize_replica, write_group_file, write_key_
 use stockade_types::{Digest, Epoch, EpochChain, GroupFile, Member, MemberSet, ReplicaId};
 
 use super::{
-    POLL_INTERVAL, Run, Timeline, disk, faults, hostile,
+    POLL_INTERVAL, Run, Timeline, disk, faults, hardware, hostile,
     load::LoadRecorder,
     lock,
     members::derive_key,
@@ -202,6 +202,8 @@ impl Group {
             replicas,
         };
         faults::prepare_faults(&group)?;
+        hardware::delay_syncs(&group)?;
+        hardware::separate_hostile_cores(&group)?;
         records::open_records(&group)?;
         resume::restore_state(&group)?;
         Ok(group)

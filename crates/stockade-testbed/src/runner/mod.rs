@@ -8,6 +8,7 @@ mod audit;
 mod disk;
 mod faults;
 mod group;
+mod hardware;
 mod history;
 mod hostile;
 mod load;
@@ -23,6 +24,7 @@ mod retention;
 mod upgrade;
 
 use std::{
+    num::NonZeroUsize,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
@@ -62,6 +64,9 @@ pub struct RunOptions {
     pub records_directory: Option<PathBuf>,
     pub logs_directory: Option<PathBuf>,
     pub base_port: u16,
+    /// The hostile members get this many cores to themselves. It separates the protocol's share of a miss from the attackers' own
+    /// CPU use. Reported figures leave it off, because they would look better than on shared hosts; see `journal/attack-search.md`.
+    pub hostile_core_count: Option<NonZeroUsize>,
     pub fleet: Option<FleetOptions>,
 }
 

@@ -13,7 +13,11 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use nix::{sys::signal::Signal, unistd::Pid};
+use nix::{
+    sched::{CpuSet, sched_setaffinity},
+    sys::signal::Signal,
+    unistd::Pid,
+};
 use stockade_types::ReplicaId;
 
 use super::{POLL_INTERVAL, lock};
@@ -32,6 +36,8 @@ pub(super) struct ReplicaProcess {
 struct State {
     command_line: Vec<OsString>,
     environment: Vec<(&'static str, OsString)>,
+    preloaded_libraries: Vec<OsString>,
+    cores: Option<CpuSet>,
     running: Option<RunningProcess>,
     is_shut_down: bool,
 }
@@ -61,10 +67,17 @@ pub(super) struct ProcessSample {
     pub peak_rss_bytes: u64,
 }
 
-#[expect(unsafe_code, reason = "the standard library has no safe way to set the parent-death signal")]
-fn kill_with_parent(command: &mut Command) {
-    // SAFETY: prctl is async-signal-safe, and the closure neither allocates nor locks.
-    unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
+#[expect(
+    unsafe_code,
+    reason = "the standard library has no safe way to set the parent-death signal or the affinity"
+)]
+fn configure_child(command: &mut Command, cores: Option<CpuSet>) {
+    let configure = move || {
+        cores.iter().try_for_each(|cores| sched_setaffinity(Pid::from_raw(0), cores))?;
+        Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)
+    };
+    // SAFETY: both system calls are async-signal-safe, and the closure neither allocates nor locks.
+    unsafe { command.pre_exec(configure) };
 }
 
 impl ReplicaProcess {
@@ -86,7 +99,7 @@ impl ReplicaProcess {
         self.directory.join("output.log")
     }
 
-    /// Applies from the next start, like [`Self::set_environment`].
+    /// Applies from the next start, like [`Self::preload_library`] and [`Self::set_cores`].
     pub fn set_command_line(&self, command_line: Vec<OsString>) {
         lock(&self.state).command_line = command_line;
     }
@@ -101,8 +114,15 @@ impl ReplicaProcess {
         ]);
     }
 
-    pub fn set_environment(&self, environment: Vec<(&'static str, OsString)>) {
-        lock(&self.state).environment = environment;
+    /// `environment` configures the library.
+    pub fn preload_library(&self, library: &Path, environment: Vec<(&'static str, OsString)>) {
+        let mut state = lock(&self.state);
+        state.preloaded_libraries.push(library.into());
+        state.environment.extend(environment);
+    }
+
+    pub fn set_cores(&self, cores: CpuSet) {
+        lock(&self.state).cores = Some(cores);
     }
 
     /// Does nothing if the process is running. The kernel kills it when the calling thread ends.
@@ -115,7 +135,10 @@ impl ReplicaProcess {
         let log = fs::OpenOptions::new().create(true).append(true).open(self.get_log_path())?;
         let mut command = Command::new(&state.command_line[0]);
         command.args(&state.command_line[1..]).envs(state.environment.iter().cloned()).process_group(0);
-        kill_with_parent(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log));
+        if !state.preloaded_libraries.is_empty() {
+            command.env("LD_PRELOAD", state.preloaded_libraries.join(":".as_ref()));
+        }
+        configure_child(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log), state.cores);
         let child =
             command.spawn().with_context(|| format!("cannot start {}", state.command_line[0].display()))?;
         state.running = Some(RunningProcess {

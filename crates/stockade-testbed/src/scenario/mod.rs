@@ -52,6 +52,8 @@ pub struct Scenario {
     /// Time after the load's last reply within which every honest replica must have caught up.
     pub settle_s: f64,
     pub storage: Storage,
+    /// Added to every sync of every replica.
+    pub sync_delay_ms: f64,
     pub network: Network,
     #[serde(deserialize_with = "deserialize_parameters")]
     pub parameters: Parameters,
@@ -83,6 +85,7 @@ impl Default for Scenario {
             startup_s: 8.0,
             settle_s: 60.0,
             storage: Storage::Disk,
+            sync_delay_ms: 0.0,
             network: Network::default(),
             parameters: Parameters::for_new_group(),
             config: toml::Table::new(),
@@ -288,6 +291,7 @@ impl Scenario {
         check_range("warmup_s", self.warmup_s, 0.0, self.duration_s - 1.0)?;
         check_range("startup_s", self.startup_s, 1.0, 3600.0)?;
         check_range("settle_s", self.settle_s, 1.0, 3600.0)?;
+        check_range("sync_delay_ms", self.sync_delay_ms, 0.0, 10_000.0)?;
         check_range("expect.recovery_s", self.expect.recovery_s, 0.0, MAX_DURATION_S)?;
         self.network.validate()?;
         self.load.validate()?;

@@ -35,7 +35,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for OneOrMany<T> {
     }
 }
 
-/// A replica id, or `SET` or `SET:COUNT` for the first `COUNT` members of a named, ordered set.
+/// A replica id, or `SET` or `SET:COUNT` for the first `COUNT` members of a named, ordered set. `&` intersects sets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Selector {
@@ -142,12 +142,12 @@ impl GroupLayout {
         })
     }
 
-    fn select_named(&self, text: &str, leader: ReplicaId) -> anyhow::Result<MemberSet> {
-        let (name, count) = text.split_once(':').map_or((text, None), |(name, count)| (name, Some(count)));
+    fn list_set(&self, name: &str, leader: ReplicaId) -> anyhow::Result<Vec<ReplicaId>> {
         let honest = self.get_honest();
         let members = self.members.iter();
-        let mut ordered: Vec<_> = match name.split_once('=').unwrap_or((name, "")) {
-            ("all" | "last", "") => members.collect(),
+        Ok(match name.split_once('=').unwrap_or((name, "")) {
+            ("all", "") => members.collect(),
+            ("last", "") => members.collect::<Vec<_>>().into_iter().rev().collect(),
             ("honest", "") => honest.iter().collect(),
             ("hostile", "") => self.hostile.iter().collect(),
             ("followers", "") => honest.without(leader).iter().collect(),
@@ -167,14 +167,19 @@ impl GroupLayout {
                 order
             }
             ("region", region) => members.filter(|id| self.locations[id.to_index()].0 == region).collect(),
+            ("region!", region) => members.filter(|id| self.locations[id.to_index()].0 != region).collect(),
             ("host", host) => members.filter(|id| self.locations[id.to_index()].1 == host).collect(),
             _ => bail!(
-                "expected all, last, honest, hostile, followers, busiest, leader, in_turn, region=NAME or host=NAME"
+                "expected all, last, honest, hostile, followers, busiest, leader, in_turn, region=NAME, region!=NAME or host=NAME"
             ),
-        };
-        if name == "last" {
-            ordered.reverse();
-        }
+        })
+    }
+
+    fn select_named(&self, text: &str, leader: ReplicaId) -> anyhow::Result<MemberSet> {
+        let (name, count) = text.split_once(':').map_or((text, None), |(name, count)| (name, Some(count)));
+        let sets = name.split('&').map(|name| self.list_set(name, leader)).collect::<Result<Vec<_>, _>>()?;
+        let ordered: Vec<_> =
+            sets[0].iter().copied().filter(|id| sets.iter().all(|set| set.contains(id))).collect();
         let thresholds = self.get_thresholds();
         let count = match count {
             None if matches!(name, "leader" | "last" | "busiest") => 1,
@@ -211,6 +216,7 @@ mod tests {
         assert_eq!(select("followers").unwrap(), [0, 1, 2, 3, 4, 5, 6, 8]);
         assert_eq!(select("region=b:2").unwrap(), [1, 5]);
         assert_eq!(select("in_turn:f").unwrap(), [0, 4, 8, 9]);
+        assert_eq!(select("followers&region!=d:f").unwrap(), [0, 1, 2, 4]);
         assert!(select("hostile:f+1").is_err());
     }
 }

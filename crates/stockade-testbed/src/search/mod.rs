@@ -129,7 +129,10 @@ impl Finding {
 }
 
 /// Returns the candidate's score for each objective that applies to it.
-fn score_candidate(candidate: &Candidate, [baseline, control]: &[Outcome; 2]) -> anyhow::Result<Vec<Finding>> {
+fn score_candidate(
+    candidate: &Candidate,
+    [baseline, control]: &[Outcome; 2],
+) -> anyhow::Result<Vec<Finding>> {
     let scenario = Scenario::from_toml(&candidate.text, &[]).context(candidate.text.clone())?;
     let create_finding = |objective, score, targets, comment: &str| Finding {
         objective,
@@ -141,7 +144,9 @@ fn score_candidate(candidate: &Candidate, [baseline, control]: &[Outcome; 2]) ->
     };
     let attack = match simulate_run(&scenario, RunKind::Attack) {
         Ok(attack) => attack,
-        Err(error) => return Ok(vec![create_finding(Objective::Violation, 2.0, None, &format!("{error:#}"))]),
+        Err(error) => {
+            return Ok(vec![create_finding(Objective::Violation, 2.0, None, &format!("{error:#}"))]);
+        }
     };
     let summarize_after =
         |warmup_s| attack.summarize_targets_after(warmup_s, RunKind::Attack, Some(baseline), Some(control));
@@ -150,14 +155,20 @@ fn score_candidate(candidate: &Candidate, [baseline, control]: &[Outcome; 2]) ->
     let does_leader_stay = get_view(middle - 1) == get_view(attack.seconds.len() - 1);
     let unsaved_percent = 100.0 * targets.unsaved_count as f64 / targets.message_count as f64;
     let scores = [
-        (Objective::Ratio, does_leader_stay.then(|| summarize_after(middle as f64).get_target_ratio(&scenario))),
+        (
+            Objective::Ratio,
+            does_leader_stay.then(|| summarize_after(middle as f64).get_target_ratio(&scenario)),
+        ),
         (
             Objective::LateTime,
             (targets.get_late_s().filter(|_| targets.replaced_hostile_leader_count > 0))
                 .map(|late_s| late_s / MAX_LATE_S_PER_LEADER),
         ),
         (Objective::Unsaved, (unsaved_percent > 0.0).then_some(1.0 + unsaved_percent)),
-        (Objective::HonestLeaders, Some(targets.replaced_honest_leader_count as f64).filter(|&count| count > 0.0)),
+        (
+            Objective::HonestLeaders,
+            Some(targets.replaced_honest_leader_count as f64).filter(|&count| count > 0.0),
+        ),
     ];
     let findings = scores.into_iter().filter_map(|(objective, score)| {
         let comment = format!("{} scores {:.2}.", get_name(objective), score?);
@@ -191,7 +202,10 @@ impl Search<'_> {
         let references = map_in_parallel(&new, self.arguments.threads, |&environment| {
             let text = self.space.describe_environment(environment) + "strategies = [{ name = 'silent' }]";
             let scenario = Scenario::from_toml(&text, &[])?;
-            anyhow::Ok([simulate_run(&scenario, RunKind::Baseline)?, simulate_run(&scenario, RunKind::Control)?])
+            anyhow::Ok([
+                simulate_run(&scenario, RunKind::Baseline)?,
+                simulate_run(&scenario, RunKind::Control)?,
+            ])
         });
         for (environment, runs) in new.into_iter().zip(references) {
             self.references.insert(environment, runs?);
@@ -200,14 +214,16 @@ impl Search<'_> {
             score_candidate(candidate, &self.references[&candidate.environment])
         });
         let findings = results.into_iter().collect::<anyhow::Result<Vec<_>>>()?.into_iter().flatten();
-        let is_selected = |objective| objective == Objective::Violation || self.arguments.objectives.contains(&objective);
+        let is_selected =
+            |objective| objective == Objective::Violation || self.arguments.objectives.contains(&objective);
         Ok(findings.filter(|finding| is_selected(finding.objective)).collect())
     }
 
     fn record_finding(&mut self, finding: Finding) -> anyhow::Result<()> {
         if let Some(directory) = &self.arguments.output_directory {
             let path = directory.join(finding.get_name() + ".toml");
-            fs::write(&path, &finding.scenario).with_context(|| format!("cannot write {}", path.display()))?;
+            fs::write(&path, &finding.scenario)
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         self.findings.insert((finding.objective, finding.geography), finding);
         Ok(())
@@ -262,8 +278,13 @@ pub fn run_search(arguments: &SearchArguments) -> anyhow::Result<ExitCode> {
     for generation in 0..generation_count {
         let is_initial = (generation as f64) < INITIAL_RANDOM_SHARE * generation_count as f64;
         search.run_generation(if is_initial { 1.0 } else { LATER_RANDOM_SHARE })?;
-        let scores = search.findings.values().map(|finding| format!("{} {:.2}", finding.get_name(), finding.score));
-        eprintln!("generation {} of {generation_count}: {}", generation + 1, scores.collect::<Vec<_>>().join(", "));
+        let scores =
+            search.findings.values().map(|finding| format!("{} {:.2}", finding.get_name(), finding.score));
+        eprintln!(
+            "generation {} of {generation_count}: {}",
+            generation + 1,
+            scores.collect::<Vec<_>>().join(", ")
+        );
     }
     let misses: Vec<_> = search.findings.values().filter(|finding| finding.score > 1.0).cloned().collect();
     let exit_code = if misses.is_empty() { ExitCode::SUCCESS } else { VIOLATION_EXIT_CODE.into() };

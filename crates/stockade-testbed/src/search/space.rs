@@ -63,19 +63,27 @@ impl Space {
             Leaders::Honest => "members = \"last:f\"",
         };
         let Self { member_count, duration_s, .. } = self;
-        format!("replicas = {member_count}\nduration_s = {duration_s}\n\n[load]\n{LOAD}\n{geography}\n\n[hostile]\n{members}\n")
+        format!(
+            "replicas = {member_count}\nduration_s = {duration_s}\n\n[load]\n{LOAD}\n{geography}\n\n[hostile]\n{members}\n"
+        )
     }
 
     pub fn describe_attack(&self, genome: &mut Genome) -> (Environment, String) {
         genome.set_prefix("environment");
         let environment = Environment {
             geography: genome.read_choice("geography", &self.geographies),
-            leaders: genome.read_choice("leaders", &[Leaders::Hostile, Leaders::InTurn, Leaders::Honest, Leaders::Hostile]),
+            leaders: genome.read_choice(
+                "leaders",
+                &[Leaders::Hostile, Leaders::InTurn, Leaders::Honest, Leaders::Hostile],
+            ),
         };
         let mut text = self.describe_environment(environment);
         let mut append_strategy = |name: &str, keys: String, parameters: Vec<String>| {
             let parameters = parameters.join(", ");
-            let _ = write!(text, "\n[[hostile.strategies]]\nname = \"{name}\"\n{keys}parameters = {{ {parameters} }}\n");
+            let _ = write!(
+                text,
+                "\n[[hostile.strategies]]\nname = \"{name}\"\n{keys}parameters = {{ {parameters} }}\n"
+            );
         };
         // It keeps the colluders together from the onset on, whatever else they do.
         let votes = !genome.read_flag("withholds_votes", 0.3);
@@ -87,7 +95,11 @@ impl Space {
                 format!("added_rtt_ms = {:.0}", genome.read_magnitude("added_rtt_ms", 10.0..=600.0)),
                 format!("includes_first_leader = {}", genome.read_flag("distant_leader", 0.5)),
             ];
-            append_strategy("false_distance", format!("start_s = {ONSET_S}\n{}", read_targets(genome)), parameters);
+            append_strategy(
+                "false_distance",
+                format!("start_s = {ONSET_S}\n{}", read_targets(genome)),
+                parameters,
+            );
         }
         for slot in 0..STRATEGY_SLOT_COUNT {
             genome.set_prefix(&slot.to_string());
@@ -112,7 +124,8 @@ impl Space {
 }
 
 fn read_targets(genome: &mut Genome) -> String {
-    let subsets = ["busiest", "busiest:f", "busiest:f", "honest:f", "busiest:f+1", "honest:half", "followers:f+1"];
+    let subsets =
+        ["busiest", "busiest:f", "busiest:f", "honest:f", "busiest:f+1", "honest:half", "followers:f+1"];
     match genome.read_flag("has_victims", 0.6) {
         true => format!("targets = \"{}\"\n", genome.read_choice("targets", &subsets)),
         false => String::new(),
@@ -159,7 +172,8 @@ fn read_frames(genome: &mut Genome) -> Vec<String> {
 }
 
 fn read_filler(genome: &mut Genome) -> Vec<String> {
-    let payload_bytes = genome.read_choice("payload_bytes", &[200, 2_000, 30_000, 30_000, 200_000, 2_097_152]);
+    let payload_bytes =
+        genome.read_choice("payload_bytes", &[200, 2_000, 30_000, 30_000, 200_000, 2_097_152]);
     let mut parameters = vec![format!("payload_bytes = {payload_bytes}")];
     if genome.read_flag("is_paced", 0.6) {
         let bytes_per_s = genome.read_magnitude("filler_bytes_per_s", 1e5..=8e6);
@@ -171,9 +185,21 @@ fn read_filler(genome: &mut Genome) -> Vec<String> {
 /// Returns a strategy's name and its own parameters.
 fn read_behavior(genome: &mut Genome) -> (&'static str, Vec<String>) {
     let names = [
-        "selective_delay", "selective_delay", "selective_delay", "slow_leader", "slow_leader", "throttling_leader",
-        "throttling_leader", "late_votes", "late_votes", "filler", "filler", "false_lateness", "false_reports",
-        "hostile_dispersal", "partial_adverts",
+        "selective_delay",
+        "selective_delay",
+        "selective_delay",
+        "slow_leader",
+        "slow_leader",
+        "throttling_leader",
+        "throttling_leader",
+        "late_votes",
+        "late_votes",
+        "filler",
+        "filler",
+        "false_lateness",
+        "false_reports",
+        "hostile_dispersal",
+        "partial_adverts",
     ];
     let name = genome.read_choice("name", &names);
     let parameters = match name {
@@ -188,7 +214,9 @@ fn read_behavior(genome: &mut Genome) -> (&'static str, Vec<String>) {
         }
         "throttling_leader" => vec!["bytes_per_s = 1000000000".into(), read_delay(genome)],
         "late_votes" => {
-            let phase = genome.read_flag("has_phase_filter", 0.6).then(|| read_name(genome, "phase", &["prepare", "commit"]));
+            let phase = genome
+                .read_flag("has_phase_filter", 0.6)
+                .then(|| read_name(genome, "phase", &["prepare", "commit"]));
             [read_delay(genome), read_switch(genome, "withholds")].into_iter().chain(phase).collect()
         }
         "filler" => read_filler(genome),
@@ -216,7 +244,8 @@ mod tests {
             let space = Space { member_count, duration_s, geographies: geographies.clone() };
             for seed in 0..200 {
                 let (_, text) = space.describe_attack(&mut Genome::from_seed(seed));
-                let scenario = Scenario::from_toml(&text, &[]).unwrap_or_else(|error| panic!("{error:#}\n{text}"));
+                let scenario =
+                    Scenario::from_toml(&text, &[]).unwrap_or_else(|error| panic!("{error:#}\n{text}"));
                 let layout = GroupLayout::new(&scenario, 0, None).unwrap();
                 let mut targets = scenario.get_strategies().iter().map(|strategy| &strategy.targets);
                 assert!(targets.all(|targets| layout.select_initially(targets).is_ok()), "{text}");

@@ -79,7 +79,13 @@ impl Outcome {
     }
 
     /// Like [`Self::summarize_targets`], for the messages from `warmup_s` on.
-    pub fn summarize_targets_after(&self, warmup_s: f64, kind: RunKind, baseline: Option<&Self>, control: Option<&Self>) -> TargetSummary {
+    pub fn summarize_targets_after(
+        &self,
+        warmup_s: f64,
+        kind: RunKind,
+        baseline: Option<&Self>,
+        control: Option<&Self>,
+    ) -> TargetSummary {
         let bin_edges_s: Vec<_> = (0..=self.seconds.len() as u64).collect();
         let [baseline, control] = [baseline, control].map(|outcome| Some(&outcome?.run.group));
         let runs = ComparedRuns { kind, bin_edges_s: &bin_edges_s, run: &self.run.group, baseline, control };

@@ -45,6 +45,9 @@ impl Group<'_> {
         let mut config = Config::new(self.layout.members.len(), scenario.seed);
         config.parameters = scenario.parameters.clone();
         config.load.messages_per_s = 0.0;
+        let (sync_latency, delay) =
+            (config.disk.sync_latency, Duration::from_secs_f64(scenario.sync_delay_ms / 1e3));
+        config.disk.sync_latency = *sync_latency.start() + delay..=*sync_latency.end() + delay;
         config.network = NetworkConfig {
             jitter: Duration::from_secs_f64((network.jitter_ms + network.reordering_ms) / 1e3),
             loss_probability: (network.loss_percent / 100.0).min(0.99),

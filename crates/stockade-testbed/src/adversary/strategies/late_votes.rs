@@ -55,7 +55,9 @@ impl Strategy for LateVotes {
 
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
         let peer = outgoing.peer;
-        let Some(status) = outgoing.get_status_mut().filter(|_| context.targets.contains(peer)) else { return true };
+        let Some(status) = outgoing.get_status_mut().filter(|_| context.targets.contains(peer)) else {
+            return true;
+        };
         let is_affected = |vote: &mut Vote| {
             self.phase.is_none_or(|phase| (phase == AffectedPhase::Commit) == (vote.phase == Phase::Commit))
         };

@@ -72,9 +72,9 @@ impl Strategy for ThrottlingLeader {
             context.replica.handle_input(now, Input::Frame { peer, frame: Frame::Batch(encoding).encode() });
         }
         let delay = Duration::from_millis(self.delay_ms.into());
-        while let Some((arrived_at, peer, encoding)) =
-            self.queue.pop_front_if(|held| self.credit_bytes > 0 && now.instant >= held.0 + delay || !self.is_throttling)
-        {
+        while let Some((arrived_at, peer, encoding)) = self.queue.pop_front_if(|held| {
+            self.credit_bytes > 0 && now.instant >= held.0 + delay || !self.is_throttling
+        }) {
             self.credit_bytes -= encoding.len() as i64;
             self.throttled_batch_count += u64::from(now.instant - arrived_at > interval || !delay.is_zero());
             self.released_bytes += encoding.len() as u64;
