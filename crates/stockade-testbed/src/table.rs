@@ -278,3 +278,25 @@ pub fn run_table(arguments: &TableArguments) -> anyhow::Result<ExitCode> {
         ExitCode::SUCCESS
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn every_case_is_valid_and_within_the_maximum_duration() {
+        let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+        for max_duration_s in ["20", "135"] {
+            let words = ["table", "--scenario-directory", directory, "--max-duration-s", max_duration_s];
+            let matches = TableArguments::augment_args(Command::new("table")).get_matches_from(words);
+            let arguments = TableArguments::from_arg_matches(&matches).unwrap();
+            let cases = arguments.list_cases().unwrap();
+            assert_eq!(cases.len(), 4 * SCENARIOS.iter().map(|(_, names)| names.len()).sum::<usize>());
+            for scenario in cases.iter().flat_map(|case| case.stages.iter().chain([&case.scenario])) {
+                assert!(scenario.duration_s <= f64::from(arguments.max_duration_s + 1), "{}", scenario.name);
+            }
+        }
+    }
+}

@@ -25,7 +25,7 @@ use comparison::{Comparison, RunSet};
 use figures::{Figures, GroupRun};
 use hosts::HostLoad;
 pub use html::render_html;
-pub use targets::{ComparedRuns, MAX_LATE_S_PER_LEADER, Ratios, TargetSummary, Verdict};
+pub use targets::{ComparedRuns, MAX_LATE_S_PER_LEADER, Miss, Ratios, TargetSummary, Verdict};
 pub use text::{render_summaries, render_text};
 use validity::MachineReport;
 use windows::Disturbance;

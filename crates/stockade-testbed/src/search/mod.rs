@@ -78,6 +78,9 @@ pub struct SearchArguments {
     /// Of each simulation
     #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(10..=3600))]
     duration_s: u32,
+    /// Messages of about 2 KiB. The default has the bytes of the reference load, and is cheaper to simulate
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    rate_per_s: u32,
     #[arg(long, default_value = "4")]
     threads: NonZeroUsize,
     /// Write each finding to OBJECTIVE_GEOGRAPHY.toml in this directory, as soon as it is found
@@ -267,6 +270,7 @@ pub fn run_search(arguments: &SearchArguments) -> anyhow::Result<ExitCode> {
         space: Space {
             member_count: arguments.replicas.into(),
             duration_s: arguments.duration_s,
+            rate_per_s: arguments.rate_per_s,
             geographies: arguments.geographies.clone(),
         },
         rng: Xoshiro256PlusPlus::seed_from_u64(arguments.seed),

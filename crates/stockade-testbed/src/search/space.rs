@@ -9,8 +9,6 @@ use super::genome::Genome;
 /// The first strategies start here.
 const ONSET_S: u32 = 4;
 const STRATEGY_SLOT_COUNT: usize = 4;
-/// The bytes of the reference load in a quarter of its messages, which makes a simulation cheaper.
-const LOAD: &str = "rate_per_s = 1000\ncharges_failover = false";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -41,6 +39,7 @@ pub(super) struct Environment {
 pub(super) struct Space {
     pub member_count: usize,
     pub duration_s: u32,
+    pub rate_per_s: u32,
     pub geographies: Vec<Geography>,
 }
 
@@ -62,9 +61,9 @@ impl Space {
             Leaders::InTurn => "members = \"in_turn:f\"",
             Leaders::Honest => "members = \"last:f\"",
         };
-        let Self { member_count, duration_s, .. } = self;
+        let Self { member_count, duration_s, rate_per_s, .. } = self;
         format!(
-            "replicas = {member_count}\nduration_s = {duration_s}\n\n[load]\n{LOAD}\n{geography}\n\n[hostile]\n{members}\n"
+            "replicas = {member_count}\nduration_s = {duration_s}\n\n[load]\nrate_per_s = {rate_per_s}\ncharges_failover = false\n{geography}\n\n[hostile]\n{members}\n"
         )
     }
 
@@ -241,7 +240,8 @@ mod tests {
     fn every_genome_describes_a_valid_scenario() {
         let geographies = vec![Geography::Uniform, Geography::Lossy, Geography::Uneven];
         for (member_count, duration_s) in [(4, 10), (7, 24), (40, 60)] {
-            let space = Space { member_count, duration_s, geographies: geographies.clone() };
+            let space =
+                Space { member_count, duration_s, rate_per_s: 1000, geographies: geographies.clone() };
             for seed in 0..200 {
                 let (_, text) = space.describe_attack(&mut Genome::from_seed(seed));
                 let scenario =

@@ -1,3 +1,4 @@
 mod adversaries;
 mod emulator;
 mod scenarios;
+mod targets;
