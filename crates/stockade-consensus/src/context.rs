@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use stockade_types::{Epoch, Instant, MemberSet, Membership, Now, Parameters, ReplicaId};
 
-use crate::{GroupClock, Peers, Timing, tuning::*};
+use crate::{Allocation, GroupClock, Peers, Timing, tuning::*};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Context<'a> {
@@ -22,6 +22,8 @@ pub struct Context<'a> {
     pub demoted_members: MemberSet,
     /// The members whose lanes get a minimal share, because `c` services have reported their messages.
     pub limited_members: MemberSet,
+    /// What the final blocks entitle the lanes to.
+    pub allocation: &'a Allocation,
     pub peers: &'a Peers,
     pub timing: &'a Timing,
     pub clock: &'a GroupClock,

@@ -44,6 +44,7 @@ mod orderer;
 mod pace;
 mod peers;
 mod pipeline;
+mod scheduling;
 mod timing;
 mod tuning;
 mod view_change;
@@ -71,6 +72,7 @@ pub use orderer::{
 };
 pub use pace::Pace;
 pub use peers::{Peer, PeerState, Peers, SuspicionKind};
+pub use scheduling::{Allocation, compute_allocation};
 pub use timing::Timing;
 pub use tuning::HISTORY_LAG_ROUND_TRIPS;
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};

@@ -11,7 +11,7 @@ use std::{
     time::{self, Duration},
 };
 
-use stockade_replica::{Admission, Input, Output, Protocol, create_recovery_notification};
+use stockade_replica::{Admission, BusyCause, Input, Output, Protocol, create_recovery_notification};
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
 use stockade_transport::{Event, PeerConfig, Transport, Waker};
 use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
@@ -213,7 +213,10 @@ impl<P: Protocol> Driver<P> {
     }
 
     fn wait_for_space(&mut self, now: Now) {
-        self.handle_submissions(now, Some(Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER }));
+        self.handle_submissions(
+            now,
+            Some(Admission::Busy { cause: BusyCause::DiskSpace, retry_after: BACK_PRESSURE_RETRY_AFTER }),
+        );
         self.protocol.run_snapshot_transfer(now);
         self.execute_outputs(now);
         self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
@@ -227,7 +230,10 @@ impl<P: Protocol> Driver<P> {
     fn wait_for_queues(&mut self, now: Now) {
         // A refusal is itself an event, so submissions stay in their own bounded queue while that one is full.
         if !self.api.is_event_queue_full() {
-            self.handle_submissions(now, Some(Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER }));
+            self.handle_submissions(
+                now,
+                Some(Admission::Busy { cause: BusyCause::HostQueue, retry_after: BACK_PRESSURE_RETRY_AFTER }),
+            );
         }
         self.transport.flush(time::Instant::now());
         if now.instant >= self.state.node_status_deadline {
@@ -285,16 +291,22 @@ impl<P: Protocol> Driver<P> {
     fn handle_submissions(&mut self, now: Now, refusal: Option<Admission>) {
         for submission in self.api.take_submissions() {
             match submission {
-                Submission::Messages { token, messages }
+                Submission::Messages { token, messages, precedence }
                     if refusal.is_none() && self.service.has_service() =>
                 {
-                    self.service.screen_messages(now, token, messages, (&mut self.protocol, &self.api));
+                    self.service.screen_messages(
+                        now,
+                        token,
+                        messages,
+                        precedence,
+                        (&mut self.protocol, &self.api),
+                    );
                 }
-                Submission::Messages { token, messages } => {
+                Submission::Messages { token, messages, precedence } => {
                     let admissions = messages.into_iter().map(|message| {
                         let id = message.get_id();
                         let Some(refusal) = refusal else {
-                            return (id, self.protocol.submit_message(now, message));
+                            return (id, self.protocol.submit_message(now, message, precedence));
                         };
                         // A replica that waits for its disk soon has no quorum, but `refusal` states the cause.
                         let answer = self.protocol.find_refusal(now, &message);

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_replica::{Admission, DropCause, RecordRejection};
+use stockade_replica::{Admission, DropCause, Precedence, RecordRejection};
 use stockade_transport::Waker;
 use stockade_types::{DeliveredBlock, Digest, MAX_INLINE_MESSAGE_BYTES, Message};
 use tokio::{
@@ -46,7 +46,7 @@ pub enum NodeEvent {
 
 #[derive(Debug)]
 pub enum Submission {
-    Messages { token: u64, messages: Vec<Message> },
+    Messages { token: u64, messages: Vec<Message>, precedence: Precedence },
     Record { record: Bytes, reply: oneshot::Sender<Result<(), RecordRejection>> },
 }
 
@@ -157,9 +157,14 @@ pub fn create_handles(
 impl NodeHandle {
     /// Queues `messages`; a [`NodeEvent::Admissions`] with the caller's `token` follows. It does not block, and
     /// under load it makes no system call.
-    pub fn submit_messages(&self, token: u64, messages: Vec<Message>) -> Result<(), SubmitError> {
+    pub fn submit_messages(
+        &self,
+        token: u64,
+        messages: Vec<Message>,
+        precedence: Precedence,
+    ) -> Result<(), SubmitError> {
         let size_bytes = get_charged_bytes(&messages);
-        self.push_submission(Submission::Messages { token, messages }, size_bytes)
+        self.push_submission(Submission::Messages { token, messages, precedence }, size_bytes)
     }
 
     /// Submits an encoded governance record and returns the replica's verdict.

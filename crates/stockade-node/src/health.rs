@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stockade_accountability::MemberState;
 use stockade_consensus::MAX_CLOCK_SKEW_MS;
-use stockade_replica::{Admission, KeyState, Role, UnreadyCause};
+use stockade_replica::{Admission, BusyCause, KeyState, Role, UnreadyCause};
 use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
 use crate::{
@@ -300,7 +300,10 @@ impl HealthMonitor {
     /// Returns the reply to submissions that the protocol would admit and might never save.
     pub fn get_refusal(&self, now: Now) -> Option<Admission> {
         if self.is_sync_stalled(now) {
-            return Some(Admission::Busy { retry_after: Duration::from_secs(1) });
+            return Some(Admission::Busy {
+                cause: BusyCause::HostQueue,
+                retry_after: Duration::from_secs(1),
+            });
         }
         // The replica would accept expiries that the group skips as too distant.
         (self.previous.get_cause() == Some(Cause::WrongClock)).then_some(Admission::Unavailable)

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, io, sync::Arc};
 
 use stockade_accountability::Governance;
-use stockade_consensus::{Ledger, LedgerState};
+use stockade_consensus::{Allocation, Ledger, LedgerState, compute_allocation};
 use stockade_sync::SnapshotSource;
 use stockade_types::{
     Certificate, Checkpoint, CheckpointHead, EpochChain, EpochChainError, FinalBlock, HistoryReader,
@@ -76,6 +76,8 @@ fn decode_head(checkpoint: &Checkpoint) -> Option<CheckpointHead> {
 /// The state after the last stored final block.
 pub(crate) struct ReplayedLog {
     pub ledger: Ledger,
+    /// From the replayed blocks, which span at least the lifetime of the live messages.
+    pub allocation: Allocation,
     pub governance: Arc<Governance>,
     pub epochs: EpochChain,
     pub newest_certificates: VecDeque<Arc<Certificate>>,
@@ -105,7 +107,7 @@ pub(crate) fn replay_log(
         epochs.append_proof(proof.clone())?;
     }
     let (mut governance, mut newest_certificates) = (Arc::new(governance), VecDeque::new());
-    let mut recovery_snapshots = [None, None];
+    let (mut recovery_snapshots, mut allocation) = ([None, None], Allocation::new(epochs.get_newest()));
     for block in blocks {
         let (height, previous) = (block.header.height, ledger.get_head());
         (known_epochs.check_block(block.header.epoch, height, block.summary.block))
@@ -120,6 +122,7 @@ pub(crate) fn replay_log(
             Governance::apply_block(&mut governance, &epochs, &block.header, &block.records);
         }
         ledger.replay_block(&block);
+        allocation = compute_allocation(&allocation, &block.header, epochs.get_newest());
         let source = (height > previous.height && block.header.is_of_recovery())
             .then(|| SnapshotSource { is_required: true, ..create_snapshot_source(&ledger, &governance) });
         recovery_snapshots = [recovery_snapshots[1].take(), source];
@@ -142,7 +145,15 @@ pub(crate) fn replay_log(
     (unreplayed_heads.iter().try_for_each(|head| known_epochs.check_checkpoint_head(head)))
         .map_err(StartError::AbandonedLog)?;
     let recovery_snapshots = recovery_snapshots.into_iter().flatten().collect();
-    Ok(ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads, recovery_snapshots })
+    Ok(ReplayedLog {
+        ledger,
+        allocation,
+        governance,
+        epochs,
+        newest_certificates,
+        unreplayed_heads,
+        recovery_snapshots,
+    })
 }
 
 /// Reads the replica's part of a snapshot up to its deduplication entries, and returns its height and their reader.

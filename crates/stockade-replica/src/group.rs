@@ -3,7 +3,7 @@
 use std::{cell::Cell, sync::Arc};
 
 use stockade_accountability::Governance;
-use stockade_consensus::{Context, GroupClock, Orderer, Peers, Timing};
+use stockade_consensus::{Allocation, Context, GroupClock, Orderer, Peers, Timing};
 use stockade_sync::{CatchUpContext, HistoryPosition};
 use stockade_types::{
     EpochChain, Instant, Member, MemberSet, Membership, Now, PublicKey, ReplicaId, SecretKey,
@@ -39,6 +39,7 @@ pub(crate) struct Group {
     pub violators: MemberSet,
     pub proven_faulty: MemberSet,
     pub space_limit: SpaceLimit,
+    pub allocation: Allocation,
     pub peers: Peers,
     pub timing: Timing,
     pub clock: GroupClock,
@@ -63,6 +64,7 @@ impl Group {
             now,
             deadline: Cell::new(now.instant),
             known_epochs,
+            allocation: Allocation::new(delivered_epochs.get_newest()),
             membership: delivered_epochs.get_newest().clone(),
             delivered_epochs,
             governance,
@@ -94,6 +96,7 @@ impl Group {
             ineligible_members: self.governance.get_demoted() | faulty_members,
             demoted_members: self.governance.get_demoted() - faulty_members,
             limited_members: self.governance.get_limited() | self.space_limit.limited_members,
+            allocation: &self.allocation,
             peers: &self.peers,
             timing: &self.timing,
             clock: &self.clock,

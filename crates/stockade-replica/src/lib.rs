@@ -25,7 +25,7 @@
 //! let mut delivery_count = 0;
 //! for now in (0..3000).map(get_time) {
 //!     // Repeating a submission is safe, and covers the time until the replica is ready.
-//!     replicas[1].submit_message(now, message.clone());
+//!     replicas[1].submit_message(now, message.clone(), Default::default());
 //!     for index in 0..replicas.len() {
 //!         replicas[index].make_progress(now);
 //!         while let Some(output) = replicas[index].poll_output() {
@@ -63,6 +63,7 @@ mod read_barrier;
 mod read_lease;
 mod readiness;
 mod recoding;
+mod refusal;
 mod replica;
 mod signing_guard;
 mod space_limit;
@@ -78,6 +79,7 @@ pub mod wire;
 pub use checkpoint::{StartError, write_replica_state};
 pub use memory::get_max_data_path_bytes;
 pub use protocol::{Admission, DropCause, Input, Output, Protocol, RecordRejection, ReplicaConfig};
+pub use refusal::{BusyCause, Precedence};
 pub use replica::Replica;
 pub use status::{KeyState, PeerStatus, ReplicaStatus, Role, UnreadyCause};
 pub use stockade_consensus::Timeliness;

@@ -12,6 +12,7 @@ use stockade_types::{
     ReplicaId, SecretKey, SigningState,
 };
 
+use crate::{BusyCause, Precedence};
 use crate::{CatchUpRequest, ReplicaStatus, ServiceInput, ServiceOutput};
 
 #[derive(Clone, Debug)]
@@ -150,6 +151,7 @@ pub enum Admission {
         index: u64,
     },
     Busy {
+        cause: BusyCause,
         retry_after: Duration,
     },
     /// The replica is catching up, is not a voter, or is cut off from a quorum.
@@ -170,7 +172,7 @@ pub struct RecordRejection(pub String);
 pub trait Protocol {
     fn handle_input(&mut self, now: Now, input: Input);
 
-    fn submit_message(&mut self, now: Now, message: Message) -> Admission;
+    fn submit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission;
 
     /// Returns the answer for a message that the caller cannot submit now: [`Admission::Duplicate`],
     /// [`Admission::PastExpiry`], or [`Admission::Unavailable`] if the replica is not ready. Admits nothing.

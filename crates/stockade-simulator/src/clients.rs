@@ -153,7 +153,7 @@ impl Simulation {
     pub fn offer_message(&mut self, entry: HostId, message: Message) -> Admission {
         self.schedule_wake(entry, self.events.now);
         let now = self.hosts[entry].read_clocks(self.events.now);
-        self.get_protocol_mut(entry).submit_message(now, message)
+        self.get_protocol_mut(entry).submit_message(now, message, Default::default())
     }
 
     pub fn get_completion(&self, request_index: usize) -> Option<Completion> {
@@ -271,7 +271,7 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let Some(request) = self.clients.pending.get(&request_index) else { return Ok(()) };
         let (message, message_id) = (request.message.clone(), request.message.get_id());
-        let admission = self.get_protocol_mut(host).submit_message(now, message);
+        let admission = self.get_protocol_mut(host).submit_message(now, message, Default::default());
         tracing::trace!(?message_id, ?admission, "submitted");
         match admission {
             _ if !self.hosts[host].is_honest => {}

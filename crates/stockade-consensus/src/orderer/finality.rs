@@ -185,6 +185,7 @@ mod tests {
             ineligible_members: MemberSet::EMPTY,
             demoted_members: MemberSet::EMPTY,
             limited_members: MemberSet::EMPTY,
+            allocation: &crate::Allocation::new(membership),
             peers: &Default::default(),
             timing: &Default::default(),
             clock: &GroupClock::new(now, 0),

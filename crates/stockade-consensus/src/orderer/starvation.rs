@@ -147,6 +147,7 @@ mod tests {
             ineligible_members: MemberSet::EMPTY,
             demoted_members: MemberSet::EMPTY,
             limited_members: MemberSet::EMPTY,
+            allocation: &crate::Allocation::new(&group.membership),
             peers: &Default::default(),
             timing: &timing,
             clock: &crate::GroupClock::new(Default::default(), 0),

@@ -15,7 +15,9 @@ use stockade_accountability::Governance;
 use stockade_node::{
     Application, LocalGroup, LocalReplicaSpec, NodeConfig, NodeError, ServiceHandle, run_wrapped_service,
 };
-use stockade_replica::{Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaStatus};
+use stockade_replica::{
+    Admission, Input, Output, Precedence, Protocol, RecordRejection, Replica, ReplicaStatus,
+};
 pub use stockade_test_support::wait_until;
 use stockade_test_support::{Launcher, RESERVED_PORT_COUNT};
 use stockade_types::{Message, Now, Parameters, ReplicaId, SecretKey};
@@ -194,8 +196,8 @@ impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
         self.replica.handle_input(now, input);
     }
 
-    fn submit_message(&mut self, now: Now, message: Message) -> Admission {
-        self.replica.submit_message(now, message)
+    fn submit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission {
+        self.replica.submit_message(now, message, precedence)
     }
 
     fn find_refusal(&self, now: Now, message: &Message) -> Option<Admission> {

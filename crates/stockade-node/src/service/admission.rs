@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_replica::ServiceInput;
+use stockade_replica::{Precedence, ServiceInput};
 use stockade_types::Digest;
 
 use super::{
@@ -32,6 +32,7 @@ const MIN_CALL_MESSAGES: usize = 16;
 pub(crate) struct Screening {
     pub token: u64,
     pub messages: Vec<Message>,
+    pub precedence: Precedence,
     /// The reasons by index in `messages`.
     pub rejections: BTreeMap<usize, String>,
     /// The length of the prefix of `messages` that the service has judged.
@@ -41,10 +42,11 @@ pub(crate) struct Screening {
 }
 
 impl Screening {
-    pub fn new(token: u64, messages: Vec<Message>, queued_at: Instant) -> Self {
+    pub fn new(token: u64, messages: Vec<Message>, precedence: Precedence, queued_at: Instant) -> Self {
         Self {
             token,
             messages,
+            precedence,
             rejections: BTreeMap::new(),
             judged_count: 0,
             deadline: queued_at + SCREENING_TIMEOUT,
@@ -205,7 +207,12 @@ mod tests {
         }
 
         fn queue_messages(&mut self, token: u64, messages: Vec<Message>) {
-            self.queue.screenings.push(Screening::new(token, messages, self.now.get()));
+            self.queue.screenings.push(Screening::new(
+                token,
+                messages,
+                Precedence::default(),
+                self.now.get(),
+            ));
         }
 
         fn run_call(&mut self) -> Vec<Screening> {

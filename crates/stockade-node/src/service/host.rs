@@ -4,8 +4,8 @@ use std::{convert::Infallible, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_replica::{
-    CatchUpBlocker, CatchUpStatus, Input, Protocol, ServiceInput, ServiceOutput, SnapshotManifest,
-    StorageInput, StoredHistory,
+    CatchUpBlocker, CatchUpStatus, Input, Precedence, Protocol, ServiceInput, ServiceOutput,
+    SnapshotManifest, StorageInput, StoredHistory,
 };
 use stockade_storage::{Reader, Writer};
 use stockade_types::{
@@ -228,10 +228,11 @@ impl ServiceHost {
         now: Now,
         token: u64,
         messages: Vec<Message>,
+        precedence: Precedence,
         recipients: (&mut impl Protocol, &DriverHandle),
     ) {
         if let Some(attachment) = &mut self.attachment {
-            attachment.screener.screen_messages(now, token, messages, recipients);
+            attachment.screener.screen_messages(now, token, messages, precedence, recipients);
         }
     }
 

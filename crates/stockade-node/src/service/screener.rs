@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{Admission, Protocol};
+use stockade_replica::{Admission, BusyCause, Precedence, Protocol};
 use stockade_types::Now;
 
 use super::{
@@ -22,7 +22,8 @@ use crate::{DriverHandle, NodeEvent, driver::Notifier};
 
 /// Beyond it, submissions get busy replies.
 const MAX_SCREENED_BYTES: usize = 8 << 20;
-const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(200) };
+const BUSY: Admission =
+    Admission::Busy { cause: BusyCause::Service, retry_after: Duration::from_millis(200) };
 
 pub(super) struct Screener {
     progress: Arc<Progress>,
@@ -46,10 +47,12 @@ impl Screener {
         now: Now,
         token: u64,
         messages: Vec<Message>,
+        precedence: Precedence,
         (protocol, api): (&mut impl Protocol, &DriverHandle),
     ) {
-        let screening = Screening::new(token, messages, Instant::now());
-        if self.progress.find_outage().is_some() || self.screened_bytes > MAX_SCREENED_BYTES {
+        let screening = Screening::new(token, messages, precedence, Instant::now());
+        let max_bytes = precedence.scale_hard_limit(MAX_SCREENED_BYTES as u64);
+        if self.progress.find_outage().is_some() || self.screened_bytes as u64 > max_bytes {
             return report_admissions(now, screening, protocol, api);
         }
         self.screened_bytes += screening.get_charged_bytes();
@@ -77,7 +80,7 @@ fn report_admissions(now: Now, screening: Screening, protocol: &mut impl Protoco
         let id = message.get_id();
         let Some(reason) = reasons.remove(&index) else {
             let admission = match index < screening.judged_count {
-                true => protocol.submit_message(now, message),
+                true => protocol.submit_message(now, message, screening.precedence),
                 false => protocol.find_refusal(now, &message).unwrap_or(BUSY),
             };
             admissions.push((id, admission));

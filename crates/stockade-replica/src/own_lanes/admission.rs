@@ -6,11 +6,21 @@
 
 use std::time::Duration;
 
-use stockade_consensus::{Context, Orderer, is_large_message};
+use stockade_consensus::{Context, LIMITED_BYTES_PER_S, LaneWriter, Orderer, is_large_message};
 use stockade_types::{Epoch, Instant, LaneId, MAX_BATCH_BODY_BYTES, Message, Parameters, get_message_charge};
 
 use super::{LaneSealer, get_final_tips, get_normal_wait, has_leader_link};
-use crate::{Admission, queue_delay::QueueDelay, table_demand::TableDemand, tuning::*};
+use crate::{
+    Admission, BusyCause, Precedence, queue_delay::QueueDelay, table_demand::TableDemand, tuning::*,
+};
+
+/// What the replica's state implies for every message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReplicaCondition {
+    Admitting,
+    Refusing(BusyCause),
+    Unavailable,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct AdmissionControl {
@@ -40,8 +50,27 @@ fn get_unmeasured_bulk_limit(context: &Context) -> u64 {
 }
 
 /// Returns how far after the replica's clock an admitted message may expire.
-fn get_max_ahead_ms(parameters: &Parameters) -> u64 {
-    parameters.max_lifetime_ms - parameters.max_lifetime_ms / LIFETIME_PER_CLOCK_MARGIN
+fn get_max_ahead(parameters: &Parameters) -> Duration {
+    Duration::from_millis(parameters.max_lifetime_ms - parameters.max_lifetime_ms / LIFETIME_PER_CLOCK_MARGIN)
+}
+
+/// Returns whether a limited member's lanes would hold more than a second of their share with `message`.
+fn exceeds_limited_share(
+    context: &Context,
+    orderer: &Orderer,
+    writer: &LaneWriter,
+    message: &Message,
+) -> bool {
+    let main_bytes = writer.get_unordered_bytes(orderer.get_final_tip(LaneId::main_of(context.id)));
+    main_bytes + message.get_encoding().len() as u64 > LIMITED_BYTES_PER_S
+}
+
+fn create_refusal(context: &Context, cause: BusyCause) -> Admission {
+    let retry_after = match cause {
+        BusyCause::LaneLimited | BusyCause::GroupDiskSpace | BusyCause::Late => Duration::from_secs(1),
+        _ => MIN_RETRY_DELAY + 2 * context.timing.round_trip,
+    };
+    Admission::Busy { cause, retry_after }
 }
 
 impl AdmissionControl {
@@ -78,54 +107,103 @@ impl AdmissionControl {
         context: &Context,
         orderer: &Orderer,
         sealer: &mut LaneSealer,
-        is_ready: bool,
+        condition: ReplicaCondition,
         message: Message,
+        precedence: Precedence,
     ) -> Admission {
-        let (ledger, parameters) = (orderer.get_ledger(), context.get_parameters());
         if let Some(admission) = Self::find_final_admission(orderer, &message) {
             return admission;
         }
-        let block_time_ms = ledger.get_head().timestamp_ms;
         // A replica that is behind may have outdated parameters, so it rejects nothing for good.
-        let Some(writer) = sealer.get_writer().filter(|_| is_ready) else { return Admission::Unavailable };
-        let max_ahead_ms = get_max_ahead_ms(parameters);
-        let ahead_ms = message.get_expiry_ms().saturating_sub(context.now.unix_ms.max(block_time_ms));
-        if ahead_ms > max_ahead_ms {
-            return Admission::ExpiryTooFar { max_ahead: Duration::from_millis(max_ahead_ms) };
+        let writer = match (condition, sealer.get_writer()) {
+            (ReplicaCondition::Admitting, Some(writer)) => writer,
+            (ReplicaCondition::Refusing(cause), _) => return create_refusal(context, cause),
+            _ => return Admission::Unavailable,
+        };
+        let max_ahead = get_max_ahead(context.get_parameters());
+        let start_ms = context.now.unix_ms.max(orderer.get_ledger().get_head().timestamp_ms);
+        let lifetime = Duration::from_millis(message.get_expiry_ms().saturating_sub(start_ms));
+        if lifetime > max_ahead {
+            return Admission::ExpiryTooFar { max_ahead };
         }
-        let is_large = is_large_message(&message);
-        if is_large && !has_leader_link(context, orderer) {
+        if is_large_message(&message) && !has_leader_link(context, orderer) {
             return Admission::Unavailable;
         }
-        let final_tip = orderer.get_final_tip(LaneId::both_of(context.id)[usize::from(is_large)]);
-        let is_steady = self.table_demand.record_offer(
-            context.now.instant,
-            Duration::from_millis(ahead_ms),
-            ledger.get_share_count(context.id, &context.membership.epoch),
-        );
-        // Either epoch may order the message.
+        let cause = if self.is_space_low {
+            Some(BusyCause::DiskSpace)
+        } else if context.limited_members.contains(context.id)
+            && exceeds_limited_share(context, orderer, writer, &message)
+        {
+            Some(BusyCause::LaneLimited)
+        } else if context.pending_epoch.is_some_and(|epoch| lifetime > get_max_ahead(&epoch.parameters)) {
+            Some(BusyCause::PendingLifetime)
+        } else {
+            (self.find_lane_limit(context, orderer, writer, &message, precedence))
+                .or_else(|| self.find_table_limit(context, orderer, writer, lifetime))
+        };
+        if let Some(cause) = cause {
+            return create_refusal(context, cause);
+        }
+        sealer.queue_message(context, orderer, message);
+        Admission::Admitted
+    }
+
+    /// Returns the limit of its lane that `message` exceeds.
+    fn find_lane_limit(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        writer: &LaneWriter,
+        message: &Message,
+        precedence: Precedence,
+    ) -> Option<BusyCause> {
+        let (parameters, is_large) = (context.get_parameters(), is_large_message(message));
+        let final_tip = get_final_tips(context, orderer)[usize::from(is_large)];
+        let waiting_bytes = writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane));
+        let unmeasured_bytes =
+            if is_large { get_unmeasured_bulk_limit(context) } else { get_unmeasured_limit(context) };
+        let fits_window = writer.has_capacity_for_message(message, final_tip, parameters);
+        let fits_rate = fits_window
+            && self.queue_delays[usize::from(is_large)].try_admit(
+                context.now.instant,
+                get_message_charge(message),
+                waiting_bytes * 100 / precedence.scale_soft_limit(100),
+                unmeasured_bytes,
+            );
+        match (fits_window, fits_rate) {
+            (true, true) => None,
+            _ if is_large => Some(BusyCause::BulkRate),
+            (false, _) => Some(BusyCause::LaneWindow),
+            _ if context.allocation.limit_bytes_per_s == parameters.capacity_bytes_per_s => {
+                Some(BusyCause::GroupCapacity)
+            }
+            _ => Some(BusyCause::LaneRate),
+        }
+    }
+
+    /// Returns whether the deduplication table refuses a message of `lifetime`, in either epoch that may order it.
+    fn find_table_limit(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        writer: &LaneWriter,
+        lifetime: Duration,
+    ) -> Option<BusyCause> {
+        let ledger = orderer.get_ledger();
+        let share_count = ledger.get_share_count(context.id, &context.membership.epoch);
+        let is_steady = self.table_demand.record_offer(context.now.instant, lifetime, share_count);
         let fits_epoch = |epoch: &Epoch| {
             let max_count = match is_steady {
                 true => ledger.count_admissible_steady_messages(context.id, epoch),
                 false => ledger.count_admissible_messages(context.id, epoch),
             };
-            ahead_ms <= get_max_ahead_ms(&epoch.parameters) && writer.count_unordered_messages() < max_count
+            writer.count_unordered_messages() < max_count
         };
-        if self.is_space_low
-            || !writer.has_capacity_for_message(&message, final_tip, parameters)
-            || !self.queue_delays[usize::from(is_large)].try_admit(
-                context.now.instant,
-                get_message_charge(&message),
-                writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
-                if is_large { get_unmeasured_bulk_limit(context) } else { get_unmeasured_limit(context) },
-            )
-            || !context.pending_epoch.into_iter().chain([&context.membership.epoch]).all(fits_epoch)
-        {
-            self.record_table_use(context, orderer);
-            return Admission::Busy { retry_after: MIN_RETRY_DELAY + 2 * context.timing.round_trip };
+        if context.pending_epoch.into_iter().chain([&context.membership.epoch]).all(fits_epoch) {
+            return None;
         }
-        sealer.queue_message(context, orderer, message);
-        Admission::Admitted
+        self.record_table_use(context, orderer);
+        Some(BusyCause::DeduplicationTable)
     }
 
     /// See [`crate::Replica::submit_filler`].
@@ -134,19 +212,22 @@ impl AdmissionControl {
         context: &Context,
         orderer: &Orderer,
         sealer: &mut LaneSealer,
+        is_sanctioned: bool,
         message: Message,
     ) -> bool {
         let Some(writer) = sealer.get_writer() else { return false };
-        let is_large = is_large_message(&message);
-        let final_tip = get_final_tips(context, orderer)[usize::from(is_large)];
-        let has_capacity = writer.has_capacity_for_message(&message, final_tip, context.get_parameters())
-            && (is_large
-                || self.queue_delays[0].try_admit(
-                    context.now.instant,
-                    get_message_charge(&message),
-                    writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
-                    get_unmeasured_limit(context),
-                ))
+        let fits_lane = match is_large_message(&message) {
+            true => writer.has_capacity_for_message(
+                &message,
+                get_final_tips(context, orderer)[1],
+                context.get_parameters(),
+            ),
+            false => {
+                self.find_lane_limit(context, orderer, writer, &message, Precedence::default()).is_none()
+            }
+        };
+        let has_capacity = fits_lane
+            && !(is_sanctioned && exceeds_limited_share(context, orderer, writer, &message))
             && orderer.get_ledger().has_delivery_capacity(context.id, &context.membership.epoch);
         if has_capacity {
             sealer.queue_message(context, orderer, message);

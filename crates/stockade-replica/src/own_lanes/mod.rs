@@ -12,7 +12,11 @@ use std::{sync::Arc, time::Duration};
 use stockade_consensus::{Context, LaneObservation, Orderer};
 use stockade_types::{Batch, Instant, LaneId, LaneTip, ReplicaId, SecretKey};
 
-pub(crate) use self::{admission::AdmissionControl, forwarding::LaneForwarder, sealing::LaneSealer};
+pub(crate) use self::{
+    admission::{AdmissionControl, ReplicaCondition},
+    forwarding::LaneForwarder,
+    sealing::LaneSealer,
+};
 use crate::{outbox::Synced, tuning::LEADER_LINK_TIMEOUT, wire::Gossip};
 
 #[derive(Debug, Default)]

@@ -3,6 +3,7 @@
 use stockade_types::{Message, Now};
 
 use super::Replica;
+use crate::own_lanes::OwnLanes;
 
 impl Replica {
     /// Queues `message` without the checks that only protect other members: readiness, their disk space, the bulk
@@ -10,12 +11,7 @@ impl Replica {
     pub fn submit_filler(&mut self, now: Now, message: Message) -> bool {
         self.group.now = now;
         let is_sanctioned = self.group.governance.get_limited().contains(self.group.id);
-        !(is_sanctioned && self.exceeds_lane_limit(&message))
-            && self.own_lanes.admission.admit_filler(
-                &self.group.to_context(),
-                &self.orderer,
-                &mut self.own_lanes.sealer,
-                message,
-            )
+        let OwnLanes { admission, sealer, .. } = &mut self.own_lanes;
+        admission.admit_filler(&self.group.to_context(), &self.orderer, sealer, is_sanctioned, message)
     }
 }

@@ -1,46 +1,46 @@
 //! Connects the own lanes to the clients, the log and the leader's collector.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use stockade_consensus::{LIMITED_BYTES_PER_S, is_large_message};
+use stockade_consensus::is_large_message;
 use stockade_types::{LaneId, LogRecord, Message, Now};
 
 use super::Replica;
-use crate::{Admission, Output, outbox::Action};
+use crate::{
+    Admission, BusyCause, Output, Precedence,
+    outbox::Action,
+    own_lanes::{OwnLanes, ReplicaCondition},
+};
 
 impl Replica {
     pub(super) fn is_lane_limited(&self) -> bool {
         self.group.to_context().limited_members.contains(self.group.id)
     }
 
-    /// Returns whether the own lanes are limited, and would hold more than a second of their share with `message`.
-    pub(super) fn exceeds_lane_limit(&self, message: &Message) -> bool {
-        self.is_lane_limited() && {
-            let [main_bytes, _] =
-                self.own_lanes.sealer.get_unordered_bytes(&self.group.to_context(), &self.orderer);
-            main_bytes + message.get_encoding().len() as u64 > LIMITED_BYTES_PER_S
-        }
-    }
-
-    pub(super) fn admit_message(&mut self, now: Now, message: Message) -> Admission {
-        let (is_ready, is_large) = (self.get_unready_cause(now).is_none(), is_large_message(&message));
-        let has_capacity = !self.exceeds_lane_limit(&message) && !self.group.space_limit.is_space_low();
-        match self.own_lanes.admission.admit_message(
+    pub(super) fn admit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission {
+        let is_large = is_large_message(&message);
+        let condition = if self.get_unready_cause(now).is_some() {
+            ReplicaCondition::Unavailable
+        } else if self.group.space_limit.is_space_low() {
+            ReplicaCondition::Refusing(BusyCause::GroupDiskSpace)
+        } else if self.readiness.is_stalled(now.instant) {
+            ReplicaCondition::Unavailable
+        } else {
+            ReplicaCondition::Admitting
+        };
+        let OwnLanes { admission, sealer, .. } = &mut self.own_lanes;
+        let result = admission.admit_message(
             &self.group.to_context(),
             &self.orderer,
-            &mut self.own_lanes.sealer,
-            is_ready && has_capacity && !self.readiness.is_stalled(now.instant),
+            sealer,
+            condition,
             message,
-        ) {
-            Admission::Unavailable if is_ready && !has_capacity => {
-                Admission::Busy { retry_after: Duration::from_secs(1) }
-            }
-            Admission::Admitted if !is_large && self.own_lanes.sealer.has_unsealed_messages() => {
-                self.proposal_latencies.record_admission(now.instant);
-                Admission::Admitted
-            }
-            admission => admission,
+            precedence,
+        );
+        if result == Admission::Admitted && !is_large && sealer.has_unsealed_messages() {
+            self.proposal_latencies.record_admission(now.instant);
         }
+        result
     }
 
     pub(super) fn seal_batches(&mut self) {

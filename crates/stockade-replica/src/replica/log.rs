@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stockade_accountability::Governance;
-use stockade_consensus::{GroupClock, LeaderMonitor, Orderer, Peer};
+use stockade_consensus::{Allocation, GroupClock, LeaderMonitor, Orderer, Peer, compute_allocation};
 use stockade_sync::{CatchUp, CatchUpEvent, CatchUpRequest, FetchedBlock, ServiceOutput};
 use stockade_types::{
     Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LogRecord, MAX_MEMBERS,
@@ -41,6 +41,7 @@ impl Replica {
         let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed, is_first_start } = config;
         let ReplayedLog {
             ledger,
+            allocation,
             governance,
             epochs,
             newest_certificates,
@@ -92,7 +93,7 @@ impl Replica {
             statements: StatementTable::new(),
             misbehavior_detector: MisbehaviorDetector::new(),
             reporter: Default::default(),
-            group: Group::new(id, key, now, known_epochs, epochs, governance, clock),
+            group: Group { allocation, ..Group::new(id, key, now, known_epochs, epochs, governance, clock) },
         };
         if signing_state.is_none() {
             replica.discard_signing_state();
@@ -187,6 +188,8 @@ impl Replica {
     fn deliver_block(&mut self, delivered: DeliveredBlock, parent_timestamp_ms: u64) {
         // The block's batches are appended first.
         self.handle_order_events();
+        self.group.allocation =
+            compute_allocation(&self.group.allocation, &delivered.block.header, &self.group.membership);
         let (block, context, observation) =
             (delivered.block.clone(), self.group.to_context(), self.get_lane_observation());
         block.certificate.iter().for_each(|certificate| self.statements.record_certificate(certificate));
@@ -307,6 +310,7 @@ impl Replica {
                 .append_proof(proof.clone())
                 .expect("the known chain extends the delivered one");
         }
+        group.allocation = Allocation::new(group.delivered_epochs.get_newest());
         let (checkpoint, epoch_proofs) = (Arc::new(checkpoint), group.delivered_epochs.get_proofs().to_vec());
         let output = ServiceOutput::InstallCheckpoint { checkpoint, epoch_proofs, first_index };
         self.outputs.extend([Output::SetEpochs(group.delivered_epochs.clone()), Output::Service(output)]);

@@ -26,7 +26,7 @@ use stockade_sync::CatchUp;
 use stockade_types::{Instant, MemberSet, Message, Now, Reason, ReplicaId};
 
 use crate::{
-    Admission, Input, Output, Protocol, RecordRejection, ReplicaStatus, UnreadyCause,
+    Admission, Input, Output, Precedence, Protocol, RecordRejection, ReplicaStatus, UnreadyCause,
     group::Group,
     join_sender::JoinSender,
     lag::SkippedMembers,
@@ -144,9 +144,9 @@ impl Protocol for Replica {
         }
     }
 
-    fn submit_message(&mut self, now: Now, message: Message) -> Admission {
+    fn submit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission {
         self.group.now = now;
-        self.admit_message(now, message)
+        self.admit_message(now, message, precedence)
     }
 
     fn find_refusal(&self, now: Now, message: &Message) -> Option<Admission> {

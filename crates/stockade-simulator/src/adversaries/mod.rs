@@ -27,7 +27,7 @@ use bytes::Bytes;
 use stockade_accountability::Governance;
 use stockade_consensus::{Phase, Vote};
 use stockade_replica::{
-    Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaStatus,
+    Admission, Input, Output, Precedence, Protocol, RecordRejection, Replica, ReplicaStatus,
     wire::{Control, Frame},
 };
 use stockade_types::{
@@ -243,8 +243,8 @@ impl Protocol for Adversary {
         self.context.replica.handle_input(now, input);
     }
 
-    fn submit_message(&mut self, now: Now, message: Message) -> Admission {
-        self.context.replica.submit_message(now, message)
+    fn submit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission {
+        self.context.replica.submit_message(now, message, precedence)
     }
 
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {

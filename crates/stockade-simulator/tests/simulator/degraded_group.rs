@@ -148,7 +148,7 @@ fn overload_has_a_short_queue_although_refused_clients_pause() -> TestResult {
             let Some(entry) = entry else { break };
             match offer_payload(&mut simulation, entry, PAYLOAD_BYTES) {
                 Admission::Admitted => admitted_count += 1,
-                Admission::Busy { retry_after } => busy_until[entry] = now + retry_after,
+                Admission::Busy { retry_after, .. } => busy_until[entry] = now + retry_after,
                 admission => panic!("entry {entry} replied {admission:?}"),
             }
         }

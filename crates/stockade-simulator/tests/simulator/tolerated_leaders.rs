@@ -70,7 +70,7 @@ impl Strategy for Attacker {
             let group_id = context.identity.epochs.get_group_id();
             let nonce = now.instant.0.to_le_bytes();
             let message = Message::new(group_id, &nonce, now.unix_ms + 9_000, &vec![0; payload_bytes]);
-            context.replica.submit_message(now, message.unwrap());
+            context.replica.submit_message(now, message.unwrap(), Default::default());
         }
     }
 }

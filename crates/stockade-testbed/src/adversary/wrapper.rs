@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use stockade_accountability::Governance;
 use stockade_replica::{
-    Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaConfig, ReplicaStatus,
+    Admission, Input, Output, Precedence, Protocol, RecordRejection, Replica, ReplicaConfig, ReplicaStatus,
     wire::{Control, Frame, Status},
 };
 use stockade_types::{Channel, Instant, MemberSet, Message, Now, ReplicaId};
@@ -175,13 +175,13 @@ impl Protocol for Adversary {
         self.context.replica.handle_input(now, input);
     }
 
-    fn submit_message(&mut self, now: Now, message: Message) -> Admission {
+    fn submit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission {
         let mut admission = None;
         self.apply_strategies(|strategy, context| {
             admission = strategy.answer_submission(context);
             admission.is_none()
         });
-        admission.unwrap_or_else(|| self.context.replica.submit_message(now, message))
+        admission.unwrap_or_else(|| self.context.replica.submit_message(now, message, precedence))
     }
 
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {

@@ -141,12 +141,12 @@ impl MockReplica {
         }
         for submission in self.is_judging.then(|| self.driver.take_submissions()).into_iter().flatten() {
             match submission {
-                Submission::Messages { token, messages } if let Some(reason) = &self.rejection => {
+                Submission::Messages { token, messages, .. } if let Some(reason) = &self.rejection => {
                     let rejections =
                         (token..).zip(messages).map(|(serial, new)| (serial, new.get_id(), reason.clone()));
                     self.driver.push_event(NodeEvent::Rejections(rejections.collect()));
                 }
-                Submission::Messages { token, messages } => {
+                Submission::Messages { token, messages, .. } => {
                     let admissions =
                         messages.into_iter().map(|new| (new.get_id(), self.admit_message(new))).collect();
                     self.driver.push_event(NodeEvent::Admissions { token, admissions });

@@ -50,7 +50,10 @@ async fn bad_json_requests_get_the_documented_error() {
     assert_eq!(server.call_json("GET /v1/messages", "").await.1["messages"][0]["payload"], "aGk=");
     assert_eq!(server.call_json("POST /v1/records", r#"{"record": "dmFsaWQ="}"#).await.0, 200);
 
-    server.lock_replica().refusal = Some(Admission::Busy { retry_after: Duration::from_millis(1500) });
+    server.lock_replica().refusal = Some(Admission::Busy {
+        cause: stockade_replica::BusyCause::LaneRate,
+        retry_after: Duration::from_millis(1500),
+    });
     let (status, head, reply) =
         read_response(server.send_request(1, "POST /v1/messages", r#"{"payload": ""}"#).await).await;
     assert_eq!(

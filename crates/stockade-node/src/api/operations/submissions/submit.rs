@@ -157,7 +157,7 @@ impl Submissions {
             return;
         }
         waiters.next_serial += admitted.len() as u64;
-        match self.node.submit_messages(token, admitted).map_err(ApiError::from) {
+        match self.node.submit_messages(token, admitted, Default::default()).map_err(ApiError::from) {
             Ok(()) => new_waiters.into_iter().for_each(|waiter| waiters.add_waiter(waiter)),
             Err(error) => {
                 new_waiters.iter().for_each(|waiter| refusals.add_refusal(session, waiter.tag, &error))

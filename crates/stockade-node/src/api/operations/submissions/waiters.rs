@@ -141,7 +141,7 @@ fn describe_refusal(admission: Admission, node_status: &NodeStatus) -> Option<Ap
         | Admission::Duplicate { .. }
         | Admission::PastExpiry
         | Admission::ExpiryTooFar { .. } => None,
-        Admission::Busy { retry_after } => {
+        Admission::Busy { retry_after, .. } => {
             let error = match &node_status.get_health().problem {
                 Some(problem) => ApiError::from_problem(ErrorCode::Busy, problem),
                 None if node_status.governance.get_limited().contains(node_status.status.replica) => {

@@ -1,0 +1,158 @@
+//! Derives from the final headers how many bytes per second the group orders, and how many each lane is guaranteed.
+//!
+//! Invariants:
+//! - The limit follows the median member's rate, so `f` members can raise it only to what an honest member's load
+//!   implies, however slowly they grow. Nobody can lower it below `provisioned_bytes_per_s`.
+//! - A lane's guarantee is an equal share plus a reservation of up to [`RESERVATION_FACTOR`] times its rate.
+//!   Reservations are first come, first served, so no other lane can lower one.
+//! - A reservation falls by at most a sixtieth per second of block time. A leader that throttles a lane, or that makes
+//!   block time jump within the clock skew, therefore lowers no guarantee to the lane's rate before it is replaced.
+//!
+//! A replica that has not seen the earlier blocks derives reservations in proportion to the current rates within a
+//! second.
+//! Memory: four values per member.
+
+use std::time::Duration;
+
+use stockade_types::{BlockHeader, LaneId, MAX_LANES, MAX_MEMBERS, Membership, Parameters, ReplicaId};
+
+use crate::select_largest;
+
+/// The time constant of a lane's mean rate.
+pub(super) const RATE_DURATION: Duration = Duration::from_secs(1);
+/// The time constant with which a reservation that its lane does not need falls.
+const RESERVATION_DURATION: Duration = Duration::from_secs(60);
+/// A steady lane uses half of its guarantee, so its fluctuations never wait, and a backlog drains as fast as it grew.
+const RESERVATION_FACTOR: f64 = 2.0;
+/// The limit rises by this multiple of what all members would add at the median member's rate. A Zipf load of exponent
+/// 1 needs 3.
+const GROWTH_FACTOR: u64 = 4;
+/// Large messages are guaranteed half of the limit in addition, up to this fraction of the capacity.
+const CAPACITY_PER_BULK_RATE: u64 = 8;
+
+/// Rates are charged bytes per second.
+#[derive(Clone, Debug)]
+pub struct Allocation {
+    /// What a correct leader orders from the main lanes while they wait, unless its block interval is stretched.
+    pub limit_bytes_per_s: u64,
+    bulk_rate: u64,
+    equal_rate: u64,
+    /// Of each member's main lane, beyond `equal_rate`.
+    reserved_rates: [f64; MAX_MEMBERS],
+    mean_rates: [f64; MAX_LANES],
+    /// `None` until a recorded block has advanced the lane.
+    offsets: [Option<u64>; MAX_LANES],
+    timestamp_ms: u64,
+}
+
+/// Returns the limit for the members' `rates`. It exceeds the provisioned rate once most members exceed an equal share
+/// of that.
+pub(super) fn compute_limit(rates: impl Iterator<Item = u64>, membership: &Membership) -> u64 {
+    let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
+    let median_rate = select_largest(rates, member_count.div_ceil(2)).unwrap_or(0);
+    let excess_rate =
+        median_rate.saturating_mul(member_count as u64).saturating_sub(parameters.provisioned_bytes_per_s);
+    (parameters.provisioned_bytes_per_s.saturating_add(excess_rate.saturating_mul(GROWTH_FACTOR)))
+        .min(parameters.capacity_bytes_per_s)
+}
+
+/// Returns the rate that the bulk lanes share at least under `limit_rate`.
+pub(super) fn compute_bulk_rate(limit_rate: u64, parameters: &Parameters) -> u64 {
+    (limit_rate / 2).min(parameters.capacity_bytes_per_s / CAPACITY_PER_BULK_RATE)
+}
+
+/// Returns the exponential moving average after `size_bytes` that were spread over `elapsed`.
+pub(super) fn update_mean_rate(rate: f64, size_bytes: u64, elapsed: Duration, duration: Duration) -> f64 {
+    let weight = -(-elapsed.div_duration_f64(duration)).exp_m1();
+    rate + weight * (size_bytes as f64 / elapsed.as_secs_f64() - rate)
+}
+
+/// Returns the allocation after the final block of `header`, whose parent resulted in `previous`.
+pub fn compute_allocation(
+    previous: &Allocation,
+    header: &BlockHeader,
+    membership: &Membership,
+) -> Allocation {
+    let mut allocation = Allocation { timestamp_ms: header.timestamp_ms, ..previous.clone() };
+    let elapsed = Duration::from_millis(header.timestamp_ms.saturating_sub(previous.timestamp_ms).max(1));
+    let mut ordered_bytes = [0; MAX_LANES];
+    for tip in &header.cut {
+        let previous_offset = allocation.offsets[tip.lane.to_index()].replace(tip.offset);
+        ordered_bytes[tip.lane.to_index()] = tip.offset.saturating_sub(previous_offset.unwrap_or(tip.offset));
+    }
+    let decay = (-elapsed.div_duration_f64(RATE_DURATION)).exp();
+    for (rate, size_bytes) in allocation.mean_rates.iter_mut().zip(ordered_bytes) {
+        *rate = match size_bytes {
+            0 => *rate * decay,
+            _ => update_mean_rate(*rate, size_bytes, elapsed, RATE_DURATION),
+        };
+    }
+    // A stall is no decline of the load, and an idle leader proposes once per `RATE_DURATION`.
+    allocation.divide_limit(elapsed.min(RATE_DURATION), membership);
+    allocation
+}
+
+impl Allocation {
+    /// Returns the allocation of a replica that has seen no block.
+    pub fn new(membership: &Membership) -> Self {
+        let mut allocation = Self {
+            limit_bytes_per_s: 0,
+            bulk_rate: 0,
+            equal_rate: 0,
+            reserved_rates: [0.0; MAX_MEMBERS],
+            mean_rates: [0.0; MAX_LANES],
+            offsets: [None; MAX_LANES],
+            timestamp_ms: 0,
+        };
+        allocation.divide_limit(Duration::ZERO, membership);
+        allocation
+    }
+
+    /// Returns the rate of `member`'s main lane that a correct leader serves before any other load.
+    pub fn get_guaranteed_rate(&self, member: ReplicaId) -> u64 {
+        self.equal_rate + self.reserved_rates[member.to_index()] as u64
+    }
+
+    /// Returns the rate that the waiting bulk lanes share at least, unless the block interval is stretched.
+    pub fn get_bulk_rate(&self) -> u64 {
+        self.bulk_rate
+    }
+
+    /// Returns the rate at which `lane` was ordered in about the last second.
+    pub fn get_ordered_rate(&self, lane: LaneId) -> u64 {
+        self.mean_rates[lane.to_index()] as u64
+    }
+
+    /// Sets the limit and the guarantees from the mean rates. The guarantees sum to one and a half times the limit, since
+    /// steady lanes use half of theirs, but always fit the capacity together with the bulk rate.
+    fn divide_limit(&mut self, elapsed: Duration, membership: &Membership) {
+        let (parameters, members) = (&membership.epoch.parameters, membership.members);
+        let get_member_rate =
+            |member| LaneId::both_of(member).map(|lane| self.get_ordered_rate(lane)).iter().sum();
+        let limit_rate = compute_limit(members.iter().map(get_member_rate), membership);
+        self.limit_bytes_per_s = limit_rate;
+        self.bulk_rate = compute_bulk_rate(limit_rate, parameters);
+        let pool_rate = limit_rate / 2;
+        let shared_rate = limit_rate.min(parameters.capacity_bytes_per_s - self.bulk_rate - pool_rate);
+        self.equal_rate = shared_rate / members.len() as u64;
+
+        let decay = (-elapsed.div_duration_f64(RESERVATION_DURATION)).exp();
+        let (mut kept_rates, mut claimed_rates) = ([0.0; MAX_MEMBERS], [0.0; MAX_MEMBERS]);
+        for member in members.iter() {
+            let (index, mean_rate) = (member.to_index(), self.mean_rates[LaneId::main_of(member).to_index()]);
+            let needed_rate = (RESERVATION_FACTOR * mean_rate - self.equal_rate as f64).max(0.0);
+            kept_rates[index] =
+                needed_rate.clamp(self.reserved_rates[index] * decay, self.reserved_rates[index]);
+            claimed_rates[index] = (needed_rate - kept_rates[index]).max(0.0);
+        }
+        // If the pool has shrunk, all reservations shrink in proportion. Otherwise the claims share what is free.
+        let get_fraction =
+            |free_rate: f64, rates: &[f64]| (free_rate / rates.iter().sum::<f64>().max(1.0)).clamp(0.0, 1.0);
+        let kept_fraction = get_fraction(pool_rate as f64, &kept_rates);
+        let claimed_fraction =
+            get_fraction(pool_rate as f64 - kept_rates.iter().sum::<f64>(), &claimed_rates);
+        self.reserved_rates = std::array::from_fn(|index| {
+            kept_rates[index] * kept_fraction + claimed_rates[index] * claimed_fraction
+        });
+    }
+}
