@@ -20,7 +20,13 @@ from pathlib import Path
 
 import pytest
 from selenium import webdriver
-from stockade_test_support import Launcher, run_command, send_request, wait_until
+from stockade_test_support import (
+    BINARY,
+    Launcher,
+    run_command,
+    send_request,
+    wait_until,
+)
 
 DEPLOY_DIRECTORY = Path(__file__).parent
 TIMEOUT_S = 150
@@ -64,7 +70,7 @@ def replicas(group):
 
 
 @pytest.fixture
-def browser(replicas, base_port):
+def browser():
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     flags = [
@@ -78,16 +84,17 @@ def browser(replicas, base_port):
     browser = webdriver.Chrome(
         options, webdriver.ChromeService(shutil.which("chromedriver"))
     )
-    wait_for_value(
-        lambda: send_request(base_port, "/readyz")[0], lambda status: status == 200
-    )
-    browser.get(f"http://127.0.0.1:{base_port}/")
     yield browser
     browser.quit()
 
 
 @pytest.fixture
-def wait_for_verdict(browser, tmp_path):
+def wait_for_verdict(browser, tmp_path, base_port):
+    wait_for_value(
+        lambda: send_request(base_port, "/readyz")[0], lambda status: status == 200
+    )
+    browser.get(f"http://127.0.0.1:{base_port}/")
+
     def wait_for_text(state, detail):
         verdict = browser.find_element("id", "verdict")
         wait_for_value(
@@ -263,3 +270,40 @@ def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):
         list_group_alerts,
         lambda alerts: ("StockadeGroupNotReady", "disk_full") in alerts,
     )
+
+
+def test_testbed_report_fits_a_phone_and_follows_a_dark_scheme(browser, tmp_path):
+    scenario = """
+        replicas = 4
+        duration_s = 3
+        warmup_s = 0
+        load = { rate_per_s = 20, timeout_s = 20 }
+        expect.check_performance = false
+        faults = [
+            { kind = "pause", start_s = 1, duration_s = 0.2, targets = "followers:1" },
+            { kind = "partition", start_s = 1, duration_s = 0.2, targets = "followers:1" },
+        ]
+    """
+    (tmp_path / "scenario.toml").write_text(scenario)
+    command = [BINARY.with_name("stockade-testbed"), "run", "scenario.toml"]
+    exit_code = subprocess.run(
+        [*command, "--report=r.json"], cwd=tmp_path, check=False
+    ).returncode
+    browser.execute_cdp_cmd(
+        "Emulation.setDeviceMetricsOverride",
+        {"width": PHONE_WIDTH, "height": 900, "deviceScaleFactor": 1, "mobile": False},
+    )
+    dark_scheme = {"name": "prefers-color-scheme", "value": "dark"}
+    browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": [dark_scheme]})
+    browser.get((tmp_path / "r.html").as_uri())
+    browser.save_screenshot(tmp_path / "report.png")
+
+    verdict = browser.find_element("css selector", ".verdict p:last-child").text
+    assert verdict.split(":")[0] == {0: "Passed", 1: "Failed", 3: "Invalid"}[exit_code]
+    page_width = browser.execute_script("return document.documentElement.scrollWidth")
+    assert page_width <= PHONE_WIDTH
+    body = browser.find_element("tag name", "body")
+    assert body.value_of_css_property("background-color") == "rgba(17, 21, 26, 1)"
+    first, second = browser.find_elements("css selector", "svg text")[:2]
+    assert (first.text, second.text) == ("1", "2") and first.rect["height"] >= 10
+    assert first.rect["y"] - second.rect["y"] >= 10

@@ -126,6 +126,8 @@ pub struct GroupReport {
     pub disturbances: Vec<Disturbance>,
     /// The harshest state of each member that was ever reported as not active.
     pub sanctions: BTreeMap<ReplicaId, MemberState>,
+    /// The second of the load in which each of those members was first reported as not active.
+    pub sanction_seconds: BTreeMap<ReplicaId, u64>,
     /// Summed over the hostile members.
     pub adversary_counters: BTreeMap<String, f64>,
 }
@@ -277,6 +279,7 @@ fn create_group_report(scenario: &Scenario, group: usize, run_set: RunSet<'_>) -
         ),
         disturbances,
         sanctions: measurements.states.clone(),
+        sanction_seconds: measurements.sanction_seconds.clone(),
         adversary_counters,
     }
 }

@@ -87,6 +87,7 @@ fn allows_slowness_at_hostile_entries_and_until_the_recovery_deadline() {
     assert!(report.violations.is_empty() && report.is_valid(), "{}", render_text(&report));
     assert_eq!(report.runs[&RunKind::Attack].groups[0].disturbances[0].recovery_s, Some(29));
     assert!(!render_html(&report).contains("<script>"));
+    assert!(render_text(&report).trim_end().ends_with("Passed: no violations."));
 }
 
 #[test]

@@ -338,9 +338,11 @@ pub(super) fn create_verdict_lines(report: &Report) -> Vec<String> {
         violations.iter().for_each(|violation| *counts.entry(violation.promise).or_default() += 1);
         lines.push(format!("Violations by promise: {counts:?}"));
     }
-    if violations.is_empty() {
-        lines.push("No violations.".into());
-    }
+    lines.push(match (report.is_valid(), violations.len()) {
+        (false, _) => "Invalid: the measurement shows neither a pass nor a failure.".into(),
+        (true, 0) => "Passed: no violations.".into(),
+        (true, count) => format!("Failed: {count} violations."),
+    });
     lines
 }
 
