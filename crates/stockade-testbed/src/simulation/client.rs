@@ -47,8 +47,8 @@ struct Entry {
     busy_until: Instant,
     stalled_until: Instant,
     stall_backoff: Duration,
-    /// After a stall, it holds one message at a time until it answers one.
-    needs_probe: bool,
+    /// After a stall or a late reply, it holds one message at a time until it answers one that was sent from this time on.
+    probed_from: Option<Instant>,
 }
 
 struct Pending {
@@ -102,13 +102,18 @@ impl Entry {
         self.distrusted_until = self.distrusted_until.max(time);
     }
 
+    fn probe_from(&mut self, time: Instant) {
+        self.distrust_until(time);
+        self.probed_from = self.probed_from.max(Some(time));
+    }
+
     fn record_stall(&mut self, now: Instant) {
         if now >= self.stalled_until {
             let halving_count = ((now - self.stalled_until).as_secs() / BACKOFF_HALF_LIFE_S).min(16);
             self.stall_backoff = (2 * self.stall_backoff / (1 << halving_count))
                 .clamp(*STALL_BACKOFF.start(), *STALL_BACKOFF.end());
-            (self.stalled_until, self.needs_probe) = (now + self.stall_backoff, true);
-            self.distrust_until(self.stalled_until);
+            self.stalled_until = now + self.stall_backoff;
+            self.probe_from(self.stalled_until);
         }
     }
 }
@@ -146,7 +151,7 @@ impl ClientModel {
             if checked_hosts.insert(reply.host)
                 && simulation.get_status(reply.host).is_some_and(|status| status.timeliness.is_avoided())
             {
-                self.get_entry(reply.host).distrust_until(reply.received_at + AVOIDANCE);
+                self.get_entry(reply.host).probe_from(reply.received_at + AVOIDANCE);
             }
             self.handle_reply(simulation, reply);
         }
@@ -227,7 +232,7 @@ impl ClientModel {
             }
         };
         let entry = self.get_entry(host);
-        if entry.needs_probe && now >= entry.distrusted_until {
+        if entry.probed_from.is_some() && now >= entry.distrusted_until {
             entry.distrust_until(now + 2 * delay);
         }
         let excess_count = if self.mode == SimulatedClients::Pinned {
@@ -247,8 +252,7 @@ impl ClientModel {
             if pending.is_small() {
                 self.get_entry(host).record_latency(now - sent_at);
             }
-            let entry = self.get_entry(host);
-            entry.needs_probe &= sent_at < entry.stalled_until;
+            self.get_entry(host).probed_from.take_if(|time| sent_at >= *time);
             self.newest_saved_sent_at = self.newest_saved_sent_at.max(sent_at);
             for &suspect in pending.suspects.iter().filter(|&&suspect| suspect != host) {
                 if self.can_distrust(now, suspect) {
