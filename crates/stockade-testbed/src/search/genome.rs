@@ -45,7 +45,11 @@ impl Genome {
     /// Returns the names of the flags that are set.
     pub fn list_set_flags(&self) -> Vec<String> {
         let flags = self.used_names.iter().filter(|name| name.ends_with('?'));
-        flags.filter(|&name| self.genes[name] < 1.0).cloned().collect()
+        flags.filter(|name| !self.is_flag_clear(name)).cloned().collect()
+    }
+
+    pub fn is_flag_clear(&self, name: &str) -> bool {
+        self.genes.get(name) == Some(&1.0)
     }
 
     pub fn clear_flag(&self, name: &str) -> Self {

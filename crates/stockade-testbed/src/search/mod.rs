@@ -40,7 +40,6 @@ const INITIAL_RANDOM_SHARE: f64 = 0.3;
 const LATER_RANDOM_SHARE: f64 = 0.2;
 /// A simpler attack replaces a finding if it keeps this share of the score.
 const SIMPLIFIED_SCORE_SHARE: f64 = 0.95;
-const MAX_SIMPLIFICATION_ROUNDS: usize = 4;
 
 /// A score above 1 misses the target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
@@ -86,6 +85,9 @@ pub struct SearchArguments {
     /// Write each finding to OBJECTIVE_GEOGRAPHY.toml in this directory, as soon as it is found
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
+    /// Remove the needless parts of each finding that misses a target, at about 15 simulations each
+    #[arg(long)]
+    simplify: bool,
     /// Print JSON instead of text
     #[arg(long)]
     json: bool,
@@ -244,20 +246,29 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Removes the parts of a finding that its score does not depend on.
-    fn simplify_finding(&mut self, mut finding: Finding) -> anyhow::Result<()> {
+    /// Removes the parts of a finding that its score does not depend on: all that can go by themselves, or else the largest.
+    fn simplify_finding(&mut self, finding: &Finding) -> anyhow::Result<()> {
         let min_score = (SIMPLIFIED_SCORE_SHARE * finding.score).max(1.0f64.next_up());
-        for _ in 0..MAX_SIMPLIFICATION_ROUNDS {
-            let flags = finding.genome.list_set_flags();
-            let candidates: Vec<_> =
-                flags.iter().map(|flag| self.create_candidate(finding.genome.clear_flag(flag))).collect();
-            let simpler = (self.score_candidates(&candidates)?.into_iter())
-                .filter(|other| other.objective == finding.objective && other.score >= min_score)
-                .min_by_key(|other| other.scenario.len());
-            let Some(simpler) = simpler else { break };
-            finding = simpler;
+        let is_as_strong = |other: &Finding| other.objective == finding.objective && other.score >= min_score;
+        let flags = finding.genome.list_set_flags();
+        let candidates: Vec<_> =
+            flags.iter().map(|flag| self.create_candidate(finding.genome.clear_flag(flag))).collect();
+        let mut simpler: Vec<_> =
+            self.score_candidates(&candidates)?.into_iter().filter(is_as_strong).collect();
+        let is_needless = |flag: &&String| simpler.iter().any(|other| other.genome.is_flag_clear(flag));
+        let genome = flags
+            .iter()
+            .filter(is_needless)
+            .fold(finding.genome.clone(), |genome, flag| genome.clear_flag(flag));
+        if simpler.len() > 1 {
+            simpler.extend(
+                self.score_candidates(&[self.create_candidate(genome)])?.into_iter().filter(is_as_strong),
+            );
         }
-        self.record_finding(finding)
+        simpler
+            .into_iter()
+            .min_by_key(|other| other.scenario.len())
+            .map_or(Ok(()), |other| self.record_finding(other))
     }
 }
 
@@ -292,7 +303,7 @@ pub fn run_search(arguments: &SearchArguments) -> anyhow::Result<ExitCode> {
     }
     let misses: Vec<_> = search.findings.values().filter(|finding| finding.score > 1.0).cloned().collect();
     let exit_code = if misses.is_empty() { ExitCode::SUCCESS } else { VIOLATION_EXIT_CODE.into() };
-    misses.into_iter().try_for_each(|finding| search.simplify_finding(finding))?;
+    misses.iter().filter(|_| arguments.simplify).try_for_each(|finding| search.simplify_finding(finding))?;
     let findings: Vec<_> = search.findings.values().collect();
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&findings)?);
