@@ -12,8 +12,9 @@ use tokio::{
 use crate::{
     ClientError, ReplicaFailure, ReplicaStatus, SavedMessage, SubmitOptions, SubmitOutcome,
     config::ClientConfig,
+    connections::Stub,
     dispatcher::{Command, run_dispatcher},
-    group::{Group, Stub},
+    group::Group,
     proto,
     submission::Submission,
 };

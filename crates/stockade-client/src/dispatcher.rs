@@ -27,13 +27,12 @@ use crate::{
     pending::{HedgeBudget, Pending, PendingTable},
     refusals::{Refusals, is_about_message, is_unadmitted},
     submission::Submission,
+    uploads::{SLOW_UPLOAD_US_PER_BYTE, UploadProgress},
     window::CongestionWindow,
 };
 
 /// Pause of a message whose refusal cannot be returned yet.
 const RECHECK_DELAY: Duration = Duration::from_secs(1);
-/// The time of an upload at 250 kB/s.
-const SLOW_UPLOAD_US_PER_BYTE: u64 = 4;
 /// An attempt of this age is hedged beyond the budget's number of hedges, if the group has saved a message meanwhile.
 const OVERDUE_ATTEMPT_AGE: Duration = MAX_HEDGE_DELAY.saturating_mul(2);
 /// Messages that arrive together share an entry replica, because a packet costs as much as about twenty messages.
@@ -91,6 +90,7 @@ pub(crate) struct Dispatcher {
     /// When receipts last resumed after all pending ones were overdue.
     resumed_at: Instant,
     hedge_budget: HedgeBudget,
+    uploads: UploadProgress,
     /// Whether this step has found no member with capacity for a new message.
     has_lacked_capacity: bool,
     /// The entry replica that this step chose last for a message without a preference.
@@ -173,6 +173,7 @@ impl Dispatcher {
             newest_receipt_at: now,
             resumed_at: now,
             hedge_budget: HedgeBudget::new(now),
+            uploads: UploadProgress::new(),
             has_lacked_capacity: false,
             shared_entry: None,
             is_step_overdue: false,
@@ -468,6 +469,10 @@ impl Dispatcher {
         if let Some((replica, sent_at)) =
             pending.last_attempt.filter(|&(last, _)| pending.outstanding.contains(last))
         {
+            let size_bytes = pending.submission.message.get_encoding().len();
+            if !pending.is_small() && self.uploads.is_progressing(self.now, (replica, sent_at), size_bytes) {
+                return self.wait_for_timer(pending, RECHECK_DELAY);
+            }
             let hedge_delay = self.selector.get_hedge_delay(replica);
             // After a stall of the group, the first replica to answer seems to overtake all others.
             let grace = (self.resumed_at + hedge_delay / 3).saturating_duration_since(self.now);
@@ -480,7 +485,6 @@ impl Dispatcher {
             if is_overtaken && is_small && self.selector.record_suspicion(self.now, replica) {
                 self.update_candidates();
             }
-            let size_bytes = pending.submission.message.get_encoding().len();
             let is_overdue = self.now - sent_at >= OVERDUE_ATTEMPT_AGE && self.newest_receipt_at > sent_at;
             let may_hedge = if is_overdue {
                 self.hedge_budget.try_consume_bytes(size_bytes)
@@ -522,6 +526,7 @@ impl Dispatcher {
     fn handle_event(&mut self, event: LinkEvent) {
         match event {
             LinkEvent::Opened => self.has_reached_group = true,
+            LinkEvent::UploadProgress(replica) => self.uploads.record_progress(self.now, replica),
             LinkEvent::Late(replica) => {
                 if self.selector.record_lateness(self.now, replica) {
                     self.update_candidates();
@@ -572,6 +577,11 @@ impl Dispatcher {
         let Some(pending) = self.pending.take_pending(tag) else { return };
         for replica in pending.refusals.list_claimants(self.membership.epoch.number).iter() {
             self.selector.record_failure(self.now, replica);
+        }
+        if let Some((_, sent_at)) =
+            pending.last_attempt.filter(|_| !pending.is_small() && pending.attempt_count == 1)
+        {
+            self.uploads.record_receipt(self.now, sent_at, pending.submission.message.get_encoding().len());
         }
         // An expiry claim that a receipt contradicts is a lie.
         let mut offenders = pending.refusals.list_expiry_claimants();

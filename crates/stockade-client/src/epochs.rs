@@ -13,7 +13,8 @@ use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     Client, ClientError, ErrorCode, Failures, ReplicaFailure,
-    group::{Group, Stub},
+    connections::Stub,
+    group::Group,
     mutex::lock,
     proto,
     recovered_chain::{append_proofs, has_signing_id, report_other_history},

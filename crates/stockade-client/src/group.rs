@@ -14,19 +14,15 @@ use stockade_types::{
     BlockProof, BlockRef, DeliverySummary, Digest, EpochChain, EpochChainError, EpochProof, Membership,
     RECOVERY_VIEW, ReceiptError, ReplicaId,
 };
-use tonic::{
-    Request, Response, Status,
-    metadata::AsciiMetadataValue,
-    service::{Interceptor, interceptor::InterceptedService},
-};
+use tokio::time::Instant;
+use tonic::{Response, Status};
 
 use crate::{
     ClientConfig, FailureKind, ReplicaFailure,
-    channel::{MemberChannel, create_channel},
+    connections::{CallMonitor, Connection, Connections, Stub},
     epochs::EpochCheck,
     linger::compute_linger_time,
     mutex::lock,
-    proto::{self, stockade_client::StockadeClient},
     query::QueryTimings,
     retired_keys::ClosingAncestors,
 };
@@ -34,18 +30,6 @@ use crate::{
 const MAX_CACHED_PROOFS: usize = 1024;
 /// Longer summary chains, which only pages have, are not cached.
 const MAX_CACHED_SUMMARIES: usize = 32;
-
-pub(crate) type Stub = StockadeClient<InterceptedService<MemberChannel, GroupHeader>>;
-
-#[derive(Clone)]
-pub(crate) struct GroupHeader(AsciiMetadataValue);
-
-impl Interceptor for GroupHeader {
-    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        request.metadata_mut().insert(proto::GROUP_ID_HEADER, self.0.clone());
-        Ok(request)
-    }
-}
 
 pub(crate) fn get_unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
@@ -60,8 +44,7 @@ pub(crate) struct Group {
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
-    /// Each with the address that it connects to.
-    stubs: Mutex<BTreeMap<ReplicaId, (String, Stub)>>,
+    pub connections: Connections,
 }
 
 impl Group {
@@ -75,7 +58,7 @@ impl Group {
             query_timings: Arc::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
-            stubs: Mutex::default(),
+            connections: Connections::default(),
         }
     }
 
@@ -89,7 +72,7 @@ impl Group {
             query_timings: self.query_timings.clone(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
-            stubs: Mutex::default(),
+            connections: Connections::default(),
         }
     }
 
@@ -148,8 +131,7 @@ impl Group {
         get_unix_ms().max(self.get_newest_summary().map_or(0, |summary| summary.timestamp_ms))
     }
 
-    /// Returns a stub that connects on first use and reconnects after a failure.
-    pub fn get_stub(&self, replica: ReplicaId) -> Result<Stub, ReplicaFailure> {
+    pub fn get_connection(&self, replica: ReplicaId) -> Result<Arc<Connection>, ReplicaFailure> {
         let membership = self.get_membership();
         let member_address = membership.epoch.get_member(replica).map(|member| &member.api_address);
         let address = (self.config.api_addresses.get(&replica).or(member_address)).ok_or_else(|| {
@@ -159,22 +141,12 @@ impl Group {
                 format!("not a member of epoch {}", membership.epoch.number),
             )
         })?;
-        let mut stubs = lock(&self.stubs);
-        if let Some((_, stub)) = stubs.get(&replica).filter(|(known_address, _)| known_address == address) {
-            return Ok(stub.clone());
-        }
-        let channel = create_channel(address, self.config.tls.as_ref()).map_err(|error| {
-            ReplicaFailure::new(
-                replica,
-                FailureKind::Connection,
-                format!("api_address {address:?} is not usable: {error:?}"),
-            )
-        })?;
-        let header = GroupHeader(self.id.to_string().parse().expect("hex is a valid header value"));
-        let stub = StockadeClient::with_interceptor(channel, header)
-            .max_decoding_message_size(proto::MAX_RESPONSE_BYTES);
-        stubs.insert(replica, (address.clone(), stub.clone()));
-        Ok(stub)
+        self.connections.get_connection(self.id, (replica, address), self.config.tls.as_ref()).map_err(
+            |error| {
+                let detail = format!("api_address {address:?} is not usable: {error:?}");
+                ReplicaFailure::new(replica, FailureKind::Connection, detail)
+            },
+        )
     }
 
     /// Makes one call to `replica`, within `request_timeout`.
@@ -183,14 +155,39 @@ impl Group {
         replica: ReplicaId,
         start_call: impl FnOnce(Stub) -> Call,
     ) -> Result<T, ReplicaFailure> {
-        let timeout = self.config.request_timeout;
-        match tokio::time::timeout(timeout, start_call(self.get_stub(replica)?)).await {
-            Ok(Ok(response)) => Ok(response.into_inner()),
-            Ok(Err(status)) => {
+        Ok(self.call_connection(replica, &self.get_connection(replica)?, start_call).await?.into_inner())
+    }
+
+    pub async fn call_connection<T, Call: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        replica: ReplicaId,
+        connection: &Arc<Connection>,
+        start_call: impl FnOnce(Stub) -> Call,
+    ) -> Result<Response<T>, ReplicaFailure> {
+        let monitor = CallMonitor { connections: &self.connections, connection, started_at: Instant::now() };
+        tokio::select! {
+            biased;
+            result = start_call(connection.stub.clone()) => result.map_err(|status| {
                 let failure = ReplicaFailure::from_status(replica, &status);
-                Err(if self.config.tls.is_none() { failure.add_plaintext_hint() } else { failure })
+                if self.config.tls.is_none() { failure.add_plaintext_hint() } else { failure }
+            }),
+            () = self.wait_for_timeout(connection, monitor.started_at) => {
+                Err(ReplicaFailure::from_timeout(replica, self.config.request_timeout))
             }
-            Err(_) => Err(ReplicaFailure::from_timeout(replica, timeout)),
+        }
+    }
+
+    /// Until a quorum is reached, a slow name lookup does not count, because it may be the client's resolver that is slow.
+    async fn wait_for_timeout(&self, connection: &Connection, mut started_at: Instant) {
+        loop {
+            tokio::time::sleep(self.config.request_timeout.saturating_sub(started_at.elapsed())).await;
+            let lookup_end = connection.activity.get_lookup_end();
+            if lookup_end <= started_at
+                || self.connections.count_reached_members() >= self.get_membership().thresholds.quorum
+            {
+                return;
+            }
+            started_at = lookup_end;
         }
     }
 

@@ -17,9 +17,11 @@
 
 #![warn(missing_docs)]
 
+mod activity;
 mod channel;
 mod client;
 mod config;
+mod connections;
 mod dispatcher;
 mod entries;
 mod epochs;
@@ -45,6 +47,7 @@ mod submission;
 mod subscription;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod uploads;
 mod window;
 
 pub use client::Client;

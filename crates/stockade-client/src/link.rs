@@ -1,7 +1,8 @@
 //! One submission stream to one entry replica. Receipts are verified here, so links verify in parallel.
 //!
 //! Invariant: every attempt is reported exactly once, as saved, as refused, or by the link's failure. A result
-//! is checked against the id that the client computed, and one invalid result ends the link.
+//! is checked against the id that the client computed, and one invalid result ends the link. So does a
+//! silent connection, which the replica's heartbeats distinguish from a slow upload and from a stalled group.
 //! Memory: one entry per attempt younger than `MAX_ATTEMPT_AGE`.
 
 use std::{
@@ -12,11 +13,13 @@ use std::{
 use stockade_types::{PartialTree, ReplicaId};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::Instant,
+    time::{Instant, MissedTickBehavior, interval_at},
 };
+use tonic::{Request, Streaming, metadata::AsciiMetadataValue};
 
 use crate::{
     FailureKind, ReplicaFailure, SavedMessage,
+    connections::Connection,
     group::Group,
     link_queue::{BatchStream, LinkQueue},
     mutex::lock,
@@ -26,11 +29,17 @@ use crate::{
 
 /// A correct replica answers `outcome_unknown` well before this.
 const MAX_ATTEMPT_AGE: Duration = Duration::from_secs(60);
+/// A link ends after this many heartbeat intervals in which it has attempts and its connection receives nothing.
+const MAX_SILENT_INTERVALS: u32 = 3;
+/// A link without attempts ends after this long, before a proxy's usual timeout of 60 s would fail it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 
 pub(crate) enum LinkEvent {
     Opened,
     /// Precedes the results of a batch with `is_late`.
     Late(ReplicaId),
+    /// The replica claims to have received more of an incomplete batch.
+    UploadProgress(ReplicaId),
     Saved {
         replica: ReplicaId,
         messages: Vec<(u64, SavedMessage)>,
@@ -79,7 +88,10 @@ pub(crate) fn start_link(
     tokio::spawn(async move {
         let failure = tokio::select! {
             biased;
-            Err(failure) = link.run_stream() => failure,
+            result = link.run_stream() => match result {
+                Ok(()) => return,
+                Err(failure) => failure,
+            },
             () = is_in_use.closed() => ReplicaFailure::new(replica, FailureKind::Connection, "the membership has changed"),
             failure = link.wait_for_overdue_attempt() => failure,
         };
@@ -95,19 +107,97 @@ impl Link {
         let _ = self.events.send(event);
     }
 
-    async fn run_stream(&self) -> Result<std::convert::Infallible, ReplicaFailure> {
-        let (replica, batches) = (self.replica, BatchStream(self.queue.clone()));
-        let mut results = self
-            .group
-            .call_replica(replica, |mut stub| async move { stub.submit_stream(batches).await })
+    /// Returns `Ok` once it has closed the queue without any attempt in it.
+    async fn run_stream(&self) -> Result<(), ReplicaFailure> {
+        let (replica, connection) = (self.replica, self.group.get_connection(self.replica)?);
+        let mut request = Request::new(BatchStream(self.queue.clone()));
+        request.metadata_mut().insert(proto::HEARTBEAT_HEADER, AsciiMetadataValue::from_static("1"));
+        let response = (self.group)
+            .call_connection(
+                replica,
+                &connection,
+                |mut stub| async move { stub.submit_stream(request).await },
+            )
             .await?;
         self.report_event(LinkEvent::Opened);
-        while let Some(batch) =
-            results.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
-        {
-            self.handle_results(batch).await?;
+        let has_heartbeats = response.metadata().contains_key(proto::HEARTBEAT_HEADER);
+        tokio::select! {
+            biased;
+            failure = self.receive_results(response.into_inner()) => Err(failure),
+            result = self.wait_until_idle_or_silent(&connection, has_heartbeats) => result,
         }
-        Err(ReplicaFailure::new(replica, FailureKind::Connection, "the replica ended the stream"))
+    }
+
+    async fn receive_results(&self, mut results: Streaming<proto::ResultBatch>) -> ReplicaFailure {
+        let mut partial_bytes = 0;
+        loop {
+            let batch = match results.message().await {
+                Ok(Some(batch)) => batch,
+                Ok(None) => {
+                    return ReplicaFailure::new(
+                        self.replica,
+                        FailureKind::Connection,
+                        "the replica ended the stream",
+                    );
+                }
+                Err(status) => return ReplicaFailure::from_status(self.replica, &status),
+            };
+            if std::mem::replace(&mut partial_bytes, batch.partial_batch_bytes) != partial_bytes
+                && partial_bytes > 0
+            {
+                self.report_event(LinkEvent::UploadProgress(self.replica));
+            }
+            if let Err(failure) = self.handle_results(batch).await {
+                return failure;
+            }
+        }
+    }
+
+    /// Counts intervals instead of time, so that a pause of this process is no silence.
+    async fn wait_until_idle_or_silent(
+        &self,
+        connection: &Arc<Connection>,
+        has_heartbeats: bool,
+    ) -> Result<(), ReplicaFailure> {
+        let connections = &self.group.connections;
+        let mut ticks = interval_at(Instant::now() + proto::HEARTBEAT_INTERVAL, proto::HEARTBEAT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut silent_since, mut silent_count) = (Instant::now(), 0);
+        loop {
+            tokio::select! {
+                _ = ticks.tick() => {}
+                () = connections.total_silence.notified() => {
+                    if lock(&self.queue).close_if_idle(Duration::ZERO) {
+                        return Ok(());
+                    }
+                    if has_heartbeats {
+                        break;
+                    }
+                }
+            }
+            let mut queue = lock(&self.queue);
+            if queue.close_if_idle(IDLE_TIMEOUT) {
+                return Ok(());
+            }
+            let is_waiting = has_heartbeats && queue.has_attempts();
+            drop(queue);
+            if !is_waiting
+                || silent_count == 0
+                || connection.activity.get_arrivals().received_at > Some(silent_since)
+            {
+                (silent_since, silent_count) = (Instant::now(), u32::from(is_waiting));
+            } else if silent_count < MAX_SILENT_INTERVALS {
+                silent_count += 1;
+            } else {
+                if connections.record_unanswered(connection, silent_since) {
+                    connections.total_silence.notify_waiters();
+                }
+                break;
+            }
+        }
+        let detail =
+            format!("the connection is silent for {:?}", MAX_SILENT_INTERVALS * proto::HEARTBEAT_INTERVAL);
+        Err(ReplicaFailure::new(self.replica, FailureKind::Timeout, detail))
     }
 
     async fn wait_for_overdue_attempt(&self) -> ReplicaFailure {

@@ -61,6 +61,8 @@ pub(crate) struct LinkQueue {
     unsent_bytes: usize,
     /// When the dispatcher first found unsent attempts, since HTTP/2 last emptied the queue.
     blocked_at: Option<Instant>,
+    /// When attempts were last appended, or the queue was first found empty.
+    used_at: Option<Instant>,
     /// By tag.
     pub sent: HashMap<u64, SentAttempt>,
 }
@@ -72,6 +74,20 @@ impl LinkQueue {
 
     pub fn has_unsent_attempts(&self) -> bool {
         !self.unsent.is_empty()
+    }
+
+    pub fn has_attempts(&self) -> bool {
+        self.has_unsent_attempts() || !self.sent.is_empty()
+    }
+
+    /// Closes the queue if it is empty and was not used for `timeout`, and returns whether it did.
+    pub fn close_if_idle(&mut self, timeout: Duration) -> bool {
+        let is_idle =
+            !self.has_attempts() && self.used_at.get_or_insert_with(Instant::now).elapsed() >= timeout;
+        if is_idle {
+            self.close_queue();
+        }
+        is_idle
     }
 
     /// Returns whether attempts may become overdue. Otherwise the queue needs no timer.
@@ -92,6 +108,7 @@ impl LinkQueue {
         }
         self.unsent_bytes +=
             attempts.iter().map(|attempt| attempt.message.get_encoding().len()).sum::<usize>();
+        self.used_at = attempts.last().map(|attempt| attempt.queued_at);
         self.unsent.extend(attempts.drain(..));
     }
 

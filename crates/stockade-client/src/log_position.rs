@@ -10,7 +10,8 @@ use tokio::task::JoinSet;
 
 use crate::{
     ClientError, ErrorCode, Failures, ReplicaFailure,
-    group::{Group, Stub},
+    connections::Stub,
+    group::Group,
     proto,
     query::{Answer, Query, run_query},
 };

@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
-    group::{Group, Stub},
+    connections::Stub,
+    group::Group,
     log_position::LogPosition,
     proto::{self, MessageState},
     query::{Answer, Query, run_query},

@@ -8,11 +8,7 @@ use stockade_types::{Digest, EpochChain, EpochChainError, EpochProof, ReplicaId}
 
 use tokio::task::JoinSet;
 
-use crate::{
-    Client, Failures, ReplicaFailure,
-    group::{Group, Stub},
-    proto,
-};
+use crate::{Client, Failures, ReplicaFailure, connections::Stub, group::Group, proto};
 
 pub(crate) fn has_signing_id(epochs: &EpochChain, signing_id: Digest) -> bool {
     let numbers = (0..=epochs.get_newest().epoch.number).rev();

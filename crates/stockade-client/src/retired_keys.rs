@@ -13,7 +13,8 @@ use tokio::task::JoinSet;
 
 use crate::{
     FailureKind, ReplicaFailure,
-    group::{Group, Stub},
+    connections::Stub,
+    group::Group,
     mutex::lock,
     proto::{self, ErrorCode, MAX_DESCENDANT_COUNT},
 };
@@ -177,7 +178,9 @@ impl Group {
         let (membership, timeout) = (self.get_membership(), self.config.request_timeout);
         let mut calls = JoinSet::new();
         for member in membership.members.iter() {
-            let Ok(mut stub) = self.get_stub(member) else { continue };
+            let Ok(mut stub) = self.get_connection(member).map(|connection| connection.stub.clone()) else {
+                continue;
+            };
             let request =
                 proto::BlockRequest { height: summary.height, allow_stale: self.config.allow_stale };
             calls.spawn(async move {

@@ -9,7 +9,8 @@ use stockade_types::{ReplicaId, Thresholds};
 
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
-    group::{Group, Stub},
+    connections::Stub,
+    group::Group,
     proto,
     query::{Answer, Query, ROUND_DELAY, run_query},
 };

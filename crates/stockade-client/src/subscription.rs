@@ -34,6 +34,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
 /// The limit while they open it, but no page arrives. It suffices for the largest message at 11 kB/s.
 const MAX_TRANSFER_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(8);
+/// A page of a possible archive gets up to that limit while it arrives at this rate.
+const MIN_TRANSFER_BYTES_PER_S: u64 = 11_000;
 /// How long a member that fails is retried for history that others have pruned. It may be an archive that restarts.
 const ARCHIVE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(3);
 /// The messages per page after each round of timeouts of at least `MAX_STALL_TIMEOUT`. 0 selects full pages.
@@ -68,6 +70,8 @@ struct Source {
     /// Since `current_at`.
     message_count: usize,
     has_sent_page: bool,
+    /// What the connection had received before the next page.
+    page_offset_bytes: u64,
     progress: Arc<ReaderProgress>,
     /// Dropping it ends the stream.
     _reader: JoinSet<()>,
@@ -102,7 +106,8 @@ impl Source {
         let request = group.create_read_request(from_index, PAGE_LIMITS[limit_index]);
         let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
         let progress = Arc::<ReaderProgress>::default();
-        let reader_progress = progress.clone();
+        let (reader_progress, page_offset_bytes) =
+            (progress.clone(), group.connections.get_received_bytes(replica));
         reader.spawn(async move {
             if let Err(failure) = read_pages(&group, replica, request, &reader_progress, &sender).await {
                 let _ = sender.send((Instant::now(), Err(failure))).await;
@@ -116,8 +121,37 @@ impl Source {
             current_at: Instant::now(),
             message_count: 0,
             has_sent_page: false,
+            page_offset_bytes,
             progress,
             _reader: reader,
+        }
+    }
+
+    /// Returns how much longer than `timeout` the page that is arriving may take.
+    fn compute_transfer_allowance(&self, group: &Group, timeout: Duration) -> Duration {
+        let page_bytes =
+            group.connections.get_received_bytes(self.replica).saturating_sub(self.page_offset_bytes);
+        Duration::from_secs(page_bytes / MIN_TRANSFER_BYTES_PER_S)
+            .min(MAX_TRANSFER_TIMEOUT.saturating_sub(timeout))
+    }
+
+    /// No other member may have the page, so it is not abandoned while it arrives.
+    async fn receive_archive_page(&mut self, group: &Group, timeout: Duration) -> PageResult {
+        let mut allowance = Duration::ZERO;
+        loop {
+            match self.receive_page(timeout + allowance).await {
+                Err(failure) if failure.kind == FailureKind::Timeout => {
+                    let previous =
+                        std::mem::replace(&mut allowance, self.compute_transfer_allowance(group, timeout));
+                    if allowance <= previous {
+                        return Err(failure);
+                    }
+                }
+                result => {
+                    self.page_offset_bytes = group.connections.get_received_bytes(self.replica);
+                    return result;
+                }
+            }
         }
     }
 
@@ -253,7 +287,13 @@ impl Subscription {
                 }
                 continue;
             };
-            match source.receive_page(self.stall_timeout).await {
+            let page = match self.archive_deadline {
+                Some((index, _)) if index == self.next_index => {
+                    source.receive_archive_page(&self.group, self.stall_timeout).await
+                }
+                _ => source.receive_page(self.stall_timeout).await,
+            };
+            match page {
                 // Verifying the page may have revealed a recovery.
                 Ok(_) if self.has_unchecked_recovery() => {}
                 Ok((messages, position)) => {

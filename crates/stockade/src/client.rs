@@ -14,6 +14,8 @@ pub const MAX_CONCURRENT_GROUPS: usize = 12;
 const MAX_PEM_BYTES: usize = 4 << 20;
 /// A client's work is mostly on one task, so more threads only add wake-ups.
 const WORKER_THREAD_COUNT: usize = 4;
+/// For the tasks that are still running when a command ends.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "TLS")]
@@ -93,7 +95,11 @@ pub async fn query_groups<T: Send + 'static, F: Future<Output = T> + Send + 'sta
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build();
-    runtime.context("cannot start the client's threads")?.block_on(command)
+    let runtime = runtime.context("cannot start the client's threads")?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for name lookups, which cannot be cancelled.
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
 }
 
 /// Checks the value of `--replica`.

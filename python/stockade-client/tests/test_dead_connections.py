@@ -4,9 +4,11 @@ import select
 import socket
 import threading
 import time
+from collections import Counter
 from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 
+import grpc
 import pytest
 
 from stockade_client import Client, ClientOptions
@@ -32,7 +34,7 @@ def accept_connections(listener, port, live_connections):
 
 def test_replaces_connection_whose_packets_are_dropped(shared_group, monkeypatch):
     for name in ("KEEPALIVE_INTERVAL_MS", "KEEPALIVE_TIMEOUT_MS"):
-        monkeypatch.setattr(f"stockade_client.connections.{name}", 2000)
+        monkeypatch.setattr(f"stockade_client.channels.{name}", 2000)
     live_connections, addresses = set(), {}
     with ExitStack() as stack:
         for replica in range(4):
@@ -59,7 +61,7 @@ def test_connection_survives_a_ping_that_waits_behind_a_slow_page(shared_group, 
             time.sleep(delay_s)
             return True
 
-    monkeypatch.setattr("stockade_client.connections.KEEPALIVE_INTERVAL_MS", 1000)
+    monkeypatch.setattr("stockade_client.channels.KEEPALIVE_INTERVAL_MS", 1000)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         arguments = listener, shared_group.base_port, (connections := SlowLink())
         threading.Thread(target=accept_connections, args=arguments, daemon=True).start()
@@ -147,3 +149,74 @@ def test_subscription_returns_to_full_pages_after_an_outage(
                 client.submit_message(b"next")
             indexes += [message.index for message in messages]
     assert 1 in limits and indexes == list(range(len(indexes)))
+
+
+def start_proxies(stack, group, forward):
+    """Return the addresses of one proxy per replica. `forward` gets each connection and the replica's port."""
+
+    def accept_forwarded(listener, port):
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=forward, args=(listener.accept()[0], port), daemon=True).start()
+
+    listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(4)]
+    for replica, listener in enumerate(listeners):
+        threading.Thread(target=accept_forwarded, args=(listener, group.base_port + replica), daemon=True).start()
+    return {replica: f"127.0.0.1:{listener.getsockname()[1]}" for replica, listener in enumerate(listeners)}
+
+
+@pytest.mark.parametrize(
+    "run_operation",
+    [
+        lambda client: client.submit_message(b"after"),
+        lambda client: client.submit_message(bytes(2 << 20)),
+        lambda client: client.read_messages(0, 1),
+    ],
+    ids=["small_message", "large_message", "read"],
+)
+def test_silent_connections_are_replaced_before_the_keepalive_timeout(shared_group, run_operation):
+    def forward(inbound, port):
+        live_connections.add(inbound)
+        forward_connection(inbound, port, live_connections)
+
+    live_connections = set()
+    with ExitStack() as stack:
+        options = ClientOptions(api_addresses=start_proxies(stack, shared_group, forward), timeout_s=20)
+        client = stack.enter_context(Client(shared_group.group_file, options))
+        for replica in range(4):
+            client.submit_message(b"before", entry=replica)
+        live_connections.clear()
+        assert run_operation(client)
+
+
+def test_upload_at_150_kb_per_s_is_not_hedged(shared_group):
+    def forward_slowly(inbound, port):
+        with suppress(OSError), inbound, socket.create_connection(("127.0.0.1", port)) as outbound:
+            while content := (source := select.select([outbound, inbound], [], [])[0][0]).recv(15_000):
+                (outbound if source is inbound else inbound).sendall(content)
+                if source is inbound:
+                    uploaded_bytes[port] += len(content)
+                    time.sleep(len(content) / 150_000)
+
+    uploaded_bytes = Counter()
+    with ExitStack() as stack:
+        options = ClientOptions(api_addresses=start_proxies(stack, shared_group, forward_slowly))
+        stack.enter_context(Client(shared_group.group_file, options)).submit_message(bytes(1_500_000))
+    assert sum(byte_count > 100_000 for byte_count in uploaded_bytes.values()) == 1, uploaded_bytes
+
+
+def test_subscription_receives_a_slow_message_of_the_only_archive(create_mocked_client):
+    def report_pruned(_forward, _request, context):
+        context.set_trailing_metadata([("stockade-error-code", "pruned")])
+        context.abort(grpc.StatusCode.OUT_OF_RANGE, "pruned")
+
+    def delay_first_page(forward, request, context):
+        context.send_initial_metadata(())
+        end_time = time.monotonic() + 20 * stall_timeout_s
+        while context.is_active() and time.monotonic() < end_time:
+            time.sleep(0.02)
+        yield from forward(request)
+
+    stall_timeout_s, handlers = 0.25, {"Subscribe": report_pruned, 3: {"Subscribe": delay_first_page}}
+    with create_mocked_client(handlers, range(4), stall_timeout_s=stall_timeout_s).subscribe() as subscription:
+        assert next(subscription).index == 0

@@ -107,6 +107,7 @@ def test_hedge_waits_for_upload_of_large_message(create_mocked_client):
 
     def handle_submission(forward, requests, context):
         start_times.append(time.monotonic())
+        context.send_initial_metadata(())
         while context.is_active():
             time.sleep(0.02)
         yield from ()

@@ -218,9 +218,9 @@ async fn connection_survives_a_ping_that_waits_behind_an_upload() {
 
 /// Replica 0 receives 120 kB/s. On a shared uplink of that rate, a second copy makes both too slow.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a hedge competes with the upload")]
 async fn upload_at_120_kb_per_s_is_not_hedged() {
     let mut group = MockGroup::start(&[]);
+    group.lock_log().has_heartbeats = true;
     let mut listener = MemoryListener::bind_address();
     let target = group.api_addresses.insert(FIRST_REPLICA, listener.get_address()).unwrap();
     tokio::spawn(async move {
@@ -285,9 +285,7 @@ async fn subscription_receives_a_message_whose_transfer_takes_30_seconds() {
     check_slow_transfer(&[]).await;
 }
 
-/// Open, see `journal/bugs/page-outlasts-stall-timeout.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "every attempt discards the partial page")]
 async fn subscription_receives_a_message_whose_transfer_from_the_only_archive_takes_30_seconds() {
     check_slow_transfer(&[Behavior::Refuse(ErrorCode::Pruned); 3]).await;
 }

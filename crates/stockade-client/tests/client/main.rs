@@ -10,4 +10,5 @@ mod overload;
 mod reading;
 mod recoveries;
 mod services;
+mod silence;
 mod submitting;

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -15,7 +18,9 @@ use stockade_client::{
     testing::MemoryListener,
 };
 use stockade_types::{testing::TestGroup, *};
+use tokio::io::DuplexStream;
 use tokio_stream::StreamExt;
+use tokio_util::io::InspectReader;
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, transport::Server};
 
 const SERVER_COUNT: usize = 5;
@@ -106,6 +111,8 @@ pub struct Log {
     /// Whether a query whose `min_height` is above the log stays unanswered.
     pub is_query_height_limited: bool,
     pub subscription_limits: Vec<u32>,
+    /// Whether submission streams have heartbeats, as those of earlier releases do not.
+    pub has_heartbeats: bool,
 }
 
 impl Log {
@@ -330,6 +337,8 @@ struct MockReplica {
     index: usize,
     log: Arc<Mutex<Log>>,
     downlink: Arc<tokio::sync::Mutex<()>>,
+    /// Since the last batch of submissions.
+    partial_bytes: Arc<AtomicU32>,
 }
 
 fn create_refusal(code: ErrorCode) -> Status {
@@ -389,7 +398,8 @@ impl Stockade for MockReplica {
                 batch
             }
         });
-        Ok(Response::new(Box::pin(batches.map(move |batch| {
+        let results = batches.map(move |batch| {
+            replica.partial_bytes.store(0, Relaxed);
             let (mut results, mut log) = (proto::ResultBatch::default(), replica.log.lock().unwrap());
             batch?
                 .submissions
@@ -403,7 +413,17 @@ impl Stockade for MockReplica {
             }
             results.is_late = log.behaviors[replica.index] == Behavior::Late;
             Ok(results)
-        }))))
+        });
+        if !self.log.lock().unwrap().has_heartbeats {
+            return Ok(Response::new(Box::pin(results)));
+        }
+        let partial_bytes = self.partial_bytes.clone();
+        let heartbeats = tokio_stream::iter(0..).throttle(proto::HEARTBEAT_INTERVAL).map(move |_| {
+            Ok(proto::ResultBatch { partial_batch_bytes: partial_bytes.load(Relaxed), ..Default::default() })
+        });
+        let mut response = Response::<Self::SubmitStreamStream>::new(Box::pin(results.merge(heartbeats)));
+        response.metadata_mut().insert(proto::HEARTBEAT_HEADER, "1".parse().unwrap());
+        Ok(response)
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::Page> {
@@ -634,15 +654,31 @@ impl MockGroup {
             blocks_per_query: 0,
             is_query_height_limited: false,
             subscription_limits: Vec::new(),
+            has_heartbeats: false,
         };
         let log = Arc::new(Mutex::new(log));
         let downlink = Arc::new(tokio::sync::Mutex::new(()));
         let start_replica = |index| {
             let listener = MemoryListener::bind_address();
             let address = listener.get_address();
-            let service =
-                StockadeServer::new(MockReplica { index, log: log.clone(), downlink: downlink.clone() });
-            tokio::spawn(Server::builder().serve_with_incoming(service, listener.into_stream()));
+            let partial_bytes = Arc::<AtomicU32>::default();
+            let replica = MockReplica {
+                index,
+                log: log.clone(),
+                downlink: downlink.clone(),
+                partial_bytes: partial_bytes.clone(),
+            };
+            let count_received = move |connection: std::io::Result<DuplexStream>| {
+                let ((outer, mut inner), partial_bytes) =
+                    (tokio::io::duplex(64 << 10), partial_bytes.clone());
+                let count_bytes =
+                    move |bytes: &[u8]| _ = partial_bytes.fetch_add(bytes.len() as u32, Relaxed);
+                let mut connection = InspectReader::new(connection?, count_bytes);
+                tokio::spawn(async move { tokio::io::copy_bidirectional(&mut connection, &mut inner).await });
+                std::io::Result::Ok(outer)
+            };
+            let connections = listener.into_stream().map(count_received);
+            tokio::spawn(Server::builder().serve_with_incoming(StockadeServer::new(replica), connections));
             (ReplicaId::from_index(index), address)
         };
         Self { api_addresses: (0..SERVER_COUNT).map(start_replica).collect(), log }

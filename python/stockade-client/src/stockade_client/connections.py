@@ -1,19 +1,15 @@
-"""One gRPC channel per replica, and the order in which to try the replicas.
+"""The calls to single replicas, and the order in which to try the replicas.
 
 A failure only moves a replica to the end of the order for a while. No replica is ever excluded.
-Memory: O(members), MAX_CACHED_CERTIFICATES certificates, MAX_CACHED_ANCESTORS digests, and two responses of
-MAX_RESPONSE_BYTES per open stream.
+Memory: O(members), MAX_CACHED_CERTIFICATES certificates, and MAX_CACHED_ANCESTORS digests.
 """
 
-import ipaddress
+import math
 import random
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import suppress
-from pathlib import Path
-from queue import Queue
-from typing import Any, NamedTuple, Protocol, TypeVar
+from contextlib import AbstractContextManager, suppress
+from typing import NamedTuple, TypeVar
 
 import grpc
 from google.protobuf.json_format import ParseDict
@@ -21,8 +17,9 @@ from google.protobuf.message import Message as ProtobufMessage
 
 from . import stockade_pb2 as pb
 from .calls import CallSet
+from .channels import Channel, Channels
 from .codec import RECOVERY_VIEW, SUMMARY_BYTES, Certificate, Summary
-from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError, VerificationError
+from .errors import ForbiddenError, StockadeError, UnavailableError, VerificationError
 from .failures import (
     CONNECTION_CODES,
     REPLICA_ERRORS,
@@ -35,22 +32,19 @@ from .failures import (
 from .group import Group, decode_block_proof, decode_summaries
 from .lateness import LateMembers
 from .messages import Message
-from .options import ClientOptions, FilePath, TlsOptions
+from .options import ClientOptions
 from .receipts import Receipt, decode_receipt
+from .streams import HEARTBEAT_HEADER, Events, Stream
 
 Response = TypeVar("Response", bound=ProtobufMessage)
 
 SERVICE_PATH = "/stockade.v1.Stockade/"
-MAX_RESPONSE_BYTES = 16 * 1024 * 1024
 MAX_CACHED_CERTIFICATES = 256
 # The most that one GetBlockRange returns. No release votes for a block that is this far above the final ones, so such
 # a vote proves the finality of its ancestor.
 MAX_DESCENDANT_COUNT = 1024
 # Beyond this many, every second one is dropped.
 MAX_CACHED_ANCESTORS = 16_384
-KEEPALIVE_INTERVAL_MS = 10_000
-# The answer to a ping waits behind a page, for which a subscription allows up to 24 s.
-KEEPALIVE_TIMEOUT_MS = 25_000
 MIN_AVOIDANCE_S = 1.0
 MAX_AVOIDANCE_S = 128.0
 # How long a replica counts as congested after a busy reply.
@@ -76,78 +70,6 @@ class LogPosition(NamedTuple):
     summary: Summary
 
 
-class StreamCall(Protocol):
-    def __iter__(self) -> Iterator[Any]: ...
-    def cancel(self) -> bool: ...
-    def initial_metadata(self) -> object: ...
-
-
-class Stream:
-    """Puts a call's responses, and finally a `ReplicaError`, on `events`, so that a thread can wait with a timeout."""
-
-    def __init__(self, replica: int, call: StreamCall, events: Queue[tuple["Stream", Any]]) -> None:
-        self.replica = replica
-        # When the newest response arrived. The next one replaces it only after `acknowledge_response`.
-        self.received_at = 0.0
-        # Whether the response headers have arrived, or the call has ended.
-        self.is_open = False
-        self._call = call
-        self._credit = threading.Semaphore(1)
-        self._is_cancelled = False
-        threading.Thread(target=self._forward_responses, args=(events,), name="stockade-stream", daemon=True).start()
-
-    def _forward_responses(self, events: Queue[tuple["Stream", Any]]) -> None:
-        try:
-            self._call.initial_metadata()
-            self.is_open = True
-            for response in self._call:
-                self._credit.acquire()
-                if self._is_cancelled:
-                    return
-                self.received_at = time.monotonic()
-                events.put((self, response))
-            events.put((self, ReplicaError("stream_ended", "the replica ended the stream")))
-        except grpc.RpcError as error:
-            events.put((self, convert_error(error)))
-
-    def acknowledge_response(self) -> None:
-        self._credit.release()
-
-    def cancel_call(self) -> None:
-        self._is_cancelled = True
-        self._call.cancel()
-        self._credit.release()
-
-
-def read_pem_file(name: str, path: FilePath | None) -> bytes | None:
-    if path is None:
-        return None
-    try:
-        content = Path(path).read_bytes()
-    except OSError as error:
-        raise ConfigurationError(f"cannot read {name} {path}: {error.strerror}") from error
-    if b"-----BEGIN " not in content:
-        raise ConfigurationError(f"{name} {path} is not a PEM file")
-    return content.replace(b"\xef\xbb\xbf", b"")
-
-
-def create_credentials(tls: TlsOptions) -> grpc.ChannelCredentials:
-    return grpc.ssl_channel_credentials(
-        read_pem_file("ca_file", tls.ca_file),
-        read_pem_file("key_file", tls.key_file),
-        read_pem_file("certificate_file", tls.certificate_file),
-    )
-
-
-def is_loopback_address(address: str) -> bool:
-    host = address.rpartition(":")[0].strip("[]").lower().removesuffix(".")
-    try:
-        ip_address = ipaddress.ip_address(host)
-    except ValueError:
-        return host == "localhost" or host.endswith(".localhost")
-    return (getattr(ip_address, "ipv4_mapped", None) or ip_address).is_loopback
-
-
 class Connections:
     def __init__(self, group: Group, options: ClientOptions) -> None:
         self.group, self.options = group, options
@@ -164,12 +86,11 @@ class Connections:
         self._congestions: dict[int, float] = {}
         self.lateness = LateMembers()
         self.has_connected = False
-        self._credentials = create_credentials(options.tls) if options.tls else None
+        # When a large upload last showed that the uplink is fast.
+        self.fast_upload_at = -math.inf
         self._metadata = (("stockade-group-id", group.group_id.hex()),)
         self._ranks = random.sample(range(128), 128)
-        self._lock = threading.RLock()
-        self._is_closed = False
-        self._channels: dict[int, tuple[str, grpc.Channel]] = {}
+        self._channels = Channels(options.tls)
         # Replica: (the end of its avoidance, the duration).
         self._avoidances: dict[int, tuple[float, float]] = {}
 
@@ -188,11 +109,7 @@ class Connections:
         return self.group.is_abandoned(position.epoch, position.summary.height, position.summary.block)
 
     def close_channels(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            for _, channel in self._channels.values():
-                channel.close()
-            self._channels.clear()
+        self._channels.close_all()
 
     def rank_replicas(self, rotation: int = 0) -> list[int]:
         """Return the members in this client's random order, rotated by `rotation`; late, busy, avoided last."""
@@ -259,41 +176,11 @@ class Connections:
             causes = f"they do not use TLS, but ClientOptions.tls is set: {causes}"
         return UnavailableError(f"{operation}: no replica of the group is reachable: {causes}", message)
 
-    def _get_channel(self, replica: int) -> grpc.Channel:
-        if self._is_closed:
-            raise ClosedError("the client is closed")
+    def _start_call(self, replica: int) -> AbstractContextManager[Channel]:
         addresses = {member.replica: member.api_address for member in self.group.get_newest_epoch().members}
         if replica not in addresses:
             raise ReplicaError("unreachable", f"replica {replica} is not among the members {list(addresses)}")
-        address = self.options.api_addresses.get(replica, addresses[replica])
-        if replica in self._channels and self._channels[replica][0] != address:
-            self._channels.pop(replica)[1].close()
-        if replica not in self._channels:
-            self._channels[replica] = address, self._create_channel(address)
-        return self._channels[replica][1]
-
-    def _create_channel(self, address: str) -> grpc.Channel:
-        options: list[tuple[str, Any]] = [
-            ("grpc.max_receive_message_length", MAX_RESPONSE_BYTES),
-            ("grpc.initial_reconnect_backoff_ms", 200),
-            ("grpc.max_reconnect_backoff_ms", 2000),
-            # A connection whose packets are dropped would otherwise be kept until TCP gives up, after 15 minutes.
-            ("grpc.keepalive_time_ms", KEEPALIVE_INTERVAL_MS),
-            ("grpc.keepalive_timeout_ms", KEEPALIVE_TIMEOUT_MS),
-            ("grpc.http2.ping_timeout_ms", KEEPALIVE_TIMEOUT_MS),
-            ("grpc.keepalive_permit_without_calls", 1),
-            ("grpc.http2.max_pings_without_data", 0),
-            ("grpc.use_local_subchannel_pool", 1),
-            ("grpc.enable_retries", 0),
-            ("grpc.enable_http_proxy", int(not is_loopback_address(address))),
-        ]
-        # The explicit scheme prevents an address from selecting another resolver, such as unix:.
-        target = f"dns:///{address}"
-        if self._credentials is None:
-            return grpc.insecure_channel(target, options)
-        if self.options.tls and self.options.tls.server_name:
-            options.append(("grpc.ssl_target_name_override", self.options.tls.server_name))
-        return grpc.secure_channel(target, self._credentials, options)
+        return self._channels.start_call(replica, self.options.api_addresses.get(replica, addresses[replica]))
 
     def _encode_request(self, request: ProtobufMessage) -> bytes:
         if self.options.allow_stale and "allow_stale" in request.DESCRIPTOR.fields_by_name:
@@ -305,32 +192,38 @@ class Connections:
     def call_method(
         self, replica: int, method: str, request: ProtobufMessage, response_type: type[Response], timeout_s: float
     ) -> Response:
-        with self._lock:
-            stub: grpc.UnaryUnaryMultiCallable[bytes, Response | None] = self._get_channel(replica).unary_unary(
+        with self._start_call(replica) as channel:
+            stub: grpc.UnaryUnaryMultiCallable[bytes, Response | None] = channel.grpc_channel.unary_unary(
                 SERVICE_PATH + method, None, response_type.FromString
             )
         try:
             response = stub(self._encode_request(request), timeout_s, self._metadata)
         except ValueError as error:
             raise ReplicaError("connection_lost", "the channel was closed") from error
+        except grpc.RpcError as error:
+            channel.record_error(error)
+            raise
+        channel.record_arrival()
         if response is None:
             raise ReplicaError("invalid_answer", f"{method} ended without a response")
         self.has_connected = True
         return response
 
-    def start_submission(self, replica: int, batches: list[bytes], timeout_s: float) -> StreamCall:
-        with self._lock:
-            stub: grpc.StreamStreamMultiCallable[bytes, pb.ResultBatch] = self._get_channel(replica).stream_stream(
+    def start_submission(self, replica: int, batches: list[bytes], timeout_s: float, events: Events) -> Stream:
+        with self._start_call(replica) as channel:
+            stub: grpc.StreamStreamMultiCallable[bytes, pb.ResultBatch] = channel.grpc_channel.stream_stream(
                 SERVICE_PATH + "SubmitStream", None, pb.ResultBatch.FromString
             )
-            return stub(iter(batches), timeout_s, self._metadata)
+            call = stub(iter(batches), timeout_s, (*self._metadata, HEARTBEAT_HEADER))
+        return Stream(replica, channel, call, events)
 
-    def start_subscription(self, replica: int, from_index: int, limit: int) -> StreamCall:
-        with self._lock:
-            stub: grpc.UnaryStreamMultiCallable[bytes, pb.Page] = self._get_channel(replica).unary_stream(
+    def start_subscription(self, replica: int, from_index: int, limit: int, events: Events) -> Stream:
+        with self._start_call(replica) as channel:
+            stub: grpc.UnaryStreamMultiCallable[bytes, pb.Page] = channel.grpc_channel.unary_stream(
                 SERVICE_PATH + "Subscribe", None, pb.Page.FromString
             )
-            return stub(self._encode_request(pb.ReadRequest(from_index=from_index, limit=limit)), None, self._metadata)
+            call = stub(self._encode_request(pb.ReadRequest(from_index=from_index, limit=limit)), None, self._metadata)
+        return Stream(replica, channel, call, events)
 
     def fetch_epochs(self, replica: int, timeout_s: float, *, is_confirmation_required: bool = False) -> None:
         """Append the newer epochs that the replica proves within `timeout_s`."""

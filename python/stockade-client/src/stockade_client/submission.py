@@ -14,7 +14,7 @@ from typing import Any
 
 from . import stockade_pb2 as pb
 from .codec import Epoch
-from .connections import RETRY_DELAY_S, Connections, Stream
+from .connections import RETRY_DELAY_S, Connections
 from .epochs import EpochChecker
 from .errors import (
     BusyError,
@@ -32,6 +32,7 @@ from .messages import Message
 from .queries import QueryRun
 from .reads import LogEndQuery
 from .receipts import ProvenBlock, Receipt
+from .streams import Stream
 
 # A replica answers outcome_unknown after 10 s by default.
 ATTEMPT_TIMEOUT_S = 15.0
@@ -42,6 +43,12 @@ TRANSFER_S_PER_BYTE = 1e-6
 # Replaces it for an attempt that is alone, and allows an upload at 250 kB/s.
 # The bytes of a cancelled hedge stay in the socket buffers, so later attempts cannot recover from an early one.
 FIRST_TRANSFER_S_PER_BYTE = 4e-6
+# Heartbeats that show the progress of an upload above this size postpone its hedge by UPLOAD_PROGRESS_LIFETIME_S, up to
+# the time of an upload at 100 kB/s. They do not for FAST_UPLINK_LIFETIME_S after a fast upload.
+LARGE_UPLOAD_BYTES = 512 * 1024
+UPLOAD_PROGRESS_LIFETIME_S = 3.0
+FAST_UPLINK_LIFETIME_S = 60.0
+SILENCE_CHECK_INTERVAL_S = 0.5
 MAX_RETRY_AFTER_S = 2.0
 MAX_OUTAGE_PAUSE_S = 1.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
@@ -108,8 +115,12 @@ class ChunkSubmission:
                     break
                 wake_time = self._start_attempt_if_due(now := time.monotonic())
                 try:
-                    stream, response = self._events.get(timeout=max(min(wake_time, deadline) - now, 0))
+                    wake_time = min(wake_time, deadline, now + SILENCE_CHECK_INTERVAL_S)
+                    stream, response = self._events.get(timeout=max(wake_time - now, 0))
                 except Empty:
+                    for stream in list(filter(Stream.check_silence, self._attempts)):
+                        if stream in self._attempts:
+                            self._handle_response(stream, ReplicaError("timeout", "the connection is silent"))
                     continue
                 if stream in self._attempts:
                     self._handle_response(stream, response)
@@ -177,11 +188,10 @@ class ChunkSubmission:
         byte_count = self._upload_bytes = sum(len(self._messages[tag].payload) for tag in tags)
         timeout_s = ATTEMPT_TIMEOUT_S + byte_count * ATTEMPT_TIMEOUT_S_PER_BYTE
         try:
-            call = self._connections.start_submission(replica, self._encode_batches(tags), timeout_s)
+            stream = self._connections.start_submission(replica, self._encode_batches(tags), timeout_s, self._events)
         except ReplicaError as error:
             self._record_failure(replica, error)
             return now
-        stream = Stream(replica, call, self._events)
         self._attempts[stream], self._attempt_epochs[stream] = tags, self._epoch
         # Concurrent attempts share the uplink, so a hedge gets twice the time of a transfer.
         transfer_s = byte_count * (2 * TRANSFER_S_PER_BYTE if active else FIRST_TRANSFER_S_PER_BYTE)
@@ -237,6 +247,8 @@ class ChunkSubmission:
             if isinstance(response, ReplicaError):
                 raise response
             self._connections.lateness.record_reply(stream.replica, response.is_late)
+            if is_newest and self._upload_bytes > LARGE_UPLOAD_BYTES:
+                self._record_upload_progress(stream, response)
             for saved in response.saved:
                 self._handle_saved(stream, saved)
             for refusal in response.refusals:
@@ -257,6 +269,14 @@ class ChunkSubmission:
                 self._end_attempt(attempt)
         if is_newest and stream not in self._attempts:
             self._hedge_time = 0.0
+
+    def _record_upload_progress(self, stream: Stream, response: pb.ResultBatch) -> None:
+        now, connections = time.monotonic(), self._connections
+        if response.saved and now - stream.started_at < self._upload_bytes * FIRST_TRANSFER_S_PER_BYTE:
+            connections.fast_upload_at = now
+        elif response.partial_batch_bytes and now - connections.fast_upload_at >= FAST_UPLINK_LIFETIME_S:
+            latest_time = stream.started_at + self._upload_bytes * ATTEMPT_TIMEOUT_S_PER_BYTE
+            self._hedge_time = max(self._hedge_time, min(now, latest_time) + UPLOAD_PROGRESS_LIFETIME_S)
 
     def _handle_saved(self, stream: Stream, saved: pb.SavedGroup) -> None:
         tags, leaf_indexes, unanswered = list(saved.tags), list(saved.leaf_indexes), self._attempts[stream]

@@ -12,13 +12,14 @@ from collections import deque
 from queue import Empty, Queue
 from typing import Any, Self
 
-from .connections import RETRY_DELAY_S, Connections, LogPosition, Stream
+from .connections import RETRY_DELAY_S, Connections, LogPosition
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
 from .errors import ClosedError, HistoryReplacedError, PrunedError, UnavailableError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
 from .queries import is_refusal_established
 from .reads import ArchiveUnavailableError, confirm_block, get_end_index, verify_page
+from .streams import Stream
 
 # The limit of the timeout while members do not open the stream, as during an outage.
 MAX_STALL_TIMEOUT_FACTOR = 8
@@ -215,6 +216,7 @@ class Subscription:
 
     def _end_round(self) -> None:
         self._tried_replicas.clear()
+        has_slow_archive = bool(self._slow_replicas & list_claimants(self._failures, "stalled"))
         # Every member has been asked for this index. One that sends only empty pages has no failure.
         is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
         if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
@@ -226,8 +228,11 @@ class Subscription:
                     raise PrunedError(description)
                 if list_claimants(self._failures, "unproven"):
                     raise UnavailableError(description)
-                self._check_archive_deadline(UnavailableError(description))
                 # An archive may be behind a slow link.
+                if has_slow_archive and MAX_STALL_TIMEOUT_FACTOR <= self._timeout_factor < MAX_TRANSFER_TIMEOUT_FACTOR:
+                    self._double_timeout(MAX_TRANSFER_TIMEOUT_FACTOR)
+                else:
+                    self._check_archive_deadline(UnavailableError(description))
                 self._timeout_factor = max(self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
                 self._limit_index = len(PAGE_LIMITS) - 1
         else:
@@ -247,8 +252,8 @@ class Subscription:
     def _open_stream(self, replica: int) -> Stream:
         # A new queue drops what the previous stream had sent.
         self._events, self._waiting_since, self._stream_limit_index = Queue(), None, self._limit_index
-        call = self._connections.start_subscription(replica, self._stream_index, PAGE_LIMITS[self._limit_index])
-        return Stream(replica, call, self._events)
+        limit = PAGE_LIMITS[self._limit_index]
+        return self._connections.start_subscription(replica, self._stream_index, limit, self._events)
 
     def _raise_page_limit(self, is_current: bool) -> None:
         """An outage causes the same timeouts as a slow link. The replica's timeout continues on the new stream."""
