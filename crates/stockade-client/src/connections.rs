@@ -12,7 +12,7 @@ use std::{
 };
 
 use stockade_types::{Digest, ReplicaId};
-use tokio::{sync::Notify, time::Instant};
+use tokio::{sync::watch, time::Instant};
 use tonic::{
     Request, Status,
     metadata::AsciiMetadataValue,
@@ -63,7 +63,7 @@ pub(crate) struct Connections {
     by_replica: Mutex<BTreeMap<ReplicaId, Arc<Connection>>>,
     arrivals: Arc<Mutex<Arrivals>>,
     /// Notified when a submission stream has found every connection silent.
-    pub total_silence: Notify,
+    pub total_silence: watch::Sender<()>,
 }
 
 impl Connections {

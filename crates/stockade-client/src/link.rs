@@ -160,13 +160,14 @@ impl Link {
         has_heartbeats: bool,
     ) -> Result<(), ReplicaFailure> {
         let connections = &self.group.connections;
+        let mut total_silence = connections.total_silence.subscribe();
         let mut ticks = interval_at(Instant::now() + proto::HEARTBEAT_INTERVAL, proto::HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_since, mut silent_count) = (Instant::now(), 0);
         loop {
             tokio::select! {
                 _ = ticks.tick() => {}
-                () = connections.total_silence.notified() => {
+                _ = total_silence.changed() => {
                     if lock(&self.queue).close_if_idle(Duration::ZERO) {
                         return Ok(());
                     }
@@ -190,7 +191,7 @@ impl Link {
                 silent_count += 1;
             } else {
                 if connections.record_unanswered(connection, silent_since) {
-                    connections.total_silence.notify_waiters();
+                    connections.total_silence.send_replace(());
                 }
                 break;
             }

@@ -73,7 +73,8 @@ async fn submission_replaces_all_silent_connections_within_five_seconds() {
         assert!(wait < Duration::from_secs(5), "payload_bytes = {payload_bytes}, wait = {wait:?}");
         sleep(Duration::from_secs(1)).await;
         for index in 0..4 {
-            assert!(save_message(&client, ReplicaId::from_index(index), 8).await < Duration::from_millis(50));
+            let wait = save_message(&client, ReplicaId::from_index(index), 8).await;
+            assert!(wait < Duration::from_millis(50), "replica {index} is still silent for {wait:?}");
         }
     }
 }
