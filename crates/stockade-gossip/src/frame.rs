@@ -4,9 +4,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
-use stockade_types::encode;
+use stockade_types::{encode, read_varint, write_varint};
 
-use crate::{CreditHeader, Symbol};
+use crate::{CreditHeader, Grant, Symbol};
 
 const CONTROL_TAG: u8 = 0;
 const BATCH_TAG: u8 = 1;
@@ -15,6 +15,18 @@ const REQUEST_TAG: u8 = 3;
 const CREDIT_TAG: u8 = 4;
 pub(crate) const SYMBOL_TAG: u8 = 5;
 const OVERDUE_BATCH_TAG: u8 = 6;
+/// A control frame whose credit header has only the serial number.
+const SERIAL_CONTROL_TAG: u8 = 7;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Serial(#[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] u64);
+
+impl CreditHeader {
+    /// Returns a header that grants nothing.
+    pub fn from_serial(serial: u64) -> Self {
+        Self { frames: Grant { spent: serial, granted: 0 }, ..Self::default() }
+    }
+}
 
 /// `C` is the user's control message, which carries its adverts, and `A` names what can be requested.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +54,9 @@ pub struct MalformedFrame;
 impl<C: BorshSerialize, A: BorshSerialize> Frame<C, A> {
     pub fn encode(&self) -> Bytes {
         match self {
+            Self::Control { credit, body } if *credit == CreditHeader::from_serial(credit.frames.spent) => {
+                encode(&(SERIAL_CONTROL_TAG, Serial(credit.frames.spent), body))
+            }
             Self::Control { credit, body } => encode(&(CONTROL_TAG, credit, body)),
             Self::Batch(encoding) => [&[BATCH_TAG], &encoding[..]].concat(),
             Self::Response { request_id, body } => {
@@ -72,6 +87,9 @@ impl<C: BorshDeserialize, A: BorshDeserialize> Frame<C, A> {
             CONTROL_TAG => {
                 borsh::from_slice(&frame).ok().map(|(credit, body)| Self::Control { credit, body })
             }
+            SERIAL_CONTROL_TAG => (borsh::from_slice(&frame).ok()).map(|(Serial(serial), body)| {
+                Self::Control { credit: CreditHeader::from_serial(serial), body }
+            }),
             BATCH_TAG => Some(Self::Batch(frame)),
             RESPONSE_TAG => match (frame.try_get_u64_le().ok()?, frame.try_get_u8().ok()?) {
                 (request_id, 0) if frame.is_empty() => Some(Self::Response { request_id, body: None }),

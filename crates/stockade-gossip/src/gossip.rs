@@ -15,8 +15,8 @@ use stockade_types::{
 };
 
 use crate::{
-    CodedBody, FetchSpec, Fetcher, Frame, HolderCounters, Limits, Outcome, ResponseError, Symbol,
-    TokenBucket,
+    CodedBody, CreditHeader, FetchSpec, Fetcher, Frame, HolderCounters, Limits, Outcome, PacketSize,
+    ResponseError, Symbol, TokenBucket,
     assembly::Assembler,
     credit::{CreditKind, CreditOverrun},
     links::{LaneAllowances, Links, get_charge},
@@ -99,6 +99,8 @@ pub struct Gossip<A> {
     /// The members that get no slices.
     lagging: MemberSet,
     limits: Limits,
+    /// What this member codes its bodies for.
+    packet_size: PacketSize,
     links: Links,
     /// Indexed by replica id.
     quotas: Vec<Quotas>,
@@ -122,6 +124,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             leader: id,
             lagging: MemberSet::EMPTY,
             limits,
+            packet_size: PacketSize::MAX,
             links: Links::new(&limits),
             quotas: (0..MAX_MEMBERS).map(|_| Quotas::new(&limits)).collect(),
             shared_responses: limits.shared_responses.create_bucket(),
@@ -195,6 +198,17 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         self.fetcher.set_round_trip(peer, round_trip);
     }
 
+    /// Takes the UDP payload of each link. Bodies are coded for the `f + 1`-th smallest, so that `f` members cannot
+    /// shorten the symbols. On their own paths, a symbol may then take two packets.
+    pub fn set_path_mtus(&mut self, paths: &[(ReplicaId, usize)]) {
+        let paths = paths.iter().filter(|(peer, _)| self.members.contains(*peer));
+        let mut sizes: Vec<_> =
+            paths.map(|&(_, payload_bytes)| PacketSize::from_path_mtu(payload_bytes)).collect();
+        sizes.sort_unstable();
+        let max_faulty = Thresholds::from_member_count(self.members.len()).max_faulty;
+        self.packet_size = sizes.get(max_faulty).copied().unwrap_or(PacketSize::MIN);
+    }
+
     /// Charges a frame to `peer`, and returns what the user must handle. `Err` names what `peer` is blamed for.
     pub fn handle_frame<C: BorshDeserialize>(
         &mut self,
@@ -250,13 +264,37 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         channel: Channel,
         body: &C,
     ) -> bool {
+        self.send_with_credit(now, peer, channel, body, |credit| credit)
+    }
+
+    /// Like [`Self::send_control`], but the frame states only its serial number. Use it between frames with grants.
+    pub fn send_control_without_grants<C: BorshSerialize>(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        channel: Channel,
+        body: &C,
+    ) -> bool {
+        self.send_with_credit(now, peer, channel, body, |credit| {
+            CreditHeader::from_serial(credit.frames.spent)
+        })
+    }
+
+    fn send_with_credit<C: BorshSerialize>(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        channel: Channel,
+        body: &C,
+        select_grants: fn(CreditHeader) -> CreditHeader,
+    ) -> bool {
         let reserved_credit = if channel == Channel::Control { RESERVED_FRAME_CREDIT } else { 0 };
         let has_credit = self.links.try_spend(peer, CreditKind::Frames, 1, reserved_credit);
         let Some(credit) = self.links.issue_header(now, peer) else { return false };
         if has_credit {
-            let frame = Frame::<&C, A>::Control { credit, body }.encode();
+            let frame = Frame::<&C, A>::Control { credit: select_grants(credit), body }.encode();
             self.transmits.push_back(Transmit { peer, channel, frame });
-        } else if matches!(channel, Channel::Datagram | Channel::Duplicated) {
+        } else if matches!(channel, Channel::Datagram | Channel::Duplicated | Channel::Cumulative) {
             // Two members that both lack credit would otherwise wait for each other.
             let frame = Frame::<(), A>::Credit(credit).encode();
             self.transmits.push_back(Transmit { peer, channel: Channel::Datagram, frame });
@@ -307,7 +345,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
 
     /// Codes `body` for the other members. `None` if it is empty or longer than [`MAX_BODY_BYTES`].
     pub fn encode_body(&self, body: Vec<u8>) -> Option<CodedBody> {
-        CodedBody::encode(self.id, self.members.without(self.id).len(), body)
+        CodedBody::encode_as(self.id, self.members.without(self.id).len(), self.packet_size, false, body)
     }
 
     /// Sends each other member its slice, unless it is lagging.
@@ -325,7 +363,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     pub fn send_recoded_slice(&mut self, now: Instant, requesters: MemberSet, body: Vec<u8>) {
         let relays = self.members.without(self.leader);
         let Some(rank) = relays.iter().position(|relay| relay == self.id) else { return };
-        let Some(coded) = CodedBody::encode_as(self.leader, relays.len(), true, body) else { return };
+        let Some(coded) = CodedBody::encode_as(self.leader, relays.len(), PacketSize::MIN, true, body) else {
+            return;
+        };
         let layout = coded.symbols[0].layout;
         for peer in (requesters - self.lagging).iter() {
             if self.charge_response(now, peer, layout.get_slice_bytes() as u64) {

@@ -75,7 +75,7 @@ mod links;
 mod token_bucket;
 mod tuning;
 
-pub use coding::{BodyId, CodedBody, Layout, Symbol, decode_body, verify_paths};
+pub use coding::{BodyId, CodedBody, Layout, PacketSize, Symbol, decode_body, verify_paths};
 pub use credit::{CREDIT_KIND_COUNT, CreditHeader, CreditKind, Grant};
 pub use fetcher::{FetchSpec, Fetcher, HolderCounters, Outcome, ResponseError, Urgency};
 pub use frame::{Frame, MalformedFrame};
@@ -87,5 +87,5 @@ pub use links::{LaneAllowances, get_frame_charge};
 pub use token_bucket::TokenBucket;
 pub use tuning::{
     INITIAL_CREDIT, MAX_BODY_BYTES, MAX_HOLDER_BYTES, MAX_NEEDS_PER_URGENCY, MAX_REQUEST_BURST,
-    MAX_REQUESTS_PER_S, MAX_WINDOW_BYTES, REQUEST_TIMEOUT, SLOTS_PER_HOLDER,
+    MAX_REQUESTS_PER_S, MAX_WINDOW_BYTES, REQUEST_TIMEOUT, SHARED_STATUS_BYTES, SLOTS_PER_HOLDER,
 };

@@ -5,8 +5,7 @@
 use std::time::Duration;
 
 use stockade_types::{
-    BATCH_CHARGE_BYTES, MAX_BATCH_BODY_BYTES, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS,
-    MAX_PROTECTED_FRAME_BYTES, MIN_MEMBERS,
+    BATCH_CHARGE_BYTES, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MAX_PROTECTED_FRAME_BYTES, MIN_MEMBERS,
 };
 
 use crate::{coding::get_max_symbol_bytes, credit::CREDIT_KIND_COUNT};
@@ -16,15 +15,17 @@ use crate::{coding::get_max_symbol_bytes, credit::CREDIT_KIND_COUNT};
 /// The hashes in the longest Merkle path. A body that needs more packet-sized symbols travels on streams in large
 /// ones, because the small ones would cost more CPU than its messages.
 pub(crate) const MAX_PATH_LENGTH: usize = 12;
-/// With `f` members silent and 1% loss, `8 + k / 30` spare symbols leave under one repair per 1,000 blocks.
-pub(crate) const BASE_SPARE_SYMBOLS: usize = 8;
-pub(crate) const SOURCE_SYMBOLS_PER_SPARE: usize = 30;
+/// The space that a short slice leaves in each packet for the status with a prepare vote.
+pub const SHARED_STATUS_BYTES: usize = 145;
+/// Beside a longer slice, that space costs more than two packets for the status alone.
+pub(crate) const MAX_SHARING_SLICE_LENGTH: usize = 12;
 
-pub(crate) const PACKET_SYMBOL_BYTES: usize = get_max_symbol_bytes(MAX_DATAGRAM_FRAME_BYTES);
-pub(crate) const STREAM_SYMBOL_BYTES: usize = get_max_symbol_bytes(MAX_PROTECTED_FRAME_BYTES);
+pub(crate) const STREAM_SYMBOL_BYTES: usize =
+    get_max_symbol_bytes(MAX_PROTECTED_FRAME_BYTES, MAX_PATH_LENGTH);
 /// The smallest group has the most parity: each of its relays gets as many symbols as the body has.
 const MAX_SOURCE_SYMBOLS: usize = (1 << MAX_PATH_LENGTH) / (MIN_MEMBERS - 1);
-pub(crate) const MAX_PACKET_BODY_BYTES: usize = MAX_SOURCE_SYMBOLS * PACKET_SYMBOL_BYTES;
+/// Its symbols fit the packets of every path.
+pub(crate) const MAX_PACKET_BODY_BYTES: usize = MAX_SOURCE_SYMBOLS * 960;
 /// No layout exists for a longer body.
 pub const MAX_BODY_BYTES: usize = MAX_SOURCE_SYMBOLS * STREAM_SYMBOL_BYTES;
 
@@ -37,7 +38,7 @@ pub(crate) const INTERVAL_PER_FORWARDING_DELAY: u32 = 4;
 pub(crate) const BUFFERED_SLICES: u64 = 4;
 /// The forwarded symbols per block interval that count toward the receiver's `peer_datagrams_per_s`. They cover the
 /// longest slice of such symbols, and leave half of the lowest quota to statuses.
-pub(crate) const SMALL_SYMBOLS_PER_BLOCK: u64 = BASE_SPARE_SYMBOLS as u64 / 2 + 2;
+pub(crate) const SMALL_SYMBOLS_PER_BLOCK: u64 = 6;
 /// A stream delivers a frame within this time, unless its queue has overflowed or the link is congested.
 pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -430,6 +430,9 @@ impl<P: Protocol> Driver<P> {
             health: Default::default(),
             service: self.service.refresh_status(now, &mut self.protocol),
         };
+        let paths = node_status.links.iter().filter(|(_, link)| link.is_connected);
+        let paths = paths.map(|(peer, link)| (*peer, link.udp_payload_bytes.into()));
+        self.protocol.handle_input(now, Input::PathMtus(paths.collect()));
         for latency in self.protocol.take_proposal_latencies() {
             self.latencies.record_latency(Stage::ToLeader, latency);
         }

@@ -69,6 +69,7 @@ mod signing_guard;
 mod space_limit;
 mod statements;
 mod status;
+mod status_encoding;
 mod status_sender;
 mod table_demand;
 mod tuning;

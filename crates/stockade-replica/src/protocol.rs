@@ -41,6 +41,8 @@ pub enum Input {
         peer: ReplicaId,
         round_trip: Duration,
     },
+    /// The UDP payload that the path to each linked member carries.
+    PathMtus(Vec<(ReplicaId, usize)>),
     /// A frame from the current link.
     Frame {
         peer: ReplicaId,

@@ -1,7 +1,8 @@
 //! Decides when each peer gets a status, and which votes it carries.
 //!
 //! Invariant: under load a block costs two statuses per peer, one for each vote. Each vote is also in the next status,
-//! and in every heartbeat until the peer has passed its height, so a lost send costs at most an interval.
+//! unless that one shares its packets with a slice, and in every heartbeat until the peer has passed its height. The votes
+//! for the next block replace it, so a lost send costs at most an interval.
 //! Memory: [`VOTES_PER_PHASE`] votes per phase, and a few counters per link.
 
 use std::{collections::VecDeque, time::Duration};
@@ -21,6 +22,8 @@ struct Link {
     /// The version at the last status and at the one before.
     sent_versions: [u64; 2],
     sent_at: Option<Instant>,
+    /// Whether the last status granted credit.
+    has_granted: bool,
     /// The newest sequence of the main and the bulk lane that was stated.
     stated_sequences: [u64; 2],
     /// When the last report, view start or query was sent.
@@ -46,6 +49,8 @@ pub(crate) struct StatusContent {
 pub(crate) struct StatusSender {
     /// Rises with each vote and each change of opinion.
     version: u64,
+    /// The version of the newest prepare vote or change of opinion. Their loss can delay the whole group.
+    duplicated_version: u64,
     /// By phase, oldest first, each with its version.
     votes: [VecDeque<(u64, Vote)>; 2],
     batches: [Option<(BatchStatement, Signature)>; 2],
@@ -68,6 +73,7 @@ impl StatusSender {
     pub fn new() -> Self {
         Self {
             version: 0,
+            duplicated_version: 0,
             votes: Default::default(),
             batches: [None; 2],
             links: vec![Link::default(); MAX_MEMBERS],
@@ -77,6 +83,9 @@ impl StatusSender {
 
     pub fn push_vote(&mut self, vote: Synced<Vote>) {
         self.version += 1;
+        if vote.phase == Phase::Prepare {
+            self.duplicated_version = self.version;
+        }
         let votes = &mut self.votes[vote.phase as usize];
         if votes.len() == VOTES_PER_PHASE {
             votes.pop_front();
@@ -150,7 +159,10 @@ impl StatusSender {
             suspicion_kind,
             ..PeerState::default()
         };
-        self.version += u64::from(self.opinion.replace(opinion) != Some(opinion));
+        if self.opinion.replace(opinion) != Some(opinion) {
+            self.version += 1;
+            self.duplicated_version = self.version;
+        }
         let heartbeat = if content.is_leader { context.get_leader_heartbeat() } else { HEARTBEAT_INTERVAL };
         let heartbeat = content
             .block_interval
@@ -164,14 +176,15 @@ impl StatusSender {
                 continue;
             }
             let peer_height = context.peers[peer].position.height;
+            let [has_slice, has_commit] = self
+                .votes
+                .each_ref()
+                .map(|votes| votes.back().is_some_and(|(version, _)| *version > last_version));
+            // A prepare vote shares its packets with a slice, which leaves no space for repeated votes or a statement.
             let is_due = |&&(version, vote): &&(u64, Vote)| {
                 version > last_version
-                    || (vote.height > peer_height && (version > earlier_version || !is_new))
+                    || (!has_slice && vote.height > peer_height && (version > earlier_version || !is_new))
             };
-            let votes = || self.votes.iter().flatten().filter(is_due);
-            // A prepare vote shares its packets with a slice, which leaves no space for a statement.
-            let has_slice =
-                votes().any(|(version, vote)| vote.phase == Phase::Prepare && *version > last_version);
             let unfinalized = |index: usize| {
                 self.batches[index].filter(|batch| batch.0.sequence > content.final_sequences[index])
             };
@@ -192,12 +205,20 @@ impl StatusSender {
                     .map(|(_, offset_ms)| to_stamp(now).wrapping_add(offset_ms)),
                 forwarded_count: content.forwarded_count,
                 acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),
-                votes: votes().map(|(_, vote)| *vote).collect(),
+                votes: self.votes.iter().flatten().filter(is_due).map(|(_, vote)| *vote).collect(),
                 batch,
             };
             (link.sent_versions, link.sent_at) = ([self.version, last_version], Some(now));
-            let channel = if is_new { Channel::Duplicated } else { Channel::Datagram };
-            gossip.send_control(now, peer, channel, &Control::Status(status));
+            let channel = match is_new {
+                _ if last_version < self.duplicated_version => Channel::Duplicated,
+                true => Channel::Cumulative,
+                false => Channel::Datagram,
+            };
+            link.has_granted = !(has_slice && !has_commit && link.has_granted);
+            match link.has_granted {
+                true => gossip.send_control(now, peer, channel, &Control::Status(status)),
+                false => gossip.send_control_without_grants(now, peer, channel, &Control::Status(status)),
+            };
             context.poll_deadline(now + heartbeat);
             has_updates |= is_new;
         }

@@ -30,7 +30,7 @@ pub fn list_batches(frame: &Frame) -> Vec<Bytes> {
 pub const MAX_STATUS_VOTES: usize = 2 * VOTES_PER_PHASE;
 
 /// The cumulative state that a replica sends to each peer in datagrams. Its votes advertise the blocks that it holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub position: PeerState,
     /// The low bits of the sender's monotonic clock, and the newest such value that it has received on this link,
@@ -100,8 +100,8 @@ pub enum Control {
 #[cfg(test)]
 mod tests {
     use stockade_consensus::Phase;
-    use stockade_gossip::{CreditHeader, Grant};
-    use stockade_types::{LaneId, MAX_DATAGRAM_FRAME_BYTES, RecoveryId, WIRE_VERSION};
+    use stockade_gossip::{CreditHeader, Grant, SHARED_STATUS_BYTES};
+    use stockade_types::{LaneId, MAX_DUPLICATED_FRAME_BYTES, RecoveryId, WIRE_VERSION};
 
     use super::*;
 
@@ -125,24 +125,31 @@ mod tests {
     /// Members with equal versions blame each other for a frame that does not decode.
     #[test]
     fn status_size_changes_only_with_the_wire_version() {
-        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (5, 46));
+        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (5, 23));
     }
 
-    /// A status shares its packets with a slice. At 142 bytes it did not, which cost 28% more packets with 40 members.
+    /// A longer status needs two more packets per peer and block.
     #[test]
-    fn status_of_an_old_group_leaves_capacity_for_a_symbol() {
-        let status =
-            Status { position: create_position(1 << 40, 1 << 20, u128::MAX >> 28), ..Status::default() };
-        let grants = [1 << 34, 1 << 27, 1 << 48, 1 << 48].map(|count| Grant { spent: count, granted: count });
-        let frame =
-            Frame::Control { credit: CreditHeader::from_grants(grants), body: Control::Status(status) };
-        assert!(frame.encode().len() <= 125);
+    fn prepare_status_of_an_old_group_leaves_capacity_for_a_symbol() {
+        // Two months of blocks on one link, 100 views and epochs, and 13 of 40 members silent.
+        let (height, digest, signature) = (130_000_000, Digest::ZERO, Signature([0; 64]));
+        let position = PeerState {
+            clock_ms: 1_900_000_000_000,
+            quorum_round_trip_ms: 300,
+            voter_round_trip_ms: 300,
+            ..create_position(height, 100, 1 << 39)
+        };
+        let vote = Vote { phase: Phase::Prepare, height: height + 6, digest, summary: None, signature };
+        let status = Status { position, echo_ms: Some(0), votes: vec![vote], ..Status::default() };
+        let credit = CreditHeader::from_serial(2 * height);
+        let frame_bytes = Frame::Control { credit, body: Control::Status(status) }.encode().len();
+        assert!(frame_bytes <= SHARED_STATUS_BYTES, "frame_bytes={frame_bytes}");
     }
 
     #[test]
     fn position_keeps_its_largest_values() {
-        let position = create_position(u64::MAX, u64::MAX, u128::MAX);
-        assert_eq!(borsh::from_slice::<PeerState>(&stockade_types::encode(&position)).unwrap(), position);
+        let status = Status { position: create_position(u64::MAX, u64::MAX, u128::MAX), ..Status::default() };
+        assert_eq!(borsh::from_slice::<Status>(&stockade_types::encode(&status)).unwrap(), status);
     }
 
     #[test]
@@ -150,13 +157,13 @@ mod tests {
         let (digest, signature) = (Digest::ZERO, Signature([0; 64]));
         let status = Status {
             position: PeerState {
-                last_recovery: Some(RecoveryId { timestamp_ms: 0, epoch: 0 }),
+                last_recovery: Some(RecoveryId { timestamp_ms: u64::MAX, epoch: u64::MAX }),
                 ..create_position(u64::MAX, u64::MAX, u128::MAX)
             },
             echo_ms: Some(0),
-            acknowledged: Some([0; 2]),
+            acknowledged: Some([u64::MAX; 2]),
             votes: [(Phase::Prepare, None), (Phase::Commit, Some(digest))]
-                .map(|(phase, summary)| Vote { phase, height: 0, digest, summary, signature })
+                .map(|(phase, summary)| Vote { phase, height: 1 << 63, digest, summary, signature })
                 .repeat(VOTES_PER_PHASE),
             batch: Some((
                 BatchStatement { lane: LaneId(0), incarnation: 0, start_id: 0, sequence: 0, digest },
@@ -167,7 +174,7 @@ mod tests {
         let credit = CreditHeader::from_grants([Grant { spent: u64::MAX, granted: u64::MAX }; 4]);
         assert!(
             Frame::Control { credit, body: Control::Status(status) }.encode().len()
-                <= MAX_DATAGRAM_FRAME_BYTES
+                <= MAX_DUPLICATED_FRAME_BYTES
         );
     }
 }

@@ -7,16 +7,19 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use stockade_types::{Channel, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES};
+use stockade_types::{
+    Channel, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_DUPLICATED_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES,
+};
 
 use crate::{
     FrameKind, HostId, NetworkConfig, draw_duration,
     event::{Event, EventQueue},
 };
 
-pub const CHANNELS: [Channel; 8] = [
+pub const CHANNELS: [Channel; 9] = [
     Channel::Datagram,
     Channel::Duplicated,
+    Channel::Cumulative,
     Channel::Protected,
     Channel::Control,
     Channel::Batch,
@@ -25,7 +28,9 @@ pub const CHANNELS: [Channel; 8] = [
     Channel::Sync,
 ];
 /// Frame bytes in a packet at an MTU of 1500.
-const PACKET_PAYLOAD_BYTES: usize = 1400;
+const PACKET_PAYLOAD_BYTES: usize = MAX_DATAGRAM_FRAME_BYTES;
+/// Above this loss, the transport sends a third copy of a cumulative frame.
+const HEAVY_LOSS_PROBABILITY: f64 = 12.0 / 512.0;
 /// The transport's coding of a protected frame: two parity shards, and one more above each of these shard counts.
 const PROTECTED_SHARD_BYTES: usize = 1086;
 const PARITY_STEPS: [usize; 4] = [3, 11, 25, 44];
@@ -100,7 +105,8 @@ pub(crate) struct Network {
 
 pub(crate) fn get_frame_limit(channel: Channel, max_frame_bytes: usize) -> usize {
     match channel {
-        Channel::Datagram | Channel::Duplicated => MAX_DATAGRAM_FRAME_BYTES,
+        Channel::Datagram => MAX_DATAGRAM_FRAME_BYTES,
+        Channel::Duplicated | Channel::Cumulative => MAX_DUPLICATED_FRAME_BYTES,
         Channel::Protected => MAX_PROTECTED_FRAME_BYTES,
         Channel::Control | Channel::Batch => MAX_URGENT_FRAME_BYTES,
         Channel::Repair | Channel::Bulk | Channel::Sync => max_frame_bytes,
@@ -152,10 +158,14 @@ impl Network {
         let mut arrival =
             self.reserve_uplink(events.now, sender, channel, frame.len()) + round_trip / 2 + jitter;
         let mut packet_count = frame.len().div_ceil(PACKET_PAYLOAD_BYTES).max(1);
-        if matches!(channel, Channel::Datagram | Channel::Duplicated | Channel::Protected) {
+        if matches!(
+            channel,
+            Channel::Datagram | Channel::Duplicated | Channel::Cumulative | Channel::Protected
+        ) {
             let parity_count = match channel {
                 Channel::Datagram => 0,
                 Channel::Duplicated => 2,
+                Channel::Cumulative => 1 + usize::from(self.config.loss_probability > HEAVY_LOSS_PROBABILITY),
                 _ => {
                     packet_count = frame.len().div_ceil(PROTECTED_SHARD_BYTES).max(1);
                     2 + PARITY_STEPS.partition_point(|&step| step < packet_count)

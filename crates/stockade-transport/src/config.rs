@@ -2,12 +2,15 @@
 
 use std::{fmt, io, net::SocketAddr, time::Duration};
 
-use stockade_types::{Channel, MAX_DATAGRAM_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES, ReplicaId};
+use stockade_types::{
+    Channel, MAX_DATAGRAM_FRAME_BYTES, MAX_DUPLICATED_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES,
+    MIN_PACKET_BYTES, ReplicaId,
+};
 
 /// Largest frame on [`Channel::Control`] and [`Channel::Batch`].
 pub const MAX_URGENT_FRAME_BYTES: usize = 256 * 1024;
 /// The UDP payload that every QUIC path supports.
-pub(crate) const MIN_UDP_PAYLOAD_BYTES: u16 = 1200;
+pub(crate) const MIN_UDP_PAYLOAD_BYTES: u16 = MIN_PACKET_BYTES as u16;
 /// Largest UDP payload, and largest total of one segmented send.
 pub(crate) const MAX_UDP_PAYLOAD_BYTES: u16 = 65_000;
 /// What each stream of a link may hold whatever the others hold.
@@ -62,7 +65,7 @@ pub struct Limits {
     pub peer_bytes_per_s: u64,
     /// Packets from one member, not counting those that are filled with stream data, shards or large datagrams.
     pub peer_packets_per_s: u64,
-    /// [`Channel::Datagram`] and [`Channel::Duplicated`] frames below 512 bytes from one member. The excess is dropped.
+    /// Unreliable frames below 512 bytes from one member, apart from protected ones. The excess is dropped.
     pub peer_datagrams_per_s: u64,
     /// Handshakes accepted from one member's address, and again from its other addresses. Unidentified dialers together get
     /// five times as many.
@@ -188,7 +191,8 @@ impl Limits {
     /// Returns the largest frame that `channel` carries.
     pub fn get_max_frame_bytes(&self, channel: Channel) -> usize {
         match channel {
-            Channel::Datagram | Channel::Duplicated => MAX_DATAGRAM_FRAME_BYTES,
+            Channel::Datagram => MAX_DATAGRAM_FRAME_BYTES,
+            Channel::Duplicated | Channel::Cumulative => MAX_DUPLICATED_FRAME_BYTES,
             Channel::Protected => MAX_PROTECTED_FRAME_BYTES,
             Channel::Control | Channel::Batch => MAX_URGENT_FRAME_BYTES,
             Channel::Repair | Channel::Bulk | Channel::Sync => self.max_frame_bytes,

@@ -1,4 +1,4 @@
-//! The three unreliable channels of one link. Their packets share the link's socket with QUIC, but bypass it.
+//! The unreliable channels of one link. Their packets share the link's socket with QUIC, but bypass it.
 //!
 //! Invariant: receiving a packet causes no send and leaves no state at its sender, and sends wait for no reply.
 //! Rationale and measurements: `journal/transport-datagram-packets.md`. Memory: the queue, and see [`crate::shard`].
@@ -6,27 +6,20 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use stockade_types::{Channel, MAX_DATAGRAM_FRAME_BYTES, ReplicaId};
+use stockade_types::{Channel, MAX_PACKET_BYTES, PACKET_OVERHEAD_BYTES, RECORD_HEADER_BYTES, ReplicaId};
 
 use crate::{
     arrivals::ReorderingWindow,
-    cipher::{MAX_COPY_COUNT, OpenError, Opener, Sealer, Secret, find_copy_number},
+    cipher::{OpenError, Opener, Sealer, Secret, find_copy_number},
     config::MIN_UDP_PAYLOAD_BYTES,
     feedback::Feedback,
-    packing::{Packer, RecordKind, RecordQueue, Role, SendFormat, read_record},
+    packing::{Packer, RecordKind, RecordQueue, SendFormat, read_record},
     quota::{ReadQuota, SendQuota},
+    redundancy::Redundancy,
     shard::{ShardDecoder, ShardEncoder},
 };
 
-/// Larger packets would lose more frames at once, and save no send.
-pub(crate) const MAX_PACKET_BYTES: usize = 1472;
 const MIN_BLACK_HOLE_PACKETS: u64 = 16;
-/// A duplicated frame has one copy fewer while at most [`MAX_RARE_LOSSES`] of this many packets are lost.
-const LOSS_WINDOW_PACKETS: u64 = 2048;
-const MAX_RARE_LOSSES: u64 = 4;
-/// A protected frame has more parity while over [`MAX_NORMAL_LOSSES`] of this many packets are lost.
-const PARITY_WINDOW_PACKETS: u64 = 512;
-const MAX_NORMAL_LOSSES: u64 = 12;
 
 /// What a packet contained.
 pub(crate) enum Content {
@@ -39,6 +32,8 @@ pub(crate) enum Content {
 pub(crate) struct DatagramPath {
     pub feedback: Feedback,
     pub feedback_sent_at: Instant,
+    /// The last send had no space for feedback, so the next one carries it even if that takes a further packet.
+    is_feedback_omitted: bool,
     /// The link's QUIC packets take the same path, and share it.
     pub reordering_window: ReorderingWindow,
     /// Feedback in a packet with a lower number is outdated.
@@ -50,12 +45,7 @@ pub(crate) struct DatagramPath {
     /// Packets above the minimum MTU since the last check for a black hole, and the peer's loss total at that check.
     large_packet_count: u64,
     checked_lost_packets: u64,
-    copy_count: usize,
-    /// The totals of sent and of lost packets when `copy_count` was last set.
-    loss_window_start: (u64, u64),
-    is_lossy: bool,
-    /// The same for `is_lossy`.
-    parity_window_start: (u64, u64),
+    redundancy: Redundancy,
 }
 
 impl DatagramPath {
@@ -63,6 +53,7 @@ impl DatagramPath {
         Self {
             feedback: Feedback::new(now),
             feedback_sent_at: now,
+            is_feedback_omitted: false,
             reordering_window: ReorderingWindow::new(now),
             feedback_packet_number: 0,
             queue: RecordQueue::default(),
@@ -71,17 +62,14 @@ impl DatagramPath {
             decoder: ShardDecoder::default(),
             large_packet_count: 0,
             checked_lost_packets: 0,
-            copy_count: MAX_COPY_COUNT,
-            loss_window_start: (0, 0),
-            is_lossy: false,
-            parity_window_start: (0, 0),
+            redundancy: Redundancy::new(),
         }
     }
 
-    /// [`Channel::Datagram`] and [`Channel::Protected`] share one queue.
+    /// [`Channel::Datagram`] and [`Channel::Protected`] share one queue, and so do the other two channels.
     pub fn get_queued_bytes(&self, channel: Channel) -> usize {
         match channel {
-            Channel::Duplicated => self.queue.get_duplicated_bytes(),
+            Channel::Duplicated | Channel::Cumulative => self.queue.get_duplicated_bytes(),
             _ => self.queue.get_record_bytes(),
         }
     }
@@ -92,20 +80,25 @@ impl DatagramPath {
         peer: ReplicaId,
         channel: Channel,
         frame: Bytes,
+        path_payload_bytes: usize,
         encoder: &mut ShardEncoder,
     ) {
-        match channel {
-            Channel::Duplicated => self.queue.push_duplicated(frame),
-            Channel::Protected => {
-                let [data, parity] = encoder.encode_frame(peer, frame, self.is_lossy);
-                for (index, shard) in data.iter().enumerate() {
-                    let role = if index == 0 { Role::FirstShard } else { Role::DataShard };
-                    self.queue.push_record(role, shard.clone());
-                }
-                parity.iter().for_each(|shard| self.queue.push_record(Role::ParityShard, shard.clone()));
+        self.redundancy.record_totals(self.feedback.sent_packets, self.feedback.lost_packets);
+        let get_parity_count = match channel {
+            Channel::Duplicated | Channel::Cumulative => {
+                return self.queue.push_duplicated(frame, self.redundancy.get_copy_count(channel));
             }
-            _ => self.queue.push_record(Role::Plain, frame),
-        }
+            Channel::Protected => self.redundancy.get_parity_rule(),
+            _ if PACKET_OVERHEAD_BYTES + RECORD_HEADER_BYTES + frame.len() > path_payload_bytes => |_| 0,
+            _ => return self.queue.push_plain(frame),
+        };
+        let [data, parity] = encoder.encode_frame(peer, frame, get_parity_count);
+        self.queue.push_shards(data, parity);
+    }
+
+    /// Call it when the path's MTU falls.
+    pub fn drop_oversized_frames(&mut self, path_payload_bytes: usize) {
+        self.queue.drop_oversized_records(path_payload_bytes);
     }
 
     /// Writes the packets of one send, charges their work to `quota`, and returns the segment size.
@@ -120,16 +113,18 @@ impl DatagramPath {
         quota: &mut SendQuota,
         packets: &mut Vec<u8>,
     ) -> usize {
-        let feedback = feedback_time.map(|time| self.feedback.encode_record(time));
-        self.feedback_sent_at = feedback_time.unwrap_or(self.feedback_sent_at);
-        self.update_redundancy();
         let format = SendFormat {
             max_packet_bytes: path_payload_bytes.min(MAX_PACKET_BYTES),
-            copy_count: self.copy_count,
+            may_omit_feedback: !self.is_feedback_omitted,
         };
+        let feedback = feedback_time.map(|time| self.feedback.encode_record(time));
         let mut work = 0.0;
         let add_work = |kind, size_bytes| work += SendQuota::get_record_work(kind, size_bytes);
         let send = self.queue.pack_send(packer, includes_records, feedback, format, packets, add_work);
+        if let Some(time) = feedback_time {
+            self.is_feedback_omitted = !send.has_feedback;
+            self.feedback_sent_at = if send.has_feedback { time } else { self.feedback_sent_at };
+        }
         for (index, packet) in packets.chunks_mut(send.segment_bytes).enumerate() {
             self.sealer.seal_packet(find_copy_number(index, send.copy_count), packet);
         }
@@ -140,26 +135,6 @@ impl DatagramPath {
             self.large_packet_count += packet_count as u64;
         }
         send.segment_bytes
-    }
-
-    /// Two copies at 0.2% loss fail about as rarely as three at 1.6%.
-    fn update_redundancy(&mut self) {
-        let Feedback { sent_packets, lost_packets, .. } = self.feedback;
-        // A window ends early once its losses exceed `max_losses`.
-        let close_window = |start: &mut (u64, u64), packet_count: u64, max_losses: u64| {
-            let is_exceeded = lost_packets - start.1 > max_losses;
-            (is_exceeded || sent_packets - start.0 >= packet_count).then(|| {
-                *start = (sent_packets, lost_packets);
-                is_exceeded
-            })
-        };
-        if let Some(is_exceeded) =
-            close_window(&mut self.loss_window_start, LOSS_WINDOW_PACKETS, MAX_RARE_LOSSES)
-        {
-            self.copy_count = MAX_COPY_COUNT - usize::from(!is_exceeded);
-        }
-        self.is_lossy = close_window(&mut self.parity_window_start, PARITY_WINDOW_PACKETS, MAX_NORMAL_LOSSES)
-            .unwrap_or(self.is_lossy);
     }
 
     /// Returns whether, since the last check, half as many packets were lost as exceeded the minimum MTU.
@@ -206,7 +181,6 @@ impl DatagramPath {
                     Content::Frame(Channel::Protected, frame)
                 }),
                 RecordKind::Duplicated if !packet.is_first_copy => None,
-                _ if record.len() > MAX_DATAGRAM_FRAME_BYTES => None,
                 _ if quota.try_admit_datagram(kind, record.len(), now) => {
                     Some(Content::Frame(Channel::Datagram, Bytes::copy_from_slice(record)))
                 }

@@ -69,6 +69,7 @@ mod poller;
 mod quic;
 mod quota;
 mod reassembly;
+mod redundancy;
 mod resolver;
 mod scheduler;
 mod segmentation;

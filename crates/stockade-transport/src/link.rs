@@ -185,7 +185,7 @@ impl Link {
     ) {
         match stream::get_stream_index(channel) {
             Some(stream_index) => self.queues[stream_index].push_frame(frame),
-            None => self.datagrams.queue_frame(peer, channel, frame, encoder),
+            None => self.datagrams.queue_frame(peer, channel, frame, self.udp_payload_bytes.into(), encoder),
         }
     }
 
@@ -340,7 +340,10 @@ impl Link {
         } else if !self.is_dirty {
             return Ok(());
         }
-        self.udp_payload_bytes = self.session.connection.current_mtu();
+        let udp_payload_bytes = self.session.connection.current_mtu();
+        if std::mem::replace(&mut self.udp_payload_bytes, udp_payload_bytes) > udp_payload_bytes {
+            self.datagrams.drop_oversized_frames(udp_payload_bytes.into());
+        }
         let packet_bytes = usize::from(self.udp_payload_bytes);
         let max_segments = (usize::from(MAX_UDP_PAYLOAD_BYTES) / packet_bytes).clamp(1, MAX_SEGMENTS);
         let mut spare_bytes = spare_bytes.max(1);

@@ -5,22 +5,19 @@
 //! ```
 //!
 //! Invariant: all packets of a send but the last have one size. Each duplicated frame is in the first
-//! `copy_count` packets, the shards of a frame are in different packets, and without loss the other frames arrive
-//! in order. Rationale: a send costs far more than a packet (`journal/transport-datagram-packets.md`).
+//! `copy_count` packets, no two shards of a frame and no two large plain frames share a packet, and without loss the
+//! other frames arrive in order. Rationale: a send costs far more than a packet (`journal/transport-datagram-packets.md`).
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use stockade_types::{MIN_LARGE_DATAGRAM_BYTES, PACKET_OVERHEAD_BYTES, RECORD_HEADER_BYTES};
 
 use crate::{
-    cipher::{HEADER_BYTES, PACKET_OVERHEAD_BYTES},
-    config::MAX_UDP_PAYLOAD_BYTES,
-    feedback::FEEDBACK_BYTES,
-    socket::MAX_SEGMENTS,
+    cipher::HEADER_BYTES, config::MAX_UDP_PAYLOAD_BYTES, feedback::FEEDBACK_BYTES, socket::MAX_SEGMENTS,
     stream::QUEUE_ENTRY_BYTES,
 };
 
-const RECORD_HEADER_BYTES: usize = 2;
 const KIND_SHIFT: u32 = 14;
 const FEEDBACK_RECORD_BYTES: usize = RECORD_HEADER_BYTES + FEEDBACK_BYTES;
 /// The bytes that cost as much as one more packet, and as one more send, when layouts are compared.
@@ -47,8 +44,10 @@ pub(crate) fn read_record<'a>(payload: &mut &'a [u8]) -> Option<(RecordKind, &'a
 
 /// What a record is to its frame, which decides the packets that may hold it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
+enum Role {
     Plain,
+    /// A symbol. Its code assumes that it is lost independently of the others.
+    LargePlain,
     FirstShard,
     DataShard,
     ParityShard,
@@ -97,10 +96,13 @@ impl Layout {
         self.fill_bytes.resize(copy_count, duplicated_bytes);
         // The packet in which the previous frame is complete.
         let mut first_index = 0;
+        // The packet after that of the previous large plain frame.
+        let mut large_index = 0;
         for (role, bytes) in records {
             let size_bytes = RECORD_HEADER_BYTES + bytes.len();
             let mut index = match (role, self.packet_indexes.last()) {
                 (Role::DataShard | Role::ParityShard, Some(previous_index)) => previous_index + 1,
+                (Role::LargePlain, _) => first_index.max(large_index),
                 _ => first_index,
             };
             while self
@@ -118,6 +120,9 @@ impl Layout {
             if *role != Role::ParityShard {
                 first_index = index;
             }
+            if *role == Role::LargePlain {
+                large_index = index + 1;
+            }
         }
     }
 
@@ -128,14 +133,15 @@ impl Layout {
         }
     }
 
-    /// Returns the index of the emptiest packet, or of a new one if that would exceed `max_capacity_bytes`.
-    fn assign_feedback(&mut self, max_capacity_bytes: usize) -> usize {
+    /// Returns the index of the emptiest packet. If that would exceed `max_capacity_bytes`, returns `None` if
+    /// `may_omit`, and otherwise the index of a new packet.
+    fn assign_feedback(&mut self, max_capacity_bytes: usize, may_omit: bool) -> Option<usize> {
         let index = (0..self.fill_bytes.len())
             .min_by_key(|index| self.fill_bytes[*index])
             .filter(|index| self.fill_bytes[*index] + FEEDBACK_RECORD_BYTES <= max_capacity_bytes)
-            .unwrap_or(self.fill_bytes.len());
+            .or((!may_omit || self.fill_bytes.is_empty()).then_some(self.fill_bytes.len()))?;
         self.add_bytes(index, FEEDBACK_RECORD_BYTES);
-        index
+        Some(index)
     }
 }
 
@@ -149,19 +155,22 @@ pub(crate) struct Packer {
 /// What the link's path allows and needs.
 pub(crate) struct SendFormat {
     pub max_packet_bytes: usize,
-    pub copy_count: usize,
+    /// Whether to omit feedback that would need a further packet.
+    pub may_omit_feedback: bool,
 }
 
 pub(crate) struct PackedSend {
     pub segment_bytes: usize,
     /// 0 without duplicated frames.
     pub copy_count: usize,
+    pub has_feedback: bool,
 }
 
 /// Holds at most the caller's limit plus one frame. Frames are shared with the caller and between links.
 #[derive(Default)]
 pub(crate) struct RecordQueue {
-    duplicated_frames: VecDeque<Bytes>,
+    /// Each with the number of copies that it needs.
+    duplicated_frames: VecDeque<(Bytes, usize)>,
     records: VecDeque<(Role, Bytes)>,
     duplicated_bytes: usize,
     record_bytes: usize,
@@ -176,19 +185,40 @@ impl RecordQueue {
         self.record_bytes
     }
 
-    pub fn push_duplicated(&mut self, frame: Bytes) {
+    pub fn push_duplicated(&mut self, frame: Bytes, copy_count: usize) {
         self.duplicated_bytes += frame.len() + QUEUE_ENTRY_BYTES;
-        self.duplicated_frames.push_back(frame);
+        self.duplicated_frames.push_back((frame, copy_count));
     }
 
-    pub fn push_record(&mut self, role: Role, bytes: Bytes) {
+    pub fn push_plain(&mut self, frame: Bytes) {
+        let role = if frame.len() >= MIN_LARGE_DATAGRAM_BYTES { Role::LargePlain } else { Role::Plain };
+        self.push_record(role, frame);
+    }
+
+    pub fn push_shards(&mut self, data: &[Bytes], parity: &[Bytes]) {
+        for (index, shard) in data.iter().enumerate() {
+            self.push_record(if index == 0 { Role::FirstShard } else { Role::DataShard }, shard.clone());
+        }
+        parity.iter().for_each(|shard| self.push_record(Role::ParityShard, shard.clone()));
+    }
+
+    /// Drops the frames that were queued for a larger MTU.
+    pub fn drop_oversized_records(&mut self, max_packet_bytes: usize) {
+        self.records.retain(|(_, bytes)| {
+            let is_oversized = PACKET_OVERHEAD_BYTES + RECORD_HEADER_BYTES + bytes.len() > max_packet_bytes;
+            self.record_bytes -= if is_oversized { bytes.len() + QUEUE_ENTRY_BYTES } else { 0 };
+            !is_oversized
+        });
+    }
+
+    fn push_record(&mut self, role: Role, bytes: Bytes) {
         self.record_bytes += bytes.len() + QUEUE_ENTRY_BYTES;
         self.records.push_back((role, bytes));
     }
 
     /// Returns the count and the record bytes of the first duplicated frames that fit one packet together.
     fn select_duplicated(&self, max_capacity_bytes: usize) -> (usize, usize) {
-        let totals = self.duplicated_frames.iter().scan(0, |total_bytes, frame| {
+        let totals = self.duplicated_frames.iter().scan(0, |total_bytes, (frame, _)| {
             *total_bytes += RECORD_HEADER_BYTES + frame.len();
             Some(*total_bytes).filter(|total_bytes| *total_bytes <= max_capacity_bytes)
         });
@@ -235,17 +265,20 @@ impl RecordQueue {
         packer: &mut Packer,
         includes_records: bool,
         feedback: Option<[u8; FEEDBACK_BYTES]>,
-        SendFormat { max_packet_bytes, copy_count }: SendFormat,
+        SendFormat { max_packet_bytes, may_omit_feedback }: SendFormat,
         packets: &mut Vec<u8>,
         mut observe_record: impl FnMut(RecordKind, usize),
     ) -> PackedSend {
         let max_capacity_bytes = max_packet_bytes - PACKET_OVERHEAD_BYTES;
         let (duplicated_count, duplicated_bytes) = self.select_duplicated(max_capacity_bytes);
         let record_count = if includes_records { self.records.len() } else { 0 };
-        let copy_count = if duplicated_count > 0 { copy_count } else { 0 };
+        let copy_counts = self.duplicated_frames.iter().take(duplicated_count).map(|(_, count)| *count);
+        let copy_count = copy_counts.max().unwrap_or(0);
         self.select_layout(packer, record_count, (copy_count, duplicated_bytes), max_capacity_bytes);
         let layout = &mut packer.layout;
-        let feedback = feedback.map(|feedback| (layout.assign_feedback(max_capacity_bytes), feedback));
+        let feedback = feedback.and_then(|feedback| {
+            Some((layout.assign_feedback(max_capacity_bytes, may_omit_feedback)?, feedback))
+        });
         let segment_bytes = layout.get_segment_bytes();
         packets.clear();
         packets.resize(layout.get_wire_bytes(), 0);
@@ -259,7 +292,7 @@ impl RecordQueue {
             *fill_bytes += RECORD_HEADER_BYTES + bytes.len();
             observe_record(kind, bytes.len());
         };
-        for frame in self.duplicated_frames.drain(..duplicated_count) {
+        for (frame, _) in self.duplicated_frames.drain(..duplicated_count) {
             self.duplicated_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
             (0..copy_count).for_each(|index| write_record(index, RecordKind::Duplicated, &frame));
         }
@@ -268,13 +301,17 @@ impl RecordQueue {
             self.record_bytes -= bytes.len() + QUEUE_ENTRY_BYTES;
             write_record(
                 *index,
-                if role == Role::Plain { RecordKind::Plain } else { RecordKind::Shard },
+                if matches!(role, Role::Plain | Role::LargePlain) {
+                    RecordKind::Plain
+                } else {
+                    RecordKind::Shard
+                },
                 &bytes,
             );
         }
         if let Some((index, feedback)) = feedback {
             write_record(index, RecordKind::Feedback, &feedback);
         }
-        PackedSend { segment_bytes, copy_count }
+        PackedSend { segment_bytes, copy_count, has_feedback: feedback.is_some() }
     }
 }

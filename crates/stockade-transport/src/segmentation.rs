@@ -5,7 +5,7 @@
 //! arriving, and all that arrived could have been sent singly. A partition or a long round trip gives no such evidence.
 //! A hostile peer can fake it, and then costs one system call per packet of its own link.
 
-use crate::datagram::MAX_PACKET_BYTES;
+use stockade_types::MAX_PACKET_BYTES;
 
 /// This many checks with evidence end segmentation for the life of the link.
 const MAX_FAILED_CHECKS: u32 = 4;

@@ -10,13 +10,13 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use stockade_types::{MAX_DATAGRAM_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES, MemberSet, ReplicaId};
+use stockade_types::{MAX_DUPLICATED_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES, MemberSet, ReplicaId};
 
 use crate::erasure::{self, MAX_DATA_SHARDS};
 
 pub(crate) const SHARD_HEADER_BYTES: usize = 14;
-/// Shards share sends with plain frames, so they have the same limit.
-const MAX_SHARD_BYTES: usize = MAX_DATAGRAM_FRAME_BYTES - SHARD_HEADER_BYTES;
+/// A shard fits a packet on every path.
+const MAX_SHARD_BYTES: usize = MAX_DUPLICATED_FRAME_BYTES - SHARD_HEADER_BYTES;
 const MAX_TRACKED_FRAMES: usize = 256;
 pub(crate) const MAX_PARTIAL_BYTES: usize = 4 * MAX_PROTECTED_FRAME_BYTES;
 const _: () = assert!(MAX_PROTECTED_FRAME_BYTES.div_ceil(MAX_SHARD_BYTES) <= MAX_DATA_SHARDS);
@@ -43,10 +43,13 @@ pub(crate) struct ShardEncoder {
 }
 
 impl ShardEncoder {
-    /// Splits `frame` evenly, and returns its data and its parity shards.
-    pub fn encode_frame(&mut self, peer: ReplicaId, frame: Bytes, is_lossy: bool) -> [&[Bytes]; 2] {
-        let get_parity_count =
-            if is_lossy { erasure::get_max_parity_count } else { erasure::get_parity_count };
+    /// Splits `frame` evenly, and returns its data and its parity shards. `get_parity_count` takes the data count.
+    pub fn encode_frame(
+        &mut self,
+        peer: ReplicaId,
+        frame: Bytes,
+        get_parity_count: fn(usize) -> usize,
+    ) -> [&[Bytes]; 2] {
         let parity_count = get_parity_count(get_data_count(frame.len()));
         let is_cached = self.sequence > 0 && is_same_buffer(&frame, &self.protected_frame);
         if !is_cached || self.recipients.contains(peer) {
@@ -55,7 +58,7 @@ impl ShardEncoder {
             self.protected_frame = frame;
             self.recipients = MemberSet::EMPTY;
         }
-        if self.shards.parity.len() < parity_count {
+        if self.shards.data.is_empty() || self.shards.parity.len() < parity_count {
             self.shards = split_frame(self.sequence, &self.protected_frame, parity_count);
         }
         self.recipients.insert(peer);

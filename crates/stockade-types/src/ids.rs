@@ -243,8 +243,16 @@ impl Thresholds {
 /// Version of the packets and frames between replicas. Replicas with different versions refuse the link.
 /// Signed and stored data have their own version.
 pub const WIRE_VERSION: u32 = 5;
+/// The UDP payload that every path must carry, and that of an MTU of 1,500, which no datagram packet exceeds.
+pub const MIN_PACKET_BYTES: usize = 1200;
+pub const MAX_PACKET_BYTES: usize = 1472;
+/// What a datagram packet needs besides its frames, and what it needs for each frame.
+pub const PACKET_OVERHEAD_BYTES: usize = 24;
+pub const RECORD_HEADER_BYTES: usize = 2;
 /// Largest frame on [`Channel::Datagram`].
-pub const MAX_DATAGRAM_FRAME_BYTES: usize = 1100;
+pub const MAX_DATAGRAM_FRAME_BYTES: usize = MAX_PACKET_BYTES - PACKET_OVERHEAD_BYTES - RECORD_HEADER_BYTES;
+/// Largest frame on [`Channel::Duplicated`] and [`Channel::Cumulative`]. It fits a packet on every path.
+pub const MAX_DUPLICATED_FRAME_BYTES: usize = 1100;
 /// A datagram frame of this size is limited by bytes, and a smaller one by `peer_datagrams_per_s`.
 pub const MIN_LARGE_DATAGRAM_BYTES: usize = 512;
 /// Largest frame on [`Channel::Protected`].
@@ -257,10 +265,14 @@ pub const MAX_PROTECTED_FRAME_BYTES: usize = 64 * 1024;
 /// for one peer between two flushes leave in one segmented send, if they fit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
-    /// Unreliable, in one packet: the symbols of a slice. Waits for the uplink, in order with [`Self::Protected`].
+    /// Unreliable: the symbols of a slice. Waits for the uplink, in order with [`Self::Protected`]. A frame that
+    /// exceeds the path's MTU takes two packets, and arrives as a protected one.
     Datagram,
-    /// Like [`Self::Datagram`], as which it arrives, but it is in three packets and never waits: votes.
+    /// Like [`Self::Datagram`], as which it arrives, but it is in two or three packets and never waits: prepare votes.
     Duplicated,
+    /// Like [`Self::Duplicated`], with one copy on a link without loss: commit votes. For a frame whose loss delays
+    /// only its receiver, and only until the next such frame.
+    Cumulative,
     /// Unreliable datagrams with parity shards: proposals, and batches to the leader.
     Protected,
     /// Ordered stream: requests, certificates and view changes.

@@ -1,22 +1,57 @@
 //! The size and number of a body's symbols.
 //!
-//! Invariant: the layout is a function of the relay count and the body's length, so a source cannot amplify the
-//! relays' work. The slices of all but `f` relays restore the body.
+//! Invariant: the layout is a function of the relay count, the body's length and a [`PacketSize`], so a source cannot
+//! amplify the relays' work beyond that of the smallest packets. The slices of all but `f` relays restore the body.
+//! Rationale: a slice has the fewest symbols that fit one packet each, and they are then as short as the body allows.
+//! See `journal/packets-per-block.md`.
 
-use stockade_types::{MAX_MEMBERS, MIN_MEMBERS, Thresholds};
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{
+    MAX_MEMBERS, MAX_PACKET_BYTES, MIN_LARGE_DATAGRAM_BYTES, MIN_MEMBERS, MIN_PACKET_BYTES,
+    PACKET_OVERHEAD_BYTES, RECORD_HEADER_BYTES, Thresholds,
+};
 
 use super::HASH_BYTES;
 use crate::tuning::*;
 
-pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 7 + HASH_BYTES + 2;
+pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 8 + HASH_BYTES + 2;
 
 /// The codec is fastest with symbols of a multiple of this size.
 const SYMBOL_ALIGNMENT_BYTES: usize = 64;
 
-/// Returns the largest symbol that fits `frame_bytes` with its header and the longest path.
-pub(crate) const fn get_max_symbol_bytes(frame_bytes: usize) -> usize {
-    let data_bytes = frame_bytes - SYMBOL_HEADER_BYTES - MAX_PATH_LENGTH * HASH_BYTES;
+/// Returns the largest symbol that fits `frame_bytes` with its header and a Merkle path of `path_length` hashes.
+pub(crate) const fn get_max_symbol_bytes(frame_bytes: usize, path_length: usize) -> usize {
+    let data_bytes = frame_bytes - SYMBOL_HEADER_BYTES - path_length * HASH_BYTES;
     data_bytes - data_bytes % SYMBOL_ALIGNMENT_BYTES
+}
+
+fn get_path_length(symbol_count: usize) -> usize {
+    symbol_count.next_power_of_two().ilog2() as usize
+}
+
+/// Returns how many of `symbol_count` honest symbols must be spare so that, with `f` relays silent and 1% loss on both
+/// hops, about one body in 1,000 needs a repair at any member: the mean loss, over four standard deviations, and one.
+fn get_spare_count(symbol_count: usize) -> usize {
+    1 + (2 * symbol_count + (3_600 * symbol_count).isqrt()).div_ceil(100)
+}
+
+/// The UDP payload for which a body is coded, in units of [`Self::UNIT_BYTES`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct PacketSize(u8);
+
+impl PacketSize {
+    const UNIT_BYTES: usize = 8;
+    pub const MIN: Self = Self((MIN_PACKET_BYTES / Self::UNIT_BYTES) as u8);
+    pub const MAX: Self = Self((MAX_PACKET_BYTES / Self::UNIT_BYTES) as u8);
+
+    /// Returns the largest size that a path with `udp_payload_bytes` carries.
+    pub fn from_path_mtu(udp_payload_bytes: usize) -> Self {
+        Self((udp_payload_bytes.clamp(MIN_PACKET_BYTES, MAX_PACKET_BYTES) / Self::UNIT_BYTES) as u8)
+    }
+
+    fn get_frame_bytes(self) -> usize {
+        usize::from(self.0) * Self::UNIT_BYTES - PACKET_OVERHEAD_BYTES - RECORD_HEADER_BYTES
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,34 +64,64 @@ pub struct Layout {
     pub slice_length: usize,
 }
 
+/// Returns the length of the shortest slice of packet-sized symbols, and the most source symbols that it allows.
+fn choose_slice_length(
+    (relay_count, honest_count): (usize, usize),
+    body_bytes: usize,
+    packet_size: PacketSize,
+) -> (usize, usize) {
+    let mut slice_length = 1;
+    loop {
+        let (frame_bytes, path_length) =
+            (packet_size.get_frame_bytes(), get_path_length(relay_count * slice_length));
+        let status_bytes = if slice_length <= MAX_SHARING_SLICE_LENGTH {
+            RECORD_HEADER_BYTES + SHARED_STATUS_BYTES
+        } else {
+            0
+        };
+        // A queue that overflows drops a whole send, so one honest slice is spare too.
+        let spare_count = get_spare_count(honest_count * slice_length).max(slice_length);
+        let source_count = (honest_count * slice_length).saturating_sub(spare_count);
+        if source_count * get_max_symbol_bytes(frame_bytes - status_bytes, path_length) >= body_bytes {
+            return (slice_length, source_count);
+        }
+        let lower_bound =
+            body_bytes.div_ceil((honest_count - 1) * get_max_symbol_bytes(frame_bytes, path_length));
+        slice_length = lower_bound.max(slice_length + 1);
+    }
+}
+
 impl Layout {
-    /// Returns `None` if `relay_count` or `body_bytes` is out of range.
+    /// Returns the layout for an MTU of 1,500, or `None` if `relay_count` or `body_bytes` is out of range.
     pub fn new(relay_count: usize, body_bytes: usize) -> Option<Self> {
-        Self::for_coding(relay_count, body_bytes, false)
+        Self::for_coding(relay_count, body_bytes, PacketSize::MAX, false)
     }
 
     /// A recoded body is restored by the slices of the honest members of any quorum.
-    pub(super) fn for_coding(relay_count: usize, body_bytes: usize, is_recoded: bool) -> Option<Self> {
+    pub(crate) fn for_coding(
+        relay_count: usize,
+        body_bytes: usize,
+        packet_size: PacketSize,
+        is_recoded: bool,
+    ) -> Option<Self> {
         if !(MIN_MEMBERS - 1..MAX_MEMBERS).contains(&relay_count)
             || !(1..=MAX_BODY_BYTES).contains(&body_bytes)
+            || !(PacketSize::MIN..=PacketSize::MAX).contains(&packet_size)
         {
             return None;
         }
         let Thresholds { quorum, max_faulty, .. } = Thresholds::from_member_count(relay_count + 1);
         let honest_count = if is_recoded { quorum } else { relay_count } - max_faulty;
-        let (symbol_bytes, slice_length) = if body_bytes > MAX_PACKET_BODY_BYTES {
+        let (slice_length, max_source_count) = if body_bytes > MAX_PACKET_BODY_BYTES {
             let slice_length = body_bytes.div_ceil(STREAM_SYMBOL_BYTES * honest_count);
-            (body_bytes.div_ceil(slice_length * honest_count), slice_length)
+            (slice_length, slice_length * honest_count)
         } else {
-            let source_count = body_bytes.div_ceil(PACKET_SYMBOL_BYTES);
-            let spare_count = BASE_SPARE_SYMBOLS + source_count / SOURCE_SYMBOLS_PER_SPARE;
-            // A queue that overflows drops a whole send, so one honest slice is spare too.
-            let slice_length = (source_count + spare_count)
-                .div_ceil(honest_count)
-                .max(source_count.div_ceil(honest_count - 1));
-            (body_bytes.min(PACKET_SYMBOL_BYTES), slice_length)
+            choose_slice_length((relay_count, honest_count), body_bytes, packet_size)
         };
-        let symbol_bytes = symbol_bytes.next_multiple_of(SYMBOL_ALIGNMENT_BYTES);
+        // Shorter symbols would count toward the receivers' quota of small datagrams.
+        let symbol_bytes = (body_bytes.div_ceil(max_source_count))
+            .max(body_bytes.min(MIN_LARGE_DATAGRAM_BYTES))
+            .next_multiple_of(SYMBOL_ALIGNMENT_BYTES);
         Some(Self {
             relay_count,
             symbol_bytes,
@@ -71,7 +136,7 @@ impl Layout {
 
     /// Returns the number of hashes in a symbol's Merkle path.
     pub fn get_path_length(&self) -> usize {
-        self.get_symbol_count().next_power_of_two().ilog2() as usize
+        get_path_length(self.get_symbol_count())
     }
 
     pub fn get_frame_bytes(&self) -> usize {
@@ -89,18 +154,25 @@ mod tests {
 
     use super::*;
 
+    fn count_honest_relays(relay_count: usize) -> usize {
+        relay_count - Thresholds::from_member_count(relay_count + 1).max_faulty
+    }
+
     #[test]
     fn honest_slices_restore_every_body_with_a_slice_to_spare() {
+        let sizes = [1, 960, 961, 87_000, MAX_PACKET_BODY_BYTES, MAX_PACKET_BODY_BYTES + 1, MAX_BODY_BYTES];
+        let packet_sizes = [1200, 1252, 1432, 1472].map(PacketSize::from_path_mtu);
         for relay_count in MIN_MEMBERS - 1..MAX_MEMBERS {
-            let honest_count = relay_count - Thresholds::from_member_count(relay_count + 1).max_faulty;
-            for body_bytes in
-                [1, 960, 961, 87_000, MAX_PACKET_BODY_BYTES, MAX_PACKET_BODY_BYTES + 1, MAX_BODY_BYTES]
+            for (body_bytes, packet_size) in
+                sizes.iter().flat_map(|&size| packet_sizes.map(|packet| (size, packet)))
             {
-                let layout = Layout::new(relay_count, body_bytes).unwrap();
+                let layout = Layout::for_coding(relay_count, body_bytes, packet_size, false).unwrap();
                 let is_streamed = body_bytes > MAX_PACKET_BODY_BYTES;
-                let spare_count = honest_count * layout.slice_length - layout.source_count;
+                let spare_count =
+                    count_honest_relays(relay_count) * layout.slice_length - layout.source_count;
+                assert!(is_streamed || spare_count >= layout.slice_length, "{layout:?}");
                 assert!(
-                    is_streamed || spare_count >= layout.slice_length.max(BASE_SPARE_SYMBOLS),
+                    is_streamed || layout.get_frame_bytes() <= packet_size.get_frame_bytes(),
                     "{layout:?}"
                 );
                 assert_eq!(layout.get_frame_bytes() > MAX_DATAGRAM_FRAME_BYTES, is_streamed, "{layout:?}");
@@ -109,5 +181,52 @@ mod tests {
             }
         }
         assert_eq!([Layout::new(2, 1), Layout::new(3, 0), Layout::new(3, MAX_BODY_BYTES + 1)], [None; 3]);
+        assert_eq!([0, 149, 185].map(|units| Layout::for_coding(3, 1, PacketSize(units), false)), [None; 3]);
+    }
+
+    /// Returns the probabilities of 0, 1, ... losses among `symbol_count` symbols at 1% loss.
+    fn list_loss_probabilities(symbol_count: usize) -> Vec<f64> {
+        let mut probabilities = vec![0.99f64.powi(symbol_count as i32)];
+        for count in 0..symbol_count {
+            probabilities
+                .push(probabilities[count] * (symbol_count - count) as f64 / (count + 1) as f64 / 99.0);
+        }
+        probabilities
+    }
+
+    /// A loss on the first hop is common to all members. A member's own slice has no second hop.
+    #[test]
+    fn repairs_are_rare_with_f_silent_relays_and_1_percent_loss() {
+        for relay_count in [3, 6, 12, 26, 39, 66, 99] {
+            for body_bytes in (1..=120).map(|step| step * step * 90) {
+                let Layout { source_count, slice_length, .. } = Layout::new(relay_count, body_bytes).unwrap();
+                let honest_count = count_honest_relays(relay_count);
+                let spare_count = honest_count * slice_length - source_count;
+                let [first_hop, second_hop] = [honest_count, honest_count - 1]
+                    .map(|count| list_loss_probabilities(count * slice_length));
+                let get_success = |lost_count: usize| {
+                    let at_one_member: f64 = second_hop.iter().take(spare_count - lost_count + 1).sum();
+                    first_hop[lost_count] * at_one_member.powi(honest_count as i32)
+                };
+                let failure = 1.0 - (0..=spare_count).map(get_success).sum::<f64>();
+                assert!(
+                    failure < 0.0015,
+                    "relay_count={relay_count}, body_bytes={body_bytes}, failure={failure}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn reference_bodies_have_the_documented_layouts() {
+        for (relay_count, body_bytes, expected) in [
+            (39, 85_000, (3, 1216)),
+            (39, 89_000, (4, 960)),
+            (12, 89_000, (11, 1216)),
+            (99, 95_000, (2, 832)),
+        ] {
+            let layout = Layout::new(relay_count, body_bytes).unwrap();
+            assert_eq!((layout.slice_length, layout.symbol_bytes), expected, "relay_count={relay_count}");
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: symbols that one root commits to decode without a panic, whether or not they are a codeword.
 //! Rationale: the code is only a transport, and the receiver checks what it decodes. The hashes need only resist a
 //! second preimage, because a source that finds a collision could as well send an invalid body. A root is
-//! fresh and is used for under a second, and a forged symbol would cost one repair, so 80 bits suffice.
+//! fresh and is used for under a second, and a forged symbol would cost one repair, so 64 bits suffice.
 
 mod engine;
 mod layout;
@@ -11,18 +11,17 @@ mod stripes;
 mod symbol;
 
 use bytes::Bytes;
-use stockade_types::{Digest, ReplicaId, hash_inputs};
+use stockade_types::{Digest, MAX_DATAGRAM_FRAME_BYTES, ReplicaId, hash_inputs};
 
 pub(crate) use self::layout::get_max_symbol_bytes;
 pub use self::{
-    layout::Layout,
+    layout::{Layout, PacketSize},
     symbol::{BodyId, Symbol, verify_paths},
 };
-use crate::tuning::PACKET_SYMBOL_BYTES;
 
 /// The SHA-256 kernel hashes this many inputs in one pass.
 pub(crate) const HASH_LANE_COUNT: usize = 16;
-const HASH_BYTES: usize = 10;
+const HASH_BYTES: usize = 8;
 type Hash = [u8; HASH_BYTES];
 
 fn truncate_digest(digest: Digest) -> Hash {
@@ -32,7 +31,7 @@ fn truncate_digest(digest: Digest) -> Hash {
 /// Hashes packet-sized symbols with SHA-256, 16 at a time, and larger ones with BLAKE3, which is parallel within one
 /// input. The layout fixes a symbol's size, and so its hash function.
 fn hash_leaves<'a>(leaves: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<Hash> {
-    let is_small = |data: &[u8]| data.len() <= PACKET_SYMBOL_BYTES;
+    let is_small = |data: &[u8]| data.len() <= MAX_DATAGRAM_FRAME_BYTES;
     let inputs: Vec<_> = leaves.clone().filter(|data| is_small(data)).map(|data| [data, &[]]).collect();
     let mut small_digests = hash_inputs("stockade/symbol", &[], &inputs).into_iter();
     let hash_leaf =
@@ -71,21 +70,23 @@ pub struct CodedBody {
 impl CodedBody {
     /// Returns `None` if [`Layout::new`] does.
     pub fn encode(source: ReplicaId, relay_count: usize, body: Vec<u8>) -> Option<Self> {
-        Self::encode_as(source, relay_count, false, body)
+        Self::encode_as(source, relay_count, PacketSize::MAX, false, body)
     }
 
     pub(crate) fn encode_as(
         source: ReplicaId,
         relay_count: usize,
+        packet_size: PacketSize,
         is_recoded: bool,
         mut body: Vec<u8>,
     ) -> Option<Self> {
-        let (body_bytes, layout) = (body.len(), Layout::for_coding(relay_count, body.len(), is_recoded)?);
+        let (body_bytes, layout) =
+            (body.len(), Layout::for_coding(relay_count, body.len(), packet_size, is_recoded)?);
         let Layout { source_count, symbol_bytes, .. } = layout;
         body.resize(source_count * symbol_bytes, 0);
         let parity = compute_parity(layout, &body)?;
         let data: Vec<_> = body.chunks(symbol_bytes).chain(parity.chunks(symbol_bytes)).collect();
-        Some(Self::add_paths(source, is_recoded, body_bytes, layout, &data))
+        Some(Self::add_paths(source, packet_size, is_recoded, body_bytes, layout, &data))
     }
 
     /// Adds the Merkle paths to `data`, which must have one element per symbol of the layout.
@@ -95,11 +96,19 @@ impl CodedBody {
         body_bytes: usize,
         data: &[&[u8]],
     ) -> Option<Self> {
-        Some(Self::add_paths(source, false, body_bytes, Layout::new(relay_count, body_bytes)?, data))
+        Some(Self::add_paths(
+            source,
+            PacketSize::MAX,
+            false,
+            body_bytes,
+            Layout::new(relay_count, body_bytes)?,
+            data,
+        ))
     }
 
     fn add_paths(
         source: ReplicaId,
+        packet_size: PacketSize,
         is_recoded: bool,
         body_bytes: usize,
         layout: Layout,
@@ -116,6 +125,7 @@ impl CodedBody {
         let body = BodyId {
             source,
             relay_count: layout.relay_count as u8,
+            packet_size,
             is_recoded,
             body_bytes: body_bytes as u32,
             root: hashes[0],

@@ -1,14 +1,15 @@
 //! One symbol of a coded body, as a frame that relays forward unchanged.
 //!
 //! ```text
-//! tag u8 | source u8 | relay_count u8 | is_recoded u8 | body_bytes u32 | root 10 B | index u16 | Merkle path | data
+//! tag u8 | source u8 | relay_count u8 | packet_size u8 | is_recoded u8 | body_bytes u32 | root 8 B |
+//! index u16 | Merkle path | data
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::ReplicaId;
 
-use super::{Hash, Layout, hash_leaves, hash_nodes, layout::SYMBOL_HEADER_BYTES};
+use super::{Hash, Layout, PacketSize, hash_leaves, hash_nodes, layout::SYMBOL_HEADER_BYTES};
 use crate::frame::SYMBOL_TAG;
 
 /// Names one coding of a body. Symbols describe themselves, so they are usable before any announcement.
@@ -16,6 +17,7 @@ use crate::frame::SYMBOL_TAG;
 pub struct BodyId {
     pub source: ReplicaId,
     pub relay_count: u8,
+    pub packet_size: PacketSize,
     /// The members that hold the source's body have coded it again, each for itself.
     pub is_recoded: bool,
     pub body_bytes: u32,
@@ -50,7 +52,12 @@ impl Symbol {
 
     pub(crate) fn decode(frame: Bytes) -> Option<Self> {
         let (_, body, index) = <(u8, BodyId, u16)>::deserialize(&mut &frame[..]).ok()?;
-        let layout = Layout::for_coding(body.relay_count.into(), body.body_bytes as usize, body.is_recoded)?;
+        let layout = Layout::for_coding(
+            body.relay_count.into(),
+            body.body_bytes as usize,
+            body.packet_size,
+            body.is_recoded,
+        )?;
         (frame.len() == layout.get_frame_bytes() && usize::from(index) < layout.get_symbol_count())
             .then_some(Self { body, index, layout, frame })
     }

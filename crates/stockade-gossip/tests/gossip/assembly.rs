@@ -1,7 +1,7 @@
 //! What one relay among 13 members forwards, keeps and decodes.
 
 use bytes::Bytes;
-use stockade_gossip::{CodedBody, Layout, Symbol};
+use stockade_gossip::{CodedBody, Symbol};
 use stockade_types::{Channel, MemberSet, Parameters, ReplicaId};
 
 use crate::{
@@ -41,10 +41,16 @@ fn count_bodies(relay: &mut Member) -> u64 {
 }
 
 #[test]
-fn honest_slices_have_a_spare_symbol_for_each_30() {
-    // At 128 members that is more than the spare slice.
-    let layout = Layout::new(127, 1_200_000).unwrap();
-    assert!(85 * layout.slice_length >= layout.source_count + 8 + layout.source_count / 30, "{layout:?}");
+fn codes_for_smaller_packets_once_over_f_paths_need_them() {
+    let mut source = create_member(0);
+    let get_frame_bytes = |small_path_count: usize| {
+        let get_payload_bytes = |index| if index <= small_path_count { 1252 } else { 1472 };
+        let paths: Vec<_> =
+            (1..13).map(|index| (ReplicaId::from_index(index), get_payload_bytes(index))).collect();
+        source.set_path_mtus(&paths);
+        source.encode_body(create_body(85_000, 0)).unwrap().symbols[0].frame.len()
+    };
+    assert_eq!([0, 4, 5].map(get_frame_bytes), [1291, 1291, 1043]);
 }
 
 #[test]
@@ -126,7 +132,7 @@ fn is_slice_kept(run_between: impl FnOnce(&mut Member)) -> bool {
 
 #[test]
 fn keeps_a_bounded_number_of_bodies_and_bytes_per_member() {
-    for (size_bytes, max_count) in [(1, BODIES_PER_S - 1), (78_000, 3)] {
+    for (size_bytes, max_count) in [(1, BODIES_PER_S - 1), (78_000, 4)] {
         for body_count in [max_count, max_count + 1] {
             let is_kept = is_slice_kept(|relay| {
                 let bodies = (0..body_count).map(|seed| encode_body(size_bytes + seed as usize, seed));

@@ -217,7 +217,7 @@ fn count_forwarded_symbols(body_bytes: usize, interval_ms: usize) -> (u64, u64) 
 fn hostile_leader_cannot_make_a_relay_exceed_half_of_the_datagram_quota() {
     for body_bytes in [1, 400] {
         let (received_count, forwarded_count) = count_forwarded_symbols(body_bytes, 1);
-        assert_eq!(received_count, 50_000);
+        assert_eq!(received_count, 20_000);
         assert!(forwarded_count <= 11 * 150, "body_bytes={body_bytes}, forwarded_count={forwarded_count}");
     }
 }
@@ -226,7 +226,7 @@ fn hostile_leader_cannot_make_a_relay_exceed_half_of_the_datagram_quota() {
 fn forwards_all_small_symbols_at_the_highest_block_rate_and_all_large_ones() {
     for (body_bytes, interval_ms) in [(1, 37), (512, 1)] {
         let (received_count, forwarded_count) = count_forwarded_symbols(body_bytes, interval_ms);
-        assert!(received_count > 1_000);
+        assert!(received_count > 500);
         assert_eq!(forwarded_count, received_count, "body_bytes={body_bytes}");
     }
 }

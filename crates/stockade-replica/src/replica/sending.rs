@@ -183,7 +183,7 @@ impl Replica {
             self.group
                 .linked_members
                 .iter()
-                .for_each(|peer| self.send_control(peer, Channel::Duplicated, &frame));
+                .for_each(|peer| self.send_control(peer, Channel::Cumulative, &frame));
         }
     }
 }

@@ -169,11 +169,17 @@ fn sends_each_vote_with_copies_then_in_the_next_status_and_in_heartbeats() -> Te
     let statuses = list_statuses()?;
     let mut known_votes: Vec<Vote> = statuses[0].1.votes.clone();
     for window in statuses[1..].windows(2) {
-        let [(channel, status), (_, next_status)] = window else { unreachable!() };
+        let [(channel, status), (next_channel, next_status)] = window else { unreachable!() };
         let new_votes: Vec<_> = status.votes.iter().filter(|vote| !known_votes.contains(vote)).collect();
         for vote in &new_votes {
-            assert_eq!(*channel, Channel::Duplicated, "{vote:?}");
-            assert!(next_status.votes.contains(vote), "{vote:?}");
+            let has_prepare = new_votes.iter().any(|vote| vote.phase == Phase::Prepare);
+            assert_eq!(
+                *channel,
+                if has_prepare { Channel::Duplicated } else { Channel::Cumulative },
+                "{vote:?}"
+            );
+            // A status with a new prepare vote repeats nothing.
+            assert_eq!(next_status.votes.contains(vote), *next_channel != Channel::Duplicated, "{vote:?}");
             assert!(
                 vote.phase == Phase::Commit || status.batch.is_none(),
                 "{vote:?} leaves no space for a statement"
@@ -294,7 +300,7 @@ fn replaces_a_leader_whose_forwarded_symbols_displace_the_heartbeats_of_its_rela
         let is_status = get_status_mut(&mut Frame::decode(envelope.frame.clone()).unwrap()).is_some();
         match envelope.sender {
             0 => is_status,
-            _ => !is_status || envelope.channel == Channel::Duplicated,
+            _ => !is_status || matches!(envelope.channel, Channel::Duplicated | Channel::Cumulative),
         }
     });
     for step in 0..100 {
@@ -319,7 +325,7 @@ fn check_progress_after_invalid_symbols(symbol_count: usize) -> TestResult {
     let coded = stockade_gossip::CodedBody::encode(to_replica(0), 6, vec![0; 900]).unwrap();
     for _ in 0..40 {
         for relay in (1..7).cycle().take(6 * symbol_count / 40) {
-            simulation.misattribute_frame(0, relay, coded.symbols[relay].frame.clone());
+            simulation.misattribute_frame(0, relay, coded.symbols[relay - 1].frame.clone());
         }
         simulation.run_for(Duration::from_millis(10))?;
     }

@@ -181,8 +181,13 @@ fn leader_that_chooses_who_can_decode_does_not_keep_delaying_its_victims() -> Te
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
     run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 75)?;
     assert!(frames.has_status(|sender, status| sender > 4 && status.position.is_starved));
-    let latency = run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 25)?;
-    assert!(latency < Duration::from_millis(290), "latency={latency:?}");
+    // The load has the period of the blocks, so its phase adds 0 to 40 ms. The mean covers all phases.
+    let mut latencies = Vec::new();
+    for phase_ms in [0, 10, 20, 30] {
+        simulation.run_for(Duration::from_millis(phase_ms))?;
+        latencies.push(run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 25)?);
+    }
+    assert!(latencies.iter().sum::<Duration>() / 4 < Duration::from_millis(290), "latencies={latencies:?}");
     Ok(())
 }
 

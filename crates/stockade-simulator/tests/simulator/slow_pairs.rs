@@ -59,7 +59,7 @@ fn measure_burst_stall(member_count: usize, pair_bytes_per_s: usize) -> Result<D
     let filter_paths = paths.clone();
     simulation.set_frame_filter(move |envelope| {
         let channel = match envelope.channel {
-            Channel::Duplicated | Channel::Control => return true,
+            Channel::Duplicated | Channel::Cumulative | Channel::Control => return true,
             Channel::Protected => Channel::Datagram,
             channel => channel,
         };

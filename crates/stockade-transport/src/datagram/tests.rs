@@ -1,7 +1,16 @@
-use stockade_types::Channel::{Datagram, Duplicated, Protected};
+use stockade_types::{
+    Channel::{Cumulative, Datagram, Duplicated, Protected},
+    MAX_DATAGRAM_FRAME_BYTES,
+};
 
 use super::*;
-use crate::{Limits, cipher::HEADER_BYTES, config::MAX_UDP_PAYLOAD_BYTES, socket::MAX_SEGMENTS};
+use crate::{
+    Limits,
+    cipher::HEADER_BYTES,
+    config::MAX_UDP_PAYLOAD_BYTES,
+    redundancy::{LOSS_WINDOW_PACKETS, LOSSLESS_WINDOW_PACKETS, MAX_RARE_LOSSES, PARITY_WINDOW_PACKETS},
+    socket::MAX_SEGMENTS,
+};
 
 type Send = Vec<Vec<u8>>;
 
@@ -17,7 +26,13 @@ fn create_path() -> DatagramPath {
 fn write_sends(frames: &[(Channel, usize)], path_payload_bytes: usize) -> Vec<Send> {
     let (mut path, mut encoder, now) = (create_path(), ShardEncoder::default(), Instant::now());
     for (index, (channel, size_bytes)) in frames.iter().enumerate() {
-        path.queue_frame(ReplicaId::from_index(1), *channel, create_frame(index, *size_bytes), &mut encoder);
+        path.queue_frame(
+            ReplicaId::from_index(1),
+            *channel,
+            create_frame(index, *size_bytes),
+            path_payload_bytes,
+            &mut encoder,
+        );
     }
     let (mut packer, mut quota) = (Packer::default(), SendQuota::new(&Limits::default(), now));
     let (mut sends, mut packets) = (Vec::new(), Vec::new());
@@ -81,15 +96,71 @@ fn duplicated_frame_is_in_exactly_three_packets_and_arrives_once() {
     }
 }
 
+/// Sends a new frame of 300 bytes on `channel`.
+fn write_status(path: &mut DatagramPath, channel: Channel) -> Send {
+    let (mut quota, mut packets) = (SendQuota::new(&Limits::default(), Instant::now()), Vec::new());
+    let frame = create_frame(path.feedback.sent_packets as usize, 300);
+    path.queue_frame(ReplicaId::from_index(1), channel, frame, 1472, &mut ShardEncoder::default());
+    let segment_bytes = path.write_send(&mut Packer::default(), true, None, 1472, &mut quota, &mut packets);
+    packets.chunks(segment_bytes).map(<[u8]>::to_vec).collect()
+}
+
+#[test]
+fn cumulative_frame_has_a_second_copy_for_one_window_after_a_loss() {
+    let mut path = create_path();
+    let single = write_status(&mut path, Cumulative);
+    assert_eq!((single.len(), read_frames(&single).len()), (1, 1));
+    path.feedback.lost_packets += 1;
+    while path.feedback.sent_packets <= LOSSLESS_WINDOW_PACKETS {
+        assert_eq!(write_status(&mut path, Cumulative).len(), 2);
+    }
+    assert_eq!(write_status(&mut path, Cumulative).len(), 1);
+    assert_eq!(write_sends(&[(Cumulative, 300), (Duplicated, 100)], 1472)[0].len(), 3);
+}
+
+#[test]
+fn large_frames_never_share_a_packet() {
+    let packets = write_sends(&[(Datagram, 512); 4], 1472).remove(0);
+    assert_eq!(packets.iter().map(|packet| read_frames([packet]).len()).collect::<Vec<_>>(), [1; 4]);
+}
+
+#[test]
+fn frame_above_the_path_mtu_arrives_in_two_packets() {
+    let frames = [(Datagram, MAX_DATAGRAM_FRAME_BYTES), (Datagram, 1175), (Datagram, 1174)];
+    let packets = write_sends(&frames, 1200).concat();
+    let expected: Vec<_> =
+        frames.iter().enumerate().map(|(index, frame)| create_frame(index, frame.1)).collect();
+    assert_eq!((packets.len(), read_frames(&packets)), (5, expected));
+}
+
+#[test]
+fn feedback_that_needs_a_packet_waits_for_the_next_send_only() {
+    let (mut path, mut encoder, now) = (create_path(), ShardEncoder::default(), Instant::now());
+    let count_packets = |_| {
+        let (mut quota, mut packets) = (SendQuota::new(&Limits::default(), now), Vec::new());
+        let frame = create_frame(0, MAX_DATAGRAM_FRAME_BYTES);
+        path.queue_frame(ReplicaId::from_index(1), Datagram, frame, 1472, &mut encoder);
+        let segment_bytes =
+            path.write_send(&mut Packer::default(), true, Some(now), 1472, &mut quota, &mut packets);
+        packets.len().div_ceil(segment_bytes)
+    };
+    assert_eq!([(); 4].map(count_packets), [1, 2, 1, 2]);
+}
+
+#[test]
+fn queued_frame_is_dropped_if_the_mtu_falls_below_it() {
+    let (mut path, mut encoder) = (create_path(), ShardEncoder::default());
+    path.queue_frame(ReplicaId::from_index(1), Datagram, create_frame(0, 1175), 1472, &mut encoder);
+    path.drop_oversized_frames(1201);
+    assert!(path.get_queued_bytes(Datagram) > 0);
+    path.drop_oversized_frames(1200);
+    assert_eq!(path.get_queued_bytes(Datagram), 0);
+}
+
 #[test]
 fn duplicated_frame_has_two_copies_only_while_loss_is_rare() {
-    let (mut path, mut packer, now) = (create_path(), Packer::default(), Instant::now());
-    let mut write_status = |path: &mut DatagramPath| -> Send {
-        let (mut quota, mut packets) = (SendQuota::new(&Limits::default(), now), Vec::new());
-        path.queue.push_duplicated(create_frame(path.feedback.sent_packets as usize, 300));
-        let segment_bytes = path.write_send(&mut packer, true, None, 1472, &mut quota, &mut packets);
-        packets.chunks(segment_bytes).map(<[u8]>::to_vec).collect()
-    };
+    let mut path = create_path();
+    let write_status = |path: &mut DatagramPath| write_status(path, Duplicated);
     while path.feedback.sent_packets < LOSS_WINDOW_PACKETS {
         assert_eq!(write_status(&mut path).len(), 3);
     }
@@ -167,8 +238,7 @@ fn protected_frame_survives_twice_the_losses_only_while_the_link_is_lossy() {
         let (mut quota, mut packets) = (SendQuota::new(&Limits::default(), now), Vec::new());
         path.feedback.sent_packets += PARITY_WINDOW_PACKETS;
         path.feedback.lost_packets += new_lost_packets;
-        path.update_redundancy();
-        path.queue_frame(ReplicaId::from_index(1), Protected, create_frame(1, 17_000), &mut encoder);
+        path.queue_frame(ReplicaId::from_index(1), Protected, create_frame(1, 17_000), 1472, &mut encoder);
         let segment_bytes = path.write_send(&mut packer, true, None, 1472, &mut quota, &mut packets);
         read_frames(&packets.chunks(segment_bytes).skip(8).map(<[u8]>::to_vec).collect::<Vec<_>>()).len()
     };

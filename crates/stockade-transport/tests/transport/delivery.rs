@@ -22,6 +22,7 @@ fn create_lossy_path(loss_probability: f64) -> Option<Conditions> {
 fn every_channel_carries_its_smallest_and_largest_frame_and_refuses_more() {
     let limits = Limits::default();
     let mut group = Group::connect(&[&limits; 2], None);
+    group.run_until(|group| group.get_stats(0, 1).udp_payload_bytes > 60_000);
     for channel in [Datagram, Protected].into_iter().chain(STREAM_CHANNELS) {
         let max_frame_bytes = limits.get_max_frame_bytes(channel);
         assert!(!group.send_frame(0, 1, channel, create_frame(0, max_frame_bytes + 1)));
@@ -33,7 +34,16 @@ fn every_channel_carries_its_smallest_and_largest_frame_and_refuses_more() {
         assert!(group.get_frames(1, channel) == expected, "{channel:?}");
     }
     assert_eq!(group.get_stats(0, 1).queue_drops, 7);
-    group.run_until(|group| group.get_stats(0, 1).udp_payload_bytes > 60_000);
+}
+
+#[test]
+fn largest_datagram_crosses_a_path_with_the_minimum_mtu() {
+    let limits = Limits::default();
+    let conditions = Conditions { max_payload_bytes: Some(1200), ..Conditions::default() };
+    let mut group = Group::connect(&[&limits; 2], Some(conditions));
+    let frame = create_frame(0, limits.get_max_frame_bytes(Datagram));
+    assert!(group.send_frame(0, 1, Datagram, frame.clone()));
+    group.run_until(|group| group.get_frames(1, Protected) == [frame.clone()]);
 }
 
 #[test]
