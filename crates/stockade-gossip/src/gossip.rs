@@ -112,6 +112,7 @@ pub struct Gossip<A> {
     /// The forwarded symbols below [`MIN_LARGE_DATAGRAM_BYTES`] of the current leader.
     small_symbols: TokenBucket,
     forwarded_count: u64,
+    long_slices_until: Instant,
     transmits: VecDeque<Transmit>,
 }
 
@@ -133,6 +134,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             unforwarded: None,
             small_symbols: create_small_symbol_quota(&limits),
             forwarded_count: 0,
+            long_slices_until: Instant::default(),
             transmits: VecDeque::new(),
         }
     }
@@ -251,6 +253,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         }
         self.quotas[peer.to_index()].symbol_count += 1;
         if symbol.body.source == peer && !symbol.body.is_recoded {
+            if peer == self.leader && symbol.layout.get_slice_bytes() > MAX_DEFERRED_SLICE_BYTES {
+                self.long_slices_until = now + LONG_SLICE_DURATION;
+            }
             self.unforwarded.get_or_insert((now, Vec::new())).1.push(symbol.clone());
         }
         self.assembler.insert_symbol(peer, symbol, &self.limits);
@@ -378,6 +383,11 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     pub fn charge_response(&mut self, now: Instant, peer: ReplicaId, size_bytes: u64) -> bool {
         self.quotas[peer.to_index()].responses.try_consume(now, size_bytes)
             || self.shared_responses.try_consume(now, size_bytes)
+    }
+
+    /// Returns whether a recent slice of the leader was too long to stay unread in a relay's socket.
+    pub fn has_long_slices(&self, now: Instant) -> bool {
+        now < self.long_slices_until
     }
 
     /// Returns when [`Self::forward_slices`] is due at the latest.

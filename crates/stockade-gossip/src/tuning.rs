@@ -34,6 +34,9 @@ pub const MAX_BODY_BYTES: usize = MAX_SOURCE_SYMBOLS * STREAM_SYMBOL_BYTES;
 /// A slice waits at most this fraction of the block interval for a status, so that both leave in one send. Slow hosts
 /// have long intervals, and vote late.
 pub(crate) const INTERVAL_PER_FORWARDING_DELAY: u32 = 4;
+/// Half of what a socket holds with Linux's default limit. Longer slices are read as they arrive, for this long.
+pub(crate) const MAX_DEFERRED_SLICE_BYTES: usize = 64 << 10;
+pub(crate) const LONG_SLICE_DURATION: Duration = Duration::from_secs(1);
 /// The largest slices that are kept per member: at the capacity, half a second between the first and the last relay.
 pub(crate) const BUFFERED_SLICES: u64 = 4;
 /// The forwarded symbols per block interval that count toward the receiver's `peer_datagrams_per_s`. They cover the

@@ -13,7 +13,7 @@ use std::{
 
 use stockade_replica::{Admission, BusyCause, Input, Output, Protocol, create_recovery_notification};
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
-use stockade_transport::{Event, PeerConfig, Transport, Waker};
+use stockade_transport::{Event, PeerConfig, ReadDeferral, Transport, Waker};
 use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
 
 use crate::{
@@ -206,10 +206,22 @@ impl<P: Protocol> Driver<P> {
             }
             let deadline = self.protocol.get_deadline().min(self.state.node_status_deadline);
             let deadline = history_deadline.map_or(deadline, |history| history.min(deadline));
-            // A service must see a message before the seal, so it needs the message at once.
-            self.api.defer_wakeups(self.protocol.has_unsealed_messages() && !self.service.has_service());
-            self.transport.wait(self.clock.to_system_instant(deadline));
+            self.wait_for_input(deadline);
         }
+    }
+
+    fn wait_for_input(&mut self, deadline: Instant) {
+        let plan = self.protocol.get_read_plan();
+        let deadline = plan.quorum_due_at.map_or(deadline, |due_at| due_at.min(deadline));
+        // A service must see a message before the seal, so it needs the message at once.
+        let has_service = self.service.has_service();
+        self.api.defer_wakeups(self.protocol.has_unsealed_messages() && !has_service);
+        let deferral = plan.deferral.map(|(leader, until)| ReadDeferral {
+            until: self.clock.to_system_instant(until),
+            urgent_peer: leader,
+            defers_wakeups: plan.may_defer_submissions && !has_service,
+        });
+        self.transport.wait_with_deferral(self.clock.to_system_instant(deadline), deferral);
     }
 
     fn wait_for_space(&mut self, now: Now) {

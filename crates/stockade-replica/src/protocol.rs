@@ -207,6 +207,11 @@ pub trait Protocol {
     /// Returns when [`Self::make_progress`] is next due if no input arrives.
     fn get_deadline(&self) -> Instant;
 
+    /// Returns when the driver should read the members' frames. By default it reads them within its tick.
+    fn get_read_plan(&self) -> crate::ReadPlan {
+        crate::ReadPlan::default()
+    }
+
     /// Returns whether admitted messages wait for their seal, which the deadline covers. Further submissions then need
     /// not wake the driver.
     fn has_unsealed_messages(&self) -> bool {

@@ -88,4 +88,4 @@ pub use config::{
 pub use event::{Event, PeerStats};
 pub use memory::MemoryBound;
 pub use poller::Waker;
-pub use transport::Transport;
+pub use transport::{ReadDeferral, Transport};

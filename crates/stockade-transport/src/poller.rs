@@ -2,7 +2,7 @@
 //!
 //! Invariant: packets cause at most one wake-up per tick on average, and a readable socket waits at most one
 //! tick. Rationale: a wake-up costs several times as much CPU as a packet. An idle thread has saved up
-//! wake-ups, so it reacts at once.
+//! wake-ups, so it reacts at once. A caller that knows when it needs its input replaces the tick by a [`ReadDeferral`].
 
 use std::{
     io,
@@ -23,7 +23,7 @@ use nix::{
 };
 use stockade_types::MAX_MEMBERS;
 
-use crate::{socket::Socket, token_bucket::TokenBucket};
+use crate::{ReadDeferral, socket::Socket, token_bucket::TokenBucket};
 
 const WAKER_TOKEN: u64 = u64::MAX;
 const MAX_SAVED_WAKEUPS: u32 = 16;
@@ -54,6 +54,24 @@ impl Waker {
             self.wake();
         }
     }
+
+    /// Like [`wait_until_readable`], but [`Self::wake_within_tick`] also ends it. `descriptors` must cover the event.
+    fn wait_for_request<const N: usize>(&self, descriptors: [BorrowedFd<'_>; N], deadline: Instant) -> bool {
+        self.0.is_blocked.store(true, SeqCst);
+        let has_input = self.0.is_wake_requested.load(SeqCst) || wait_until_readable(descriptors, deadline);
+        self.0.is_blocked.store(false, SeqCst);
+        has_input
+    }
+}
+
+/// How long input waits before it is polled.
+#[derive(Clone, Copy)]
+pub(crate) enum Pause<'a> {
+    None,
+    /// Until a wake-up is available.
+    Tick,
+    /// With the urgent peer's socket. An interruption takes a wake-up, so without one this is [`Self::Tick`].
+    Deferred(ReadDeferral, &'a Socket),
 }
 
 pub(crate) struct Poller {
@@ -102,33 +120,45 @@ impl Poller {
         let _ = self.epoll.delete(socket);
     }
 
-    /// Waits for a readable socket, a wake-up or `deadline`. With `is_immediate`, it does not wait for the tick.
+    /// Waits for `pause`, and then for a readable socket, a wake-up or `deadline`.
     ///
     /// Returns when the wait was due to end, which is earlier than its end if the thread then waited for a processor.
-    pub fn wait(&mut self, deadline: Instant, is_immediate: bool, ready_tokens: &mut Vec<usize>) -> Instant {
+    pub fn wait(&mut self, deadline: Instant, pause: Pause, ready_tokens: &mut Vec<usize>) -> Instant {
         let now = Instant::now();
-        let tick_delay = self.wakeups.get_refill_delay(1.0, now).min(deadline.saturating_duration_since(now));
-        if !is_immediate && !tick_delay.is_zero() {
-            wait_until_readable(self.waker.0.event.as_fd(), tick_delay);
+        let tick_delay = self.wakeups.get_refill_delay(1.0, now);
+        let event = self.waker.0.event.as_fd();
+        let (mut due_at, mut takes_wakeup) = (deadline.min(now + tick_delay), true);
+        match pause {
+            Pause::Deferred(deferral, socket) if tick_delay.is_zero() => {
+                due_at = deadline.min(deferral.until);
+                let descriptors = [event, socket.as_fd()];
+                takes_wakeup = match deferral.defers_wakeups {
+                    true => wait_until_readable(descriptors, due_at),
+                    false => self.waker.wait_for_request(descriptors, due_at),
+                };
+            }
+            Pause::Deferred(deferral, _) => {
+                due_at = due_at.min(deferral.until);
+                wait_until_readable([event], due_at);
+            }
+            Pause::Tick => _ = wait_until_readable([event], due_at),
+            Pause::None => {}
         }
-        let mut due_at = now + tick_delay;
+        due_at = due_at.max(now);
         let is_woken = self.poll_ready(ready_tokens);
         if !is_woken && ready_tokens.is_empty() {
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            self.waker.0.is_blocked.store(true, SeqCst);
-            let has_input = !timeout.is_zero()
-                && !self.waker.0.is_wake_requested.load(SeqCst)
-                && wait_until_readable(self.epoll.0.as_fd(), timeout);
-            self.waker.0.is_blocked.store(false, SeqCst);
             due_at = due_at.max(deadline);
-            if has_input {
+            if self.waker.wait_for_request([self.epoll.0.as_fd()], deadline) {
+                takes_wakeup = true;
                 self.poll_ready(ready_tokens);
             }
         }
         self.waker.0.is_wake_requested.swap(false, SeqCst);
         let now = Instant::now();
-        let wakeup_tokens = self.wakeups.get_tokens(now);
-        self.wakeups.charge_tokens(wakeup_tokens.min(1.0));
+        if takes_wakeup {
+            let wakeup_tokens = self.wakeups.get_tokens(now);
+            self.wakeups.charge_tokens(wakeup_tokens.min(1.0));
+        }
         due_at.min(now)
     }
 
@@ -148,7 +178,10 @@ impl Poller {
     }
 }
 
-/// Unlike `epoll_wait`, `ppoll` takes a timeout finer than a millisecond.
-fn wait_until_readable(descriptor: BorrowedFd<'_>, timeout: Duration) -> bool {
-    ppoll(&mut [PollFd::new(descriptor, PollFlags::POLLIN)], Some(timeout.into()), None) == Ok(1)
+/// Returns whether a descriptor became readable before `deadline`. Unlike `epoll_wait`, `ppoll` takes a timeout finer
+/// than a millisecond.
+fn wait_until_readable<const N: usize>(descriptors: [BorrowedFd<'_>; N], deadline: Instant) -> bool {
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    let mut descriptors = descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN));
+    !timeout.is_zero() && ppoll(&mut descriptors, Some(timeout.into()), None).is_ok_and(|count| count > 0)
 }

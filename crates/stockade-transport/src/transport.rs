@@ -24,7 +24,7 @@ use crate::{
     notice::NoticeExchange,
     packing::Packer,
     peer::Peer,
-    poller::Poller,
+    poller::{Pause, Poller},
     quic::parse_sender,
     quota::{SendQuota, create_duplicate_quota, create_handshake_quota},
     scheduler::Scheduler,
@@ -53,6 +53,16 @@ const MAX_TICKED_INTERVAL: Duration = Duration::from_millis(160);
 /// The listen socket queues what its quota admits in this time, so that a dial does not time out in the queue.
 const MAX_LISTEN_QUEUE_DELAY: Duration = Duration::from_millis(500);
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
+
+/// Lets the input of all members but one wait, because the caller cannot use it yet.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadDeferral {
+    pub until: Instant,
+    /// Its input ends the deferral.
+    pub urgent_peer: ReplicaId,
+    /// Whether [`Waker::wake_within_tick`] may wait as well.
+    pub defers_wakeups: bool,
+}
 
 /// The links of one replica to all other members.
 pub struct Transport {
@@ -302,15 +312,28 @@ impl Transport {
     ///
     /// Under load, input waits up to one tick. Returns at once, without reading, while events are pending.
     pub fn wait(&mut self, deadline: Instant) {
+        self.wait_with_deferral(deadline, None);
+    }
+
+    /// Like [`Self::wait`]. `deferral` replaces the tick, unless the last pass left input in a socket.
+    pub fn wait_with_deferral(&mut self, deadline: Instant, deferral: Option<ReadDeferral>) {
         if !self.context.events.is_empty() {
             return;
         }
         let mut ready_tokens = std::mem::take(&mut self.ready_tokens);
-        let is_immediate = self.last_pass_bytes >= AMORTIZED_PASS_BYTES;
+        let deferred = deferral.filter(|_| self.backlog_since.is_none()).and_then(|deferral| {
+            let peer = &self.peers[usize::from(self.peer_indexes[deferral.urgent_peer.to_index()]?)];
+            let socket = peer.account.get_socket_for(peer.link.as_ref()?.get_route())?;
+            peer.resume_reading_at.is_none().then_some(Pause::Deferred(deferral, socket))
+        });
+        let pause = deferred.unwrap_or(if self.last_pass_bytes >= AMORTIZED_PASS_BYTES {
+            Pause::None
+        } else {
+            Pause::Tick
+        });
         let now = Instant::now();
         self.scheduler.catch_up_budget.record_iteration(now - self.iteration_due_at, self.peers.len(), now);
-        self.iteration_due_at =
-            self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
+        self.iteration_due_at = self.poller.wait(deadline.min(self.next_flush_at), pause, &mut ready_tokens);
         let (polled_at, now) = (self.iteration_due_at, Instant::now());
         self.resume_reading(now);
         self.notices.start_pass();

@@ -353,6 +353,11 @@ impl Orderer {
         self.pipeline.end.height
     }
 
+    /// Returns the height of the newest block of this view that has a prepare certificate and is held, or 0.
+    pub fn get_committable_height(&self) -> u64 {
+        self.voter.get_prepared_in_view().map_or(0, |block| block.height)
+    }
+
     /// Returns the height of the newest verified certificate, or the final height.
     pub fn get_certified_height(&self) -> u64 {
         self.certificates.last_key_value().map_or(self.get_final_height(), |(&height, _)| height)

@@ -173,7 +173,7 @@ impl LaneSealer {
     }
 
     /// Returns the last moment that reaches a busy leader's next block, or the earliest one if the leader is idle.
-    fn choose_seal_time(&self, context: &Context, orderer: &Orderer) -> Instant {
+    pub fn choose_seal_time(&self, context: &Context, orderer: &Orderer) -> Instant {
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         if leader == context.id {
             return orderer.get_next_proposal_time(context);

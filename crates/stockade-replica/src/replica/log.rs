@@ -86,6 +86,7 @@ impl Replica {
             read_barrier: Default::default(),
             read_lease: Default::default(),
             vote_monitor: VoteMonitor::new(),
+            forecast: Default::default(),
             missing_voters: MemberSet::EMPTY,
             has_service_outage: false,
             has_unsent_commit_vote: false,

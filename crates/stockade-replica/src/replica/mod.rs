@@ -10,6 +10,7 @@ mod ingress;
 mod lanes;
 mod log;
 mod ordering;
+mod planning;
 mod reads;
 mod roles;
 mod sending;
@@ -37,6 +38,7 @@ use crate::{
     proposal_latency::ProposalLatencies,
     read_barrier::ReadBarrier,
     read_lease::ReadLease,
+    read_plan::{QuorumForecast, ReadPlan},
     readiness::Readiness,
     signing_guard::SigningGuard,
     statements::StatementTable,
@@ -73,6 +75,7 @@ pub struct Replica {
     read_barrier: ReadBarrier,
     read_lease: ReadLease,
     vote_monitor: VoteMonitor,
+    forecast: QuorumForecast,
     /// See [`PeerState::missing_voters`]. Updated at each tick.
     missing_voters: MemberSet,
     has_service_outage: bool,
@@ -165,6 +168,7 @@ impl Protocol for Replica {
         self.decide_actions();
         self.persist_state();
         self.send_frames();
+        self.forecast_quorums();
     }
 
     fn run_snapshot_transfer(&mut self, now: Now) {
@@ -189,6 +193,10 @@ impl Protocol for Replica {
 
     fn get_deadline(&self) -> Instant {
         self.group.deadline.get()
+    }
+
+    fn get_read_plan(&self) -> ReadPlan {
+        self.plan_reads()
     }
 
     fn has_unsealed_messages(&self) -> bool {
