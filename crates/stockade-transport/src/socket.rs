@@ -28,6 +28,8 @@ sockopt_impl!(Ipv6Mtu, GetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU, libc::c_int)
 pub(crate) const MAX_SEGMENTS: usize = 64;
 /// Without receive offload a read is one packet, and a slice has about twenty.
 const MAX_BATCH_READS: usize = 24;
+/// A batch shrinks slowly to this many reads more than its socket needs.
+const SPARE_BATCH_READS: usize = 3;
 /// A batch has fewer reads while those of the socket are large, so that the members' turns are about equal.
 const BATCH_BYTES: usize = 128 * 1024;
 /// The largest read, and an offset that keeps the starts of the reads in different cache sets.
@@ -51,6 +53,8 @@ pub(crate) struct Socket {
     overflow_count: u32,
     /// The largest read of the last batch.
     recent_read_bytes: usize,
+    /// The reads for which the next batch has space. Preparing one costs about as much as a small read.
+    batch_length: usize,
 }
 
 /// Packets of one source, each `segment_bytes` long except the last.
@@ -104,7 +108,7 @@ impl Socket {
             SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
             SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
         }
-        Ok(Self { socket, route: None, overflow_count: 0, recent_read_bytes: 0 })
+        Ok(Self { socket, route: None, overflow_count: 0, recent_read_bytes: 0, batch_length: MAX_BATCH_READS })
     }
 
     pub fn connect(mut local: SocketAddr, route: Route, buffer_bytes: usize) -> io::Result<Self> {
@@ -117,7 +121,7 @@ impl Socket {
         socket::bind(socket.as_raw_fd(), &SockaddrStorage::from(local))?;
         socket.connect(route.remote)?;
         let route = Route { local_ip: Some(socket.local_addr()?.ip()), ..route };
-        Ok(Self { socket, route: Some(route), overflow_count: 0, recent_read_bytes: 0 })
+        Ok(Self { socket, route: Some(route), overflow_count: 0, recent_read_bytes: 0, batch_length: MAX_BATCH_READS })
     }
 
     /// Limits the kernel's receive queue to `queue_bytes`, which include its overhead per packet.
@@ -196,7 +200,7 @@ impl Socket {
     pub fn receive_batch(&mut self, batch: &mut ReadBatch) -> bool {
         batch.reads.clear();
         // The kernel shortens the lengths in a header, and `nix` does not restore them, so headers are not reused.
-        let max_count = (BATCH_BYTES / self.recent_read_bytes.max(1)).clamp(2, MAX_BATCH_READS);
+        let max_count = (BATCH_BYTES / self.recent_read_bytes.max(1)).clamp(2, self.batch_length);
         let mut headers = MultiHeaders::preallocate(max_count, Some(Vec::with_capacity(CONTROL_BYTES)));
         let mut buffers: Vec<_> = batch
             .buffer
@@ -213,7 +217,12 @@ impl Socket {
         let clocks = (SystemTime::now(), Instant::now());
         batch.reads.extend(messages.map(|message| self.describe_read(&message, clocks)));
         self.recent_read_bytes = batch.reads.iter().flatten().map(|read| read.size_bytes).max().unwrap_or(0);
-        batch.reads.len() == max_count
+        let is_full = batch.reads.len() == max_count;
+        self.batch_length = match is_full {
+            true => MAX_BATCH_READS,
+            false => (batch.reads.len() + SPARE_BATCH_READS).max(self.batch_length - 1).min(MAX_BATCH_READS),
+        };
+        is_full
     }
 
     fn describe_read(
