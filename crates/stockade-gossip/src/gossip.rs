@@ -111,6 +111,9 @@ pub struct Gossip<A> {
     unforwarded: Option<(Instant, Vec<Symbol>)>,
     /// The forwarded symbols below [`MIN_LARGE_DATAGRAM_BYTES`] of the current leader.
     small_symbols: TokenBucket,
+    forwarding_deadline: Instant,
+    /// When this member last sent a prepare vote, unless the end of a slice has arrived since.
+    prepared_at: Option<Instant>,
     forwarded_count: u64,
     long_slices_until: Instant,
     transmits: VecDeque<Transmit>,
@@ -133,6 +136,8 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             assembler: Assembler::new(),
             unforwarded: None,
             small_symbols: create_small_symbol_quota(&limits),
+            forwarding_deadline: Instant::default(),
+            prepared_at: None,
             forwarded_count: 0,
             long_slices_until: Instant::default(),
             transmits: VecDeque::new(),
@@ -256,7 +261,16 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             if peer == self.leader && symbol.layout.get_slice_bytes() > MAX_DEFERRED_SLICE_BYTES {
                 self.long_slices_until = now + LONG_SLICE_DURATION;
             }
-            self.unforwarded.get_or_insert((now, Vec::new())).1.push(symbol.clone());
+            let (received_at, symbols) = self.unforwarded.get_or_insert((now, Vec::new()));
+            symbols.push(symbol.clone());
+            let is_last = (usize::from(symbol.index) + 1).is_multiple_of(symbol.layout.slice_length);
+            if is_last
+                && self.prepared_at.take().is_some_and(|at| now - at < self.limits.max_forwarding_delay)
+            {
+                self.forwarding_deadline = now;
+            } else if symbols.len() == 1 {
+                self.forwarding_deadline = *received_at + self.limits.max_forwarding_delay;
+            }
         }
         self.assembler.insert_symbol(peer, symbol, &self.limits);
     }
@@ -392,7 +406,12 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
 
     /// Returns when [`Self::forward_slices`] is due at the latest.
     pub fn get_forwarding_deadline(&self) -> Option<Instant> {
-        self.unforwarded.as_ref().map(|(received_at, _)| *received_at + self.limits.max_forwarding_delay)
+        self.unforwarded.is_some().then_some(self.forwarding_deadline)
+    }
+
+    /// Call it when a prepare vote leaves. A slice that ends just after it has no status to wait for, and is due at once.
+    pub fn record_prepare(&mut self, now: Instant) {
+        self.prepared_at = Some(now);
     }
 
     /// Sends the symbols that came from the leader to every other member. Call it together with another send.

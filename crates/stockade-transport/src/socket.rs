@@ -108,7 +108,13 @@ impl Socket {
             SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
             SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
         }
-        Ok(Self { socket, route: None, overflow_count: 0, recent_read_bytes: 0, batch_length: MAX_BATCH_READS })
+        Ok(Self {
+            socket,
+            route: None,
+            overflow_count: 0,
+            recent_read_bytes: 0,
+            batch_length: MAX_BATCH_READS,
+        })
     }
 
     pub fn connect(mut local: SocketAddr, route: Route, buffer_bytes: usize) -> io::Result<Self> {
@@ -121,7 +127,13 @@ impl Socket {
         socket::bind(socket.as_raw_fd(), &SockaddrStorage::from(local))?;
         socket.connect(route.remote)?;
         let route = Route { local_ip: Some(socket.local_addr()?.ip()), ..route };
-        Ok(Self { socket, route: Some(route), overflow_count: 0, recent_read_bytes: 0, batch_length: MAX_BATCH_READS })
+        Ok(Self {
+            socket,
+            route: Some(route),
+            overflow_count: 0,
+            recent_read_bytes: 0,
+            batch_length: MAX_BATCH_READS,
+        })
     }
 
     /// Limits the kernel's receive queue to `queue_bytes`, which include its overhead per packet.

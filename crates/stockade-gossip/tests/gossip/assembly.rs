@@ -67,6 +67,20 @@ fn forwards_only_the_slice_from_the_leader_within_a_quarter_of_the_block_interva
 }
 
 #[test]
+fn slice_that_ends_just_after_the_prepare_vote_is_due_at_once_but_only_one() {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(30_000, 0));
+    let (last, others) = get_slice(&body, 0).split_last().unwrap();
+    relay.record_prepare(at_ms(0));
+    for expected_ms in [0, 10] {
+        receive_symbols(&mut relay, 0, others);
+        assert_eq!(relay.get_forwarding_deadline(), Some(at_ms(10)));
+        receive_symbols(&mut relay, 0, std::slice::from_ref(last));
+        assert_eq!(relay.get_forwarding_deadline(), Some(at_ms(expected_ms)));
+        relay.forward_slices();
+    }
+}
+
+#[test]
 fn sends_large_symbols_on_a_stream() {
     let mut source = create_member(0);
     source.disperse_body(&encode_body(1_400_000, 0));

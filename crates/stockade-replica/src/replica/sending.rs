@@ -51,6 +51,9 @@ impl Replica {
             action.select_part(|_| if let Signed::Vote(vote) = statement { Some(*vote) } else { None })
         {
             self.has_unsent_commit_vote |= vote.phase == Phase::Commit;
+            if vote.phase == Phase::Prepare {
+                self.gossip.record_prepare(self.group.now.instant);
+            }
             self.statuses.push_vote(vote);
         }
         if let Signed::Proposal(proposal, _) = statement {
