@@ -1,7 +1,7 @@
 //! Keeps the client's epoch chain current.
 //!
 //! Invariant: an answer that rests on counting members is returned only after a quorum of those members has
-//! confirmed, with a read barrier, that there is no later epoch, or has given that same immutable answer.
+//! confirmed, with a read barrier, that there is no later epoch, or has signed that answer.
 //! Rationale: the bound of `f` hostile members holds for the current epoch only. In an older one, replaced members
 //! add to it. One correct member suffices to prove a later epoch.
 //! Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
@@ -15,7 +15,6 @@ use crate::{
     Client, ClientError, ErrorCode, Failures, ReplicaFailure,
     connections::Stub,
     group::Group,
-    mutex::lock,
     proto,
     recovered_chain::{append_proofs, has_signing_id, report_other_history},
 };
@@ -75,9 +74,6 @@ impl Group {
         }
         let started_at = Instant::now();
         let result = self.check_epoch().await;
-        if result.is_ok() {
-            lock(&self.query_timings).epoch_check_duration = Some(started_at.elapsed());
-        }
         *newest_check = Some(EpochCheck { started_at, result: result.clone() });
         result
     }

@@ -5,7 +5,7 @@
 //! Memory: `MAX_CACHED_PROOFS` proofs, the epoch chain and one channel per member.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
@@ -23,7 +23,6 @@ use crate::{
     epochs::EpochCheck,
     linger::compute_linger_time,
     mutex::lock,
-    query::QueryTimings,
     retired_keys::ClosingAncestors,
 };
 
@@ -40,11 +39,14 @@ pub(crate) struct Group {
     pub id: Digest,
     epochs: Arc<Mutex<Arc<EpochChain>>>,
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
-    pub query_timings: Arc<Mutex<QueryTimings>>,
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
     pub connections: Connections,
+    /// The digests of the result certificates whose signatures are verified.
+    pub result_certificates: Arc<Mutex<BTreeSet<Digest>>>,
+    /// The member that last answered a query that prefers it.
+    pub last_replica: Mutex<Option<ReplicaId>>,
 }
 
 impl Group {
@@ -55,10 +57,11 @@ impl Group {
             id,
             epochs: Arc::new(Mutex::new(epochs.into())),
             epoch_check: Arc::default(),
-            query_timings: Arc::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
             connections: Connections::default(),
+            result_certificates: Arc::default(),
+            last_replica: Mutex::default(),
         }
     }
 
@@ -69,10 +72,11 @@ impl Group {
             id: self.id,
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
-            query_timings: self.query_timings.clone(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
             connections: Connections::default(),
+            result_certificates: self.result_certificates.clone(),
+            last_replica: Mutex::default(),
         }
     }
 

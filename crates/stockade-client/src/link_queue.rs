@@ -150,6 +150,7 @@ impl LinkQueue {
             self.sent
                 .insert(tag, SentAttempt { id: message.get_id(), sent_at: queued_at, is_first, is_small });
             submissions.push(proto::Submission {
+                wait_for_result: false,
                 payload: message.get_payload(),
                 nonce: Some(message.get_encoding().slice_ref(message.get_nonce())),
                 expires_at_ms: Some(message.get_expiry_ms()),

@@ -3,13 +3,12 @@
 //! Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and
 //! only once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
 //! states that it lacks it, because any member can be an archive.
-//! A quorum of equal claims about an immutable answer replaces the check: both fail only if that whole quorum is hostile.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
-use stockade_types::{MemberSet, Membership, ReplicaId, Thresholds};
+use stockade_types::{Membership, ReplicaId, Thresholds};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
@@ -23,14 +22,6 @@ const HEDGE_DELAY: Duration = Duration::from_millis(400);
 const SLOW_LINK_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// Pause before the members are asked again, if some answered but too few agree.
 pub(crate) const ROUND_DELAY: Duration = Duration::from_millis(100);
-
-#[derive(Default)]
-pub(crate) struct QueryTimings {
-    /// Of the newest successful check. A quorum of claims is awaited for at most as long.
-    pub epoch_check_duration: Option<Duration>,
-    /// When each member last missed that deadline. Bound: `MAX_MEMBERS`.
-    missed_deadlines: BTreeMap<ReplicaId, Instant>,
-}
 
 pub(crate) enum Answer<Output, Claim> {
     Proven(Output),
@@ -49,6 +40,9 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
     /// Whether concurrent answers can saturate the client's link, so that all of them time out.
     const HAS_LARGE_ANSWERS: bool = false;
 
+    /// Whether calls are frequent and urgent, so that one member that answers serves all of them.
+    const PREFERS_LAST_REPLICA: bool = false;
+
     fn ask_replica(
         &self,
         group: &Group,
@@ -57,12 +51,6 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
 
     /// Called after each new claim, which is the last. Each claim is from another member.
     fn evaluate_claims(claims: &[Self::Claim], thresholds: &Thresholds) -> Option<Self::Output>;
-
-    /// Returns the number of claims that equal `verdict` and state the client's newest epoch, or `None` if the answer
-    /// can change.
-    fn count_immutable_claims(&self, _claims: &[Self::Claim], _verdict: &Self::Output) -> Option<usize> {
-        None
-    }
 
     /// Returns the number of claims to request. A correct replica takes one commit for a claim, so they are requested together.
     fn get_claim_target(&self, claim_count: usize, thresholds: &Thresholds) -> usize {
@@ -143,14 +131,13 @@ struct RoundCalls<Q: Query> {
     tasks: JoinSet<(ReplicaId, CallResult<Q>)>,
     /// The last one is asked next.
     unasked: Vec<ReplicaId>,
-    unanswered: MemberSet,
 }
 
 impl<Q: Query> RoundCalls<Q> {
     fn new(group: &Group, membership: &Membership) -> Self {
-        let (mut unasked, timings) = (shuffle_members(membership), lock(&group.query_timings));
-        unasked.sort_by_key(|replica| std::cmp::Reverse(timings.missed_deadlines.get(replica)));
-        Self { tasks: JoinSet::new(), unasked, unanswered: MemberSet::EMPTY }
+        let (mut unasked, last_replica) = (shuffle_members(membership), *lock(&group.last_replica));
+        unasked.sort_by_key(|&replica| Q::PREFERS_LAST_REPLICA && Some(replica) == last_replica);
+        Self { tasks: JoinSet::new(), unasked }
     }
 
     fn start_calls(&mut self, group: &Arc<Group>, query: &Q, open_count: usize) {
@@ -158,7 +145,6 @@ impl<Q: Query> RoundCalls<Q> {
             && let Some(replica) = self.unasked.pop()
         {
             let (group, query) = (group.clone(), query.clone());
-            self.unanswered.insert(replica);
             self.tasks.spawn(async move { (replica, query.ask_replica(&group, replica).await) });
         }
     }
@@ -167,41 +153,9 @@ impl<Q: Query> RoundCalls<Q> {
     async fn receive_result(&mut self) -> Option<(ReplicaId, CallResult<Q>)> {
         loop {
             if let Ok((replica, result)) = self.tasks.join_next().await? {
-                self.unanswered.remove(replica);
                 return Some((replica, result));
             }
         }
-    }
-
-    /// Returns whether `quorum` members agree on an immutable `verdict` sooner than an epoch check would end.
-    async fn wait_for_quorum(
-        mut self,
-        group: &Arc<Group>,
-        query: &Q,
-        mut claims: Vec<Q::Claim>,
-        verdict: &Q::Output,
-        quorum: usize,
-    ) -> bool {
-        let Some(timeout) = lock(&group.query_timings).epoch_check_duration else { return false };
-        let deadline = Instant::now() + timeout.min(HEDGE_DELAY);
-        while let Some(equal_count) = query.count_immutable_claims(&claims, verdict)
-            && equal_count + self.tasks.len() + self.unasked.len() >= quorum
-        {
-            if equal_count >= quorum {
-                return true;
-            }
-            self.start_calls(group, query, quorum - equal_count);
-            match tokio::time::timeout_at(deadline, self.receive_result()).await {
-                Ok(Some((_, Ok(Answer::Claimed(claim))))) => claims.push(claim),
-                Ok(_) => {}
-                Err(_) => {
-                    let late_members = self.unanswered.iter().map(|replica| (replica, deadline));
-                    lock(&group.query_timings).missed_deadlines.extend(late_members);
-                    break;
-                }
-            }
-        }
-        false
     }
 }
 
@@ -224,18 +178,16 @@ async fn run_round<Q: Query>(
         let max_call_count = hedging.max_unanswered_count.saturating_sub(count_timeouts(&failures));
         calls.start_calls(group, query, call_target.min(max_call_count + missing_count));
         match tokio::time::timeout_at(hedge_at, calls.receive_result()).await {
-            Ok(Some((_, Ok(Answer::Proven(output))))) => return RoundResult::Proven(output),
+            Ok(Some((replica, Ok(Answer::Proven(output))))) => {
+                if Q::PREFERS_LAST_REPLICA {
+                    *lock(&group.last_replica) = Some(replica);
+                }
+                return RoundResult::Proven(output);
+            }
             Ok(Some((replica, Ok(Answer::Claimed(claim))))) => {
                 claims.push(claim);
                 if let Some(verdict) = Q::evaluate_claims(&claims, thresholds) {
-                    let is_proven =
-                        calls.wait_for_quorum(group, query, claims, &verdict, thresholds.quorum).await
-                            && group.is_newest_epoch(membership);
-                    return if is_proven {
-                        RoundResult::Proven(verdict)
-                    } else {
-                        RoundResult::Established(verdict)
-                    };
+                    return RoundResult::Established(verdict);
                 }
                 let detail = "too few members give the same answer";
                 failures.record_failure(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));
@@ -243,7 +195,10 @@ async fn run_round<Q: Query>(
             Ok(Some((_, Err(failure)))) => {
                 let code = failure.get_code();
                 failures.record_failure(failure);
-                if !Q::HAS_PROOFS && failures.count_refusals(code) >= thresholds.quorum {
+                // Any member can be an archive, but none has what a quorum refuses for another reason.
+                let is_final =
+                    !Q::HAS_PROOFS || (code != ErrorCode::Pruned && Q::REFUSAL_CODES.contains(&code));
+                if is_final && failures.count_refusals(code) >= thresholds.quorum {
                     break;
                 }
             }

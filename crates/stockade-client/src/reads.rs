@@ -13,7 +13,7 @@ use stockade_types::{
 use tokio::task::JoinSet;
 
 use crate::{
-    Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
+    Client, ClientError, ErrorCode, FailureKind, ProvenResult, ReplicaFailure,
     connections::Stub,
     group::Group,
     log_position::LogPosition,
@@ -35,6 +35,8 @@ pub struct LogMessage {
     pub timestamp_ms: u64,
     /// The payload, nonce, expiry and id.
     pub message: Message,
+    /// What the service answered, if results were requested. It is also `None` if that exceeded the limit of 64 KiB.
+    pub result: Option<ProvenResult>,
 }
 
 /// The result of [`Client::lookup_message`].
@@ -50,11 +52,12 @@ pub enum Lookup {
     Expired,
 }
 
-/// Returns the page's messages, which start at `from_index` and have no gap, and its newest proven block.
+/// Returns the page's messages, which start at `request.from_index` and have no gap, and its newest proven block. The caller
+/// confirms their results with [`Group::confirm_page_results`].
 pub(crate) async fn verify_page(
     group: &Group,
     replica: ReplicaId,
-    from_index: u64,
+    proto::ReadRequest { from_index, results: has_results, .. }: proto::ReadRequest,
     page: proto::Page,
 ) -> Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure> {
     if page.sections.is_empty() && page.block_proof.is_empty() {
@@ -63,7 +66,8 @@ pub(crate) async fn verify_page(
     let proof = group.verify_encoded_proof(replica, &page.block_proof).await?;
     let mut newest_summary = proof.summaries[0];
     let mut messages = Vec::with_capacity(page.sections.iter().map(|section| section.messages.len()).sum());
-    for section in page.sections {
+    for mut section in page.sections {
+        let results = section.results.take().unwrap_or_default();
         let (first_index, height) = (from_index + messages.len() as u64, section.height);
         newest_summary =
             verify_section(group.id, &proof, first_index, section, &mut messages).ok_or_else(|| {
@@ -74,6 +78,15 @@ pub(crate) async fn verify_page(
                     ),
                 )
             })?;
+        if has_results {
+            group
+                .verify_section_results(
+                    replica,
+                    &mut messages[(first_index - from_index) as usize..],
+                    results,
+                )
+                .await?;
+        }
     }
     if messages.is_empty() && newest_summary.get_end_index() > from_index {
         return Err(ReplicaFailure::from_invalid_answer(
@@ -105,6 +118,7 @@ fn verify_section(
             height: summary.height,
             timestamp_ms: summary.timestamp_ms,
             message,
+            result: None,
         });
     }
     let siblings = proto::decode_digests(&section.siblings);
@@ -120,6 +134,7 @@ impl Query for PageQuery {
     type Claim = ();
 
     const HAS_LARGE_ANSWERS: bool = true;
+    const REFUSAL_CODES: &[ErrorCode] = &[ErrorCode::Pruned, ErrorCode::NotFound];
 
     async fn ask_replica(
         &self,
@@ -129,7 +144,7 @@ impl Query for PageQuery {
         let (request, proven) = (self.0, group.get_newest_summary());
         let page =
             group.call_replica(replica, |mut stub: Stub| async move { stub.read(request).await }).await?;
-        let (mut messages, _) = verify_page(group, replica, request.from_index, page).await?;
+        let (mut messages, _) = verify_page(group, replica, request, page).await?;
         if !messages.is_empty() {
             messages.truncate(if request.limit == 0 { usize::MAX } else { request.limit as usize });
             return Ok(Answer::Proven(messages));
@@ -232,7 +247,7 @@ impl Query for BlockQuery {
 
 impl Group {
     pub fn create_read_request(&self, from_index: u64, limit: u32) -> proto::ReadRequest {
-        proto::ReadRequest { from_index, limit, allow_stale: self.config.allow_stale }
+        proto::ReadRequest { from_index, limit, allow_stale: self.config.allow_stale, ..Default::default() }
     }
 
     /// Verifies the newest block of a quorum, or of as many members as answer. It updates the estimate of the block time.
@@ -265,6 +280,27 @@ impl Client {
     pub async fn read_messages(&self, from_index: u64, limit: u32) -> Result<Vec<LogMessage>, ClientError> {
         let query = PageQuery(self.group.create_read_request(from_index, limit));
         run_query(&self.group, query, self.group.config.request_timeout).await
+    }
+
+    /// Like [`Self::read_messages`], with each message's proven result. The page ends where the service has not answered
+    /// yet, and waits for it if that is at `from_index`.
+    pub async fn read_messages_with_results(
+        &self,
+        from_index: u64,
+        limit: u32,
+    ) -> Result<Vec<LogMessage>, ClientError> {
+        let request = proto::ReadRequest {
+            results: true,
+            proofs: true,
+            ..self.group.create_read_request(from_index, limit)
+        };
+        loop {
+            let messages =
+                run_query(&self.group, PageQuery(request), self.group.config.request_timeout).await?;
+            if self.group.confirm_page_results(&messages).await.map_err(ClientError::Unavailable)? {
+                return Ok(messages);
+            }
+        }
     }
 
     /// Returns the state of a message. Without `expires_at_ms`, a replica that never saw the message cannot report

@@ -78,13 +78,12 @@ struct Source {
 }
 
 async fn read_pages(
-    group: &Group,
+    group: &Arc<Group>,
     replica: ReplicaId,
-    request: proto::ReadRequest,
+    mut request: proto::ReadRequest,
     progress: &ReaderProgress,
     sender: &mpsc::Sender<(Instant, PageResult)>,
 ) -> Result<(), ReplicaFailure> {
-    let mut from_index = request.from_index;
     let mut pages =
         group.call_replica(replica, |mut stub| async move { stub.subscribe(request).await }).await?;
     progress.is_open.store(true, Ordering::Relaxed);
@@ -92,9 +91,13 @@ async fn read_pages(
         pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
     {
         progress.is_verifying.store(true, Ordering::Relaxed);
-        let (messages, position) = verify_page(group, replica, from_index, page).await?;
+        let (messages, position) = verify_page(group, replica, request, page).await?;
+        if group.confirm_page_results(&messages).await != Ok(true) {
+            let detail = "fewer than a quorum have signed the page's results, and no quorum confirms that their keys are current";
+            return Err(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));
+        }
         progress.is_verifying.store(false, Ordering::Relaxed);
-        from_index += messages.len() as u64;
+        request.from_index += messages.len() as u64;
         // The receiver is dropped only together with this task.
         let _ = sender.send((Instant::now(), Ok((messages, position)))).await;
     }
@@ -102,8 +105,7 @@ async fn read_pages(
 }
 
 impl Source {
-    fn open(group: Arc<Group>, replica: ReplicaId, from_index: u64, limit_index: usize) -> Self {
-        let request = group.create_read_request(from_index, PAGE_LIMITS[limit_index]);
+    fn open(group: Arc<Group>, replica: ReplicaId, request: proto::ReadRequest) -> Self {
         let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
         let progress = Arc::<ReaderProgress>::default();
         let (reader_progress, page_offset_bytes) =
@@ -186,6 +188,7 @@ impl Source {
 pub struct Subscription {
     group: Arc<Group>,
     next_index: u64,
+    has_results: bool,
     /// The value of `next_index` when this round began.
     round_index: u64,
     /// The value of `next_index` for which a possible archive is retried, and when those retries end.
@@ -227,6 +230,7 @@ impl Client {
         Subscription {
             group: self.group.clone(),
             next_index: from_index,
+            has_results: false,
             round_index: from_index,
             archive_deadline: None,
             position: None,
@@ -257,6 +261,18 @@ impl Subscription {
         self
     }
 
+    /// Adds each message's proven result. A message is then returned only once the service has answered it.
+    #[must_use]
+    pub fn with_results(mut self) -> Self {
+        (self.has_results, self.source) = (true, None);
+        self
+    }
+
+    fn create_request(&self) -> proto::ReadRequest {
+        let request = self.group.create_read_request(self.next_index, PAGE_LIMITS[self.limit_index]);
+        proto::ReadRequest { results: self.has_results, proofs: self.has_results, ..request }
+    }
+
     /// Returns the index of the next message that [`Self::receive_messages`] returns.
     pub fn get_next_index(&self) -> u64 {
         self.next_index
@@ -280,8 +296,7 @@ impl Subscription {
             let Some(source) = &mut self.source else {
                 match self.untried.pop() {
                     Some(replica) => {
-                        self.source =
-                            Some(Source::open(self.group.clone(), replica, self.next_index, self.limit_index))
+                        self.source = Some(Source::open(self.group.clone(), replica, self.create_request()))
                     }
                     None => self.end_round().await?,
                 }
@@ -406,8 +421,8 @@ impl Subscription {
             f64::from(GROWTH_PAGE_COUNT * PAGE_LIMITS[self.limit_index]) / self.stall_timeout.as_secs_f64();
         if is_current || message_count as f64 > growth_rate * current_at.elapsed().as_secs_f64() {
             self.limit_index = if is_current { 0 } else { self.limit_index - 1 };
-            let reopened = Source::open(self.group.clone(), replica, self.next_index, self.limit_index);
-            *source = Source { waited, current_at, message_count, has_sent_page, ..reopened };
+            let reopened = Source::open(self.group.clone(), replica, self.create_request());
+            self.source = Some(Source { waited, current_at, message_count, has_sent_page, ..reopened });
         }
     }
 
@@ -475,7 +490,10 @@ impl Subscription {
             let is_confirmed = matches!(self.epoch_check.join_next().await, Some(Ok(true)));
             error = match self.failures.to_error(&self.membership) {
                 ClientError::Unavailable(_) if self.has_reached_group => {
-                    pruned_error.filter(|_| is_confirmed)
+                    let thresholds = &self.membership.thresholds;
+                    let resultless_error =
+                        find_established_refusal(ErrorCode::NotFound, &self.failures, 0, thresholds);
+                    pruned_error.or(resultless_error).filter(|_| is_confirmed)
                 }
                 error => Some(error),
             };

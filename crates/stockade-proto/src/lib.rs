@@ -22,6 +22,8 @@ pub const MAX_RESPONSE_BYTES: usize = 4 << 20;
 /// The highest `descendant_count` that `GetBlockRange` serves.
 pub const MAX_DESCENDANT_COUNT: u32 = 1024;
 pub const MAX_BATCH_SUBMISSIONS: usize = 4096;
+/// Of a [`ResultsRequest`].
+pub const MAX_RESULT_INDEXES: usize = 8192;
 
 /// Not generated, because 2 MiB of empty submissions would decode to about 100 MB.
 #[derive(Clone, Debug, Default, PartialEq)]

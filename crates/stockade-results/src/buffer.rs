@@ -10,10 +10,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use stockade_types::{Digest, MerkleTree, compute_result_leaf};
+use stockade_types::{Digest, MAX_RESULT_BYTES, MerkleTree, compute_result_leaf};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{MAX_RESULT_BYTES, entry::compute_row_checksum};
+use crate::entry::compute_row_checksum;
 
 const MAX_BUFFERED_BYTES: usize = if cfg!(test) { 1 << 10 } else { 8 << 20 };
 

@@ -26,12 +26,10 @@ mod tests;
 
 pub use buffer::ResultBuffer;
 pub use copy::{ResultCopyReport, copy_results};
-pub use prover::{ProvenResults, ResultLog, ResultProver};
+pub use prover::{ProvenResults, ResultLog, ResultProver, SignerGoal};
 pub use reconciler::{ReconcilerContext, ResultClaims, ResultReconciler};
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
 pub use store::{ResultLookup, ResultStore};
 
 /// Below the data directory. It exists only if a service has returned results.
 pub const RESULT_DIRECTORY: &str = "results";
-/// A longer result is stored with one byte more, which shows that it exceeded the limit.
-pub const MAX_RESULT_BYTES: usize = 64 << 10;

@@ -50,6 +50,13 @@ impl ProvenResults {
     }
 }
 
+/// How many signatures of a new block suffice. `f + 1` prove a result, but a client then checks that its epoch is current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignerGoal {
+    OneHonest,
+    Quorum,
+}
+
 /// Its lock is held while the proof is built, so that concurrent readers of a block share that work.
 type CacheSlot = Arc<Mutex<Option<Arc<ProvenResults>>>>;
 
@@ -78,11 +85,11 @@ pub(crate) fn covers_height(certificate: &ResultCertificate, epochs: &EpochChain
         && closing_proof.is_none_or(|proof| height <= proof.closing_header.height)
 }
 
-/// Keeps the signatures that verifiers need, current keys first.
+/// Keeps a quorum of signatures, current keys first.
 fn select_signatures(mut certificate: ResultCertificate, epochs: &EpochChain) -> ResultCertificate {
     let current_signers = certificate.list_current_signers(epochs);
     let memberships = epochs.get_membership(certificate.epoch).into_iter().chain([epochs.get_newest()]);
-    let count = memberships.map(|membership| membership.thresholds.one_honest).max();
+    let count = memberships.map(|membership| membership.thresholds.quorum).max();
     certificate.signatures.sort_by_key(|(signer, _)| !current_signers.contains(*signer));
     certificate.signatures.truncate(count.unwrap_or(0));
     certificate
@@ -171,6 +178,7 @@ impl ResultProver {
     pub fn prove_block(
         &self,
         block: &DeliverySummary,
+        goal: SignerGoal,
     ) -> io::Result<ResultLookup<Option<Arc<ProvenResults>>>> {
         let (epochs, slot) = self.get_cache_slot(block);
         let mut cached = slot.lock();
@@ -178,7 +186,8 @@ impl ResultProver {
             return Ok(ResultLookup::Found(Some(proven.clone())));
         }
         Ok(self.store.find_block(block)?.read_found(|stored| {
-            let Some(proof) = self.find_block_proof(block, stored.entry.to_block_results(), &epochs) else {
+            let Some(proof) = self.find_block_proof(block, stored.entry.to_block_results(), &epochs, goal)
+            else {
                 return Some(None);
             };
             let message_ids = self.log.read_message_ids(block.height)?;
@@ -201,6 +210,7 @@ impl ResultProver {
         summary: &DeliverySummary,
         block: BlockResults,
         epochs: &EpochChain,
+        goal: SignerGoal,
     ) -> Option<BlockResultProof> {
         let stored = (self.store.list_certificates(&(block.height..=block.height)).into_iter())
             .filter(|certified| {
@@ -209,7 +219,13 @@ impl ResultProver {
             })
             .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len());
         let build_recent = || {
-            let certificate = self.signatures.build_certificate(block, epochs.get_newest())?;
+            let newest = epochs.get_newest();
+            let min_count = if goal == SignerGoal::Quorum {
+                newest.thresholds.quorum
+            } else {
+                newest.thresholds.one_honest
+            };
+            let certificate = self.signatures.build_certificate(block, newest, min_count)?;
             Some(Arc::new(CertifiedBlocks { blocks: vec![block], certificate }))
         };
         let certified = match stored {

@@ -14,10 +14,10 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use stockade_types::MAX_RESULT_BYTES;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    MAX_RESULT_BYTES,
     entry::{Entry, ROW_BYTES, SLOT_BYTES, compute_row_checksum},
     files::{self, FileKind, RECORD_PREFIX_BYTES},
 };

@@ -72,17 +72,22 @@ impl RecentSignatures {
         block.awaited_count.take_if(|awaited_count| candidate_count >= *awaited_count).is_some()
     }
 
-    /// Returns the `f + 1` signatures that are most likely valid, or registers the wait for them.
-    fn select_signatures(&self, height: u64, membership: &Membership) -> Option<Vec<(ReplicaId, Signature)>> {
-        let (mut table, count) = (self.0.lock(), membership.thresholds.one_honest);
+    /// Returns up to `max_count` signatures that are most likely valid, or registers the wait for `count`.
+    fn select_signatures(
+        &self,
+        height: u64,
+        count: usize,
+        max_count: usize,
+    ) -> Option<Vec<(ReplicaId, Signature)>> {
+        let mut table = self.0.lock();
         let block = table.get_block(height)?;
         let mut candidates = Vec::from_iter(block.iter_candidates());
         if candidates.len() < count {
-            block.awaited_count = Some(count);
+            block.awaited_count = Some(block.awaited_count.unwrap_or(count).min(count));
             return None;
         }
         candidates.sort_by_key(|(signer, _)| table.invalid_counts.get(signer).copied());
-        candidates.truncate(count);
+        candidates.truncate(max_count);
         Some(candidates)
     }
 
@@ -93,17 +98,19 @@ impl RecentSignatures {
         signatures.filter(|(other, _)| *other == signer).for_each(|(_, signature)| *signature = None);
     }
 
-    /// Returns a verified certificate of `block` alone, if `f + 1` of `membership` have signed it.
+    /// Returns a verified certificate of `block` alone with up to a quorum of signatures, if `min_count` of `membership`
+    /// have signed it.
     pub fn build_certificate(
         &self,
         block: BlockResults,
         membership: &Membership,
+        min_count: usize,
     ) -> Option<ResultCertificate> {
         let statement = ResultStatement::from_blocks(&[block]);
         let (signed_bytes, mut valid_signers) =
             (statement.to_signed_bytes(membership.signing_id), Vec::new());
         loop {
-            let signatures = self.select_signatures(block.height, membership)?;
+            let signatures = self.select_signatures(block.height, min_count, membership.thresholds.quorum)?;
             let unverified = signatures.iter().filter(|(signer, _)| !valid_signers.contains(signer));
             let checks =
                 Vec::from_iter(unverified.map(|&(signer, signature)| (signer, &signed_bytes[..], signature)));

@@ -101,6 +101,16 @@ impl ResultStore {
         self.appended.get_last_height()
     }
 
+    /// Like [`Self::get_last_height`], for appended and inserted results.
+    pub fn find_highest_height(&self) -> io::Result<u64> {
+        for heights in self.inserted.list_spans().into_iter().rev() {
+            if let Some(block) = self.inserted.list_blocks(heights, false)?.pop() {
+                return Ok(self.get_last_height().max(block.entry.get_height()));
+            }
+        }
+        Ok(self.get_last_height())
+    }
+
     /// Returns the height up to which the appended results are durable.
     pub fn get_durable_height(&self) -> u64 {
         self.appended.get_durable_height()
@@ -260,10 +270,7 @@ impl ResultStore {
     /// Stops serving and comparing the stored results from `first_height` on, and returns their heights. No other
     /// results take their place. Later blocks are stored as usual.
     pub fn withdraw_results(&self, first_height: u64) -> io::Result<RangeInclusive<u64>> {
-        let inserted =
-            self.inserted.list_blocks(self.get_last_height().max(first_height)..=u64::MAX, false)?;
-        let last_inserted_height = inserted.last().map_or(0, |block| block.entry.get_height());
-        let heights = first_height..=self.get_last_height().max(last_inserted_height);
+        let heights = first_height..=self.find_highest_height()?;
         self.withdraw_range(heights.clone()).map(|()| heights)
     }
 

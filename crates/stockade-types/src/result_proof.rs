@@ -14,6 +14,9 @@ use crate::{
     ReplicaId, Signature, Statement, compute_result_leaf, compute_root_from_path, is_bug_planted,
 };
 
+/// A longer result is stored and hashed with one byte more, which shows that it exceeded the limit.
+pub const MAX_RESULT_BYTES: usize = 64 << 10;
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ResultProofError {
     #[error("result_proof format_version {0} is not {FORMAT_VERSION}")]
@@ -118,6 +121,12 @@ impl ResultCertificate {
     pub fn list_current_signers(&self, epochs: &EpochChain) -> MemberSet {
         let signers: MemberSet = self.signatures.iter().map(|&(signer, _)| signer).collect();
         signers - epochs.get_retired_members(self.epoch)
+    }
+
+    /// Returns whether a quorum of the newest known epoch has signed it. Otherwise `f` hostile members and a key that an
+    /// unknown later epoch has retired could have.
+    pub fn has_current_quorum(&self, epochs: &EpochChain) -> bool {
+        self.list_current_signers(epochs).len() >= epochs.get_newest().thresholds.quorum
     }
 
     /// Returns whether retired keys and the hostile members of the newest epoch alone could have signed it.

@@ -6,20 +6,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
-use stockade_client::{ClientError, LogMessage, SubmitOptions};
+use stockade_client::{ClientError, LogMessage, ProvenResult, SubmitOptions};
 use stockade_types::{MAX_PAYLOAD_BYTES, Message, ReplicaId, encode};
 
 use crate::{
     client::{ClientOptions, check_member, parse_seconds},
     options::{parse_replica_id, read_input},
-    output::{OutputFormat, print_progress},
+    output::{OutputFormat, format_preview, print_progress},
 };
 
-/// The text output of `subscribe` shows this much of a payload.
-const PREVIEW_BYTES: usize = 80;
 const OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Save one message and verify its receipt
@@ -46,6 +44,9 @@ pub struct SubmitArguments {
     /// How long to wait for a receipt
     #[arg(long, value_name = "S", default_value = "40", value_parser = parse_seconds)]
     timeout_s: Duration,
+    /// Also wait for what the group's service answers, and verify its proof
+    #[arg(long)]
+    wait_for_result: bool,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -101,12 +102,28 @@ pub async fn run_submit(arguments: SubmitArguments) -> anyhow::Result<()> {
         error => error.into(),
     })?;
     let (message_id, index, height) = (saved.message_id, saved.index, saved.height);
-    let result = json!({
+    let mut result = json!({
         "message_id": message_id, "index": index, "height": height, "nonce": nonce, "expires_at_ms": expires_at_ms,
         "receipt": BASE64_STANDARD.encode(encode(&saved.to_receipt())),
     });
-    let text =
+    let mut text =
         format!("Saved message {message_id} with index {index} at height {height}; the receipt is verified");
+    if arguments.wait_for_result {
+        let retry = format!(
+            "the message is saved with index {index}; to ask again, add --nonce={nonce} --expires-at-ms {expires_at_ms}"
+        );
+        let proven = client
+            .wait_for_proven_result(index)
+            .await
+            .with_context(|| format!("--wait-for-result: {retry}"))?;
+        ensure!(
+            proven.proof.inclusion.message_id == message_id,
+            "a recovery has given index {index} to another message"
+        );
+        result["result"] = BASE64_STANDARD.encode(&proven.result).into();
+        result["result_proof"] = BASE64_STANDARD.encode(encode(&proven.proof)).into();
+        text += &format!("\nThe proven result is {}", format_preview(&proven.result));
+    }
     arguments.format.print_result(&result, text)
 }
 
@@ -126,6 +143,9 @@ pub struct SubscribeArguments {
     /// Also read from replicas that have no quorum. A recovery from backups may have abandoned their newest messages
     #[arg(long)]
     allow_stale: bool,
+    /// Also print what the service answered to each message; with --json, also its proof
+    #[arg(long)]
+    results: bool,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -138,6 +158,9 @@ pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> 
     let mut subscription = client.subscribe(arguments.from_index);
     if let Some(replica) = arguments.replica {
         subscription = subscription.with_preferred_replica(replica);
+    }
+    if arguments.results {
+        subscription = subscription.with_results();
     }
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
     let mut has_reported_outage = false;
@@ -167,20 +190,27 @@ pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> 
 
 fn print_messages(messages: &[LogMessage], format: OutputFormat) -> io::Result<()> {
     let mut output = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-    for LogMessage { index, height, timestamp_ms, message } in messages {
+    for LogMessage { index, height, timestamp_ms, message, result } in messages {
         let (message_id, payload) = (message.get_id(), message.get_payload());
         if format.json {
             // Numbers, hex and base64 need no escaping.
             let payload = BASE64_STANDARD.encode(payload);
             write!(output, r#"{{"index":{index},"height":{height},"timestamp_ms":{timestamp_ms},"#)?;
-            writeln!(output, r#""message_id":"{message_id}","payload":"{payload}"}}"#)?;
+            write!(output, r#""message_id":"{message_id}","payload":"{payload}""#)?;
+            if let Some(ProvenResult { result, proof }) = result {
+                let [nonce, result, proof] =
+                    [message.get_nonce(), result, &encode(proof)].map(|bytes| BASE64_STANDARD.encode(bytes));
+                write!(output, r#","nonce":"{nonce}","expires_at_ms":{},"#, message.get_expiry_ms())?;
+                write!(output, r#""result":"{result}","result_proof":"{proof}""#)?;
+            }
+            writeln!(output, "}}")?;
         } else {
-            let preview = String::from_utf8_lossy(&payload[..payload.len().min(PREVIEW_BYTES)]);
-            let ellipsis = if payload.len() > PREVIEW_BYTES { "..." } else { "" };
+            let result = result.as_ref().map(|proven| format!("  result {}", format_preview(&proven.result)));
+            let (size_bytes, preview) = (payload.len(), format_preview(&payload));
             writeln!(
                 output,
-                "index {index}  height {height}  {} bytes  {preview:?}{ellipsis}",
-                payload.len()
+                "index {index}  height {height}  {size_bytes} bytes  {preview}{}",
+                result.unwrap_or_default()
             )?;
         }
     }

@@ -69,3 +69,10 @@ pub fn format_ids(replicas: &[ReplicaId]) -> String {
         _ => replicas.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
     }
 }
+
+/// Quotes the start of a payload or a result.
+pub fn format_preview(bytes: &[u8]) -> String {
+    const PREVIEW_BYTES: usize = 80;
+    let preview = String::from_utf8_lossy(&bytes[..bytes.len().min(PREVIEW_BYTES)]);
+    format!("{preview:?}{}", if bytes.len() > PREVIEW_BYTES { "..." } else { "" })
+}

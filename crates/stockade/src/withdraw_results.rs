@@ -36,7 +36,7 @@ pub fn run_withdraw_results(arguments: WithdrawResultsArguments) -> anyhow::Resu
     let describe_failure = || format!("cannot use the results in {}", directory.display());
     let store =
         ResultStore::open(&storage.directory, storage.segment_bytes).with_context(describe_failure)?;
-    let last_height = store.get_last_height();
+    let last_height = store.find_highest_height()?;
     ensure!(
         first_height <= last_height,
         "--from-height {first_height} is above the last stored results, at height {last_height}"

@@ -24,7 +24,7 @@ METHODS = {
     "Lookup": ("unary_unary", pb.LookupRequest, pb.LookupResponse),
     "GetBlock": ("unary_unary", pb.BlockRequest, pb.BlockResponse),
     "GetBlockRange": ("unary_unary", pb.BlockRangeRequest, pb.BlockResponse),
-    "GetResult": ("unary_unary", pb.ResultRequest, pb.ResultResponse),
+    "GetResults": ("unary_unary", pb.ResultsRequest, pb.ResultsResponse),
     "Query": ("unary_unary", pb.QueryRequest, pb.QueryResponse),
     "GetEpochs": ("unary_unary", pb.EpochsRequest, pb.EpochsResponse),
 }

@@ -8,7 +8,7 @@ import time
 import grpc
 import pytest
 
-from stockade_client import BatchError, OutcomeUnknownError, StockadeError, UnavailableError
+from stockade_client import BatchError, OutcomeUnknownError, StockadeError
 from stockade_client import stockade_pb2 as pb
 from stockade_client.codec import SUMMARY_BYTES
 
@@ -36,13 +36,6 @@ def test_call_without_response_causes_failover(create_mocked_client):
     # A streaming handler can end a unary call with the status OK and no message.
     client = create_mocked_client({"Read": lambda *_: iter(())}, streamed_methods=["Read"])
     assert len(client.read_messages(0, 5)) == 5
-
-
-def test_result_that_one_member_serves_is_not_pruned(create_mocked_client):
-    handlers = [*map(create_aborting_handler, ["pruned", "pruned", "unavailable"]), lambda *_: pb.ResultResponse()]
-    client = create_mocked_client(dict(enumerate({"GetResult": item} for item in handlers)), range(4), timeout_s=3)
-    with pytest.raises(UnavailableError):
-        client.wait_for_result(0)
 
 
 def test_status_of_stream_does_not_make_message_invalid(create_mocked_client):

@@ -6,6 +6,7 @@ import time
 
 import grpc
 import pytest
+from test_results import create_result_handler, read_keys
 from test_retired_keys import refuse_as_pruned
 
 from stockade_client import Client, HistoryReplacedError, HistoryUnverifiableError, UnavailableError
@@ -48,7 +49,13 @@ def test_subscription_fails_if_recovery_abandons_its_messages(create_group, crea
         with pytest.raises(HistoryReplacedError):
             subscription.receive_messages(timeout_s=60)
 
-    handlers = {"GetResult": lambda *_: pb.ResultResponse(result=b"of another message")}
+    with Client(group.group_file) as client:
+        client.refresh_epochs()
+        with pytest.raises(HistoryReplacedError):
+            client.wait_for_result(lost_receipt)
+        signers = client.group.get_signing_id(), read_keys(group, range(4))
+        options = {"epoch": client.group.get_newest_epoch().number, "height": 1000}
+    handlers = {"GetResults": create_result_handler(*signers, b"of another message", **options)}
     with pytest.raises(HistoryReplacedError):
         create_mocked_client(handlers, range(4), group).wait_for_result(lost_receipt)
 

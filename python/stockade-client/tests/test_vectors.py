@@ -4,7 +4,15 @@ import traceback
 
 import pytest
 
-from stockade_client import ConfigurationError, Group, InvalidMessageError, Message, VerificationError, verify_receipt
+from stockade_client import (
+    ConfigurationError,
+    Group,
+    InvalidMessageError,
+    Message,
+    VerificationError,
+    verify_receipt,
+    verify_result,
+)
 from stockade_client.codec import encode_genesis
 from stockade_client.hashing import extract_path, verify_multiproof
 from stockade_client.signatures import IDENTITY, is_valid_signature
@@ -69,6 +77,34 @@ def test_receipts(vectors):
 
 def test_receipts_at_the_heights_of_kept_blocks(vectors):
     verify_receipt_cases(vectors["recovery"]["group_file"], vectors["recovery"]["receipts"])
+
+
+def test_results(vectors):
+    for group_file, cases in [
+        (vectors["group"]["file_with_epochs"], vectors["results"]),
+        (vectors["recovery"]["group_file"], vectors["recovery"]["results"]),
+    ]:
+        group = Group.from_toml(group_file)
+        for case in cases:
+            is_accepted = case["is_valid"] and not case["rests_on_retired_keys"]
+            try:
+                proven = verify_result(group, bytes.fromhex(case["result"]), bytes.fromhex(case["result_proof"]))
+            except VerificationError:
+                assert not is_accepted, case["name"]
+            else:
+                assert is_accepted, case["name"]
+                assert (proven.index, proven.height) == (case["index"], case["height"])
+                assert proven.encode_proof().hex() == case["result_proof"]
+
+
+def test_rejects_every_truncation_and_changed_byte_of_result_proof(vectors):
+    group, case = Group.from_toml(vectors["group"]["genesis_file"]), vectors["results"][1]
+    encoding, generator = bytes.fromhex(case["result_proof"]), random.Random(1)
+    for offset, byte in enumerate(encoding):
+        changed_byte = bytes([byte ^ generator.randrange(1, 256)])
+        for mutated in (encoding[:offset], encoding[:offset] + changed_byte + encoding[offset + 1 :]):
+            with pytest.raises(VerificationError):
+                verify_result(group, bytes.fromhex(case["result"]), mutated)
 
 
 def test_epochs_with_extended_parameters(vectors):

@@ -36,10 +36,10 @@ class Group(Launcher):
     def start_service(self, replica, increment=1):
         self.launch_process("service", replica, sys.executable, "-c", SERVICE, increment)
 
-    def start_members(self):
+    def start_members(self, increments=(1, 1, 1, 1)):
         for replica in REPLICAS:
             self.start_replica(replica)
-            self.start_service(replica)
+            self.start_service(replica, increments[replica])
         for replica in REPLICAS:
             wait_until("the replica is ready", lambda replica=replica: self.call_api(replica, "/readyz")[0] == 200)
 
@@ -68,6 +68,20 @@ class Group(Launcher):
 
         reply = wait_until(f"replica {replica} answers for index {index}", find_answer)
         return reply["error"]["code"] if "error" in reply else base64.b64decode(reply["result"]).decode()
+
+    def recover_from_backup(self, backup):
+        """Replace every disk and every service's state."""
+        self.kill_processes()
+        for replica in REPLICAS:
+            shutil.rmtree(self.get_path(replica, "data"))
+            for path in self.get_path(replica, "").glob("counter.db*"):
+                path.unlink()
+        options = ["--backup", backup, "--plan", self.directory / "recovery.plan"]
+        run_command("recovery", "plan", "--group", self.group_file, *options)
+        for step, replicas in [("sign", [0, 1, 2] * 2), ("apply", REPLICAS)]:
+            for replica in replicas:
+                run_command("recovery", step, "--config", self.get_config_path(replica), *options)
+        self.start_members()
 
     def read_results(self, index):
         return [self.read_result(replica, index) for replica in REPLICAS]
@@ -189,7 +203,7 @@ def test_disk_is_not_discarded_while_fewer_than_f_plus_1_other_members_have_its_
 
         group.start_members()
         assert group.read_results(group.save_message()) == ["1"] * 4
-        backup, height = group.directory / "backup", get_status(0)["height"]
+        height = get_status(0)["height"]
         wait_until(
             "each snapshot includes the message",
             lambda: all(min(get_status(i)["snapshot_heights"], default=0) > height for i in REPLICAS),
@@ -201,6 +215,13 @@ def test_disk_is_not_discarded_while_fewer_than_f_plus_1_other_members_have_its_
             group.kill_process("replica", replica)
             shutil.rmtree(group.get_path(replica, "data/results"))
             group.restart_service(replica, increment=1, deletes_state=True)
+            group.start_replica(replica)
+            wait_until("the replica is ready", lambda replica=replica: get_status(replica).get("is_ready"))
+        assert group.read_results(0) == ["1"] * 4
+        # Unlike a missing result, a withdrawn one is not fetched.
+        for replica in (0, 1):
+            group.kill_process("replica", replica)
+            run_command("replica", "withdraw-results", "--config", group.get_config_path(replica), "--from-height", 1)
             group.start_replica(replica)
             wait_until("the replica is ready", lambda replica=replica: get_status(replica).get("is_ready"))
         assert group.read_results(group.save_message()) == ["2"] * 4
@@ -216,10 +237,8 @@ def test_disk_is_not_discarded_while_fewer_than_f_plus_1_other_members_have_its_
         process = subprocess.run([BINARY, "member", "propose", *options], capture_output=True, text=True)
         assert "has the results at the indexes 0" in process.stdout + process.stderr, process
 
-        run_command("backup", "create", "--config", group.get_config_path(2), "--output-directory", backup)
         group.kill_process("replica", 0)
-        options = ["--config", group.get_config_path(0), "--backup", backup, "--allow-unverified-state"]
-        run_command("backup", "restore", *options)
+        next(group.get_path(0, "data/results").glob("*.withdrawn")).unlink()
         group.start_replica(0)
         process = drain_disk(2, timeout_s=30)
         assert process.returncode == 0, process.stderr

@@ -69,8 +69,12 @@ async fn result_that_one_member_serves_is_not_pruned_while_another_is_down() {
     let group = MockGroup::start(&[pruned, pruned, Behavior::Refuse(ErrorCode::Unavailable)]);
     let client = group
         .create_client(ClientConfig { submit_timeout: Duration::from_millis(300), ..Default::default() });
+    assert_eq!(client.wait_for_result(7).await.unwrap(), "result 7");
+    group.lock_log().behaviors[3] = pruned;
     let result = client.wait_for_result(7).await;
     assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    group.lock_log().behaviors[2] = pruned;
+    assert!(matches!(client.wait_for_result(7).await, Err(ClientError::Pruned(_))));
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ mod negative_answers;
 mod overload;
 mod reading;
 mod recoveries;
+mod result_mock;
 mod services;
 mod silence;
 mod submitting;

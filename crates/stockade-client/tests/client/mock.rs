@@ -23,6 +23,8 @@ use tokio_stream::StreamExt;
 use tokio_util::io::InspectReader;
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, transport::Server};
 
+use crate::result_mock::create_result_response;
+
 const SERVER_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +115,8 @@ pub struct Log {
     pub subscription_limits: Vec<u32>,
     /// Whether submission streams have heartbeats, as those of earlier releases do not.
     pub has_heartbeats: bool,
+    /// The signatures in the result proofs of correct replicas.
+    pub result_signer_count: usize,
 }
 
 impl Log {
@@ -323,7 +327,12 @@ impl Log {
                 }
             });
             let siblings = proto::encode_digests(&block.tree.get_multiproof(leaves));
-            proto::PageSection { height: summary.height, messages: messages.collect(), siblings }
+            proto::PageSection {
+                height: summary.height,
+                messages: messages.collect(),
+                siblings,
+                results: None,
+            }
         });
         let summaries = blocks.iter().map(|block| block.proof.summaries[0]).collect();
         let block_proof =
@@ -577,15 +586,15 @@ impl Stockade for MockReplica {
         if self.log.lock().unwrap().behaviors[self.index] == Behavior::Stall {
             std::future::pending::<()>().await;
         }
-        let is_altered = self.log.lock().unwrap().behaviors[self.index] == Behavior::AlterPayload;
-        let result =
-            if is_altered { "altered".into() } else { format!("result {}", request.get_ref().index).into() };
-        let log = self.log.lock().unwrap();
-        // A hostile replica states the epoch of an outdated client.
-        let membership =
-            if is_altered { log.signers.epochs.get_membership(0).unwrap() } else { &log.signers.membership };
-        let (newest_epoch, signing_id) = (membership.epoch.number, encode(&membership.signing_id).into());
-        Ok(Response::new(proto::ResultResponse { height: 1, result, newest_epoch, signing_id }))
+        Ok(Response::new(create_result_response(
+            &self.log.lock().unwrap(),
+            self.index,
+            request.get_ref().index,
+        )))
+    }
+
+    async fn get_results(&self, _: Request<proto::ResultsRequest>) -> Reply<proto::ResultsResponse> {
+        Err(Status::unimplemented("mock"))
     }
 
     /// Each replica's service is at the height of its index. It echoes a query, or returns its height.
@@ -655,6 +664,7 @@ impl MockGroup {
             is_query_height_limited: false,
             subscription_limits: Vec::new(),
             has_heartbeats: false,
+            result_signer_count: 3,
         };
         let log = Arc::new(Mutex::new(log));
         let downlink = Arc::new(tokio::sync::Mutex::new(()));

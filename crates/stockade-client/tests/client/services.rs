@@ -1,4 +1,4 @@
-//! Results and queries, which have no proof.
+//! Results, which have proofs, and queries, which have none.
 
 use std::time::Duration;
 
@@ -11,11 +11,15 @@ use crate::{
 
 #[tokio::test(start_paused = true)]
 async fn answer_of_one_member_is_not_believed() {
-    for hostile in
-        [Behavior::AlterPayload, Behavior::Refuse(ErrorCode::Invalid), Behavior::Refuse(ErrorCode::Pruned)]
-    {
-        let client = MockGroup::start(&[hostile]).create_client(ClientConfig::default());
+    for hostile in [
+        Behavior::AlterPayload,
+        Behavior::WrongIndex,
+        Behavior::Refuse(ErrorCode::Invalid),
+        Behavior::Refuse(ErrorCode::Pruned),
+    ] {
+        let group = MockGroup::start(&[hostile]);
         for _ in 0..20 {
+            let client = group.create_client(ClientConfig::default());
             assert_eq!(client.wait_for_result(7).await.unwrap(), "result 7");
             assert_eq!(client.query_service("key", None).await.unwrap().result, "key");
         }
@@ -28,6 +32,8 @@ async fn answers_that_do_not_agree_are_unavailable() {
     let group = MockGroup::start(&[Behavior::AlterPayload, unavailable, unavailable]);
     let client = group
         .create_client(ClientConfig { submit_timeout: Duration::from_millis(300), ..Default::default() });
+    assert!(matches!(client.query_service("key", None).await, Err(ClientError::Unavailable(_))));
+    group.lock_log().behaviors[3] = Behavior::AlterPayload;
     assert!(matches!(client.wait_for_result(7).await, Err(ClientError::Unavailable(_))));
     group.lock_log().behaviors.fill(Behavior::Refuse(ErrorCode::NotFound));
     assert!(matches!(client.wait_for_result(7).await, Err(ClientError::NotFound(_))));
@@ -53,12 +59,12 @@ async fn value_that_differs_at_every_height_is_read_at_a_common_height() {
 
 #[tokio::test(start_paused = true)]
 async fn silent_member_does_not_delay_a_refusal() {
-    let refusal = Behavior::Refuse(ErrorCode::Pruned);
+    let refusal = Behavior::Refuse(ErrorCode::NotFound);
     let group = MockGroup::start(&[Behavior::Stall, refusal, refusal, refusal]);
     let client =
         group.create_client(ClientConfig { request_timeout: Duration::from_secs(600), ..Default::default() });
     let result = tokio::time::timeout(Duration::from_secs(60), client.wait_for_result(7)).await;
-    assert!(matches!(result, Ok(Err(ClientError::Pruned(_)))), "{result:?}");
+    assert!(matches!(result, Ok(Err(ClientError::NotFound(_)))), "{result:?}");
 }
 
 /// A pause of the test could hide a cached epoch check, so it has several attempts.
@@ -77,6 +83,31 @@ async fn member_that_was_just_removed_does_not_confirm_a_result() {
             "the client counts a removed member"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retired_key_and_a_hostile_member_prove_no_result_to_an_outdated_client() {
+    let group = MockGroup::start(&[]);
+    (0..5).for_each(|_| group.lock_log().append_block(0, &[]));
+    let client =
+        group.create_client(ClientConfig { submit_timeout: Duration::from_secs(1), ..Default::default() });
+    client.wait_for_result(7).await.unwrap();
+    group.lock_log().replace_last_member();
+    group.lock_log().behaviors.fill(Behavior::AlterPayload);
+    let error = client.wait_for_result(7).await.unwrap_err();
+    assert!(error.to_string().contains("rests on retired keys"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_result_without_a_quorum_of_signatures_needs_an_epoch_check() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().result_signer_count = 2;
+    group.lock_log().epoch_delays.fill(Duration::from_millis(10));
+    let client = group.create_client(ClientConfig::default());
+    for index in 0..5 {
+        assert_eq!(client.wait_for_result(index).await.unwrap(), format!("result {index}"));
+    }
+    assert!(group.lock_log().epoch_request_counts.iter().sum::<usize>() >= 5 * 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -123,9 +154,7 @@ async fn query_of_a_common_height_does_not_wait_for_an_epoch_check() {
     }
 }
 
-/// Open, see `journal/bugs/rust-service-calls-fail-during-restart.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "both calls fail before submit_timeout")]
 async fn service_calls_wait_for_submit_timeout_while_every_member_refuses_connections() {
     let mut group = MockGroup::start(&[]);
     group.api_addresses.values_mut().for_each(|address| *address = create_refusing_address());

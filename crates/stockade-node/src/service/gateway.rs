@@ -18,6 +18,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The signatures of a new block arrive unrequested. The peers are asked after this time, and again after each such time.
 const SIGNATURE_TIMEOUT: Duration = Duration::from_millis(400);
+/// Of a read that lacks a proof. Fewer signatures suffice after a time, and no event marks that.
+const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(125);
 /// The signatures of an older block have arrived or are lost.
 const MAX_NEW_BLOCKS: u64 = 64;
 
@@ -118,6 +120,21 @@ impl ServiceGateway {
         self.check_state(|state| state != ServiceState::Foreign).map(|()| applied_height)
     }
 
+    /// Blocks on the disk. Returns `None` if the results or their requested proof are lacking.
+    pub fn read_ready_results(
+        &self,
+        query: &ResultQuery,
+        accepts_retired_keys: bool,
+    ) -> Option<ResultSection> {
+        match self.results.read_results(query, self.check_results().ok()?.unwrap_or(0)) {
+            ResultState::Answered(section) => section.ok(),
+            ResultState::Unproven(section) if accepts_retired_keys && section.proven.is_some() => {
+                Some(section)
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the results of one block from the start of `indexes`, up to the one that reaches `max_bytes`. `run_read`
     /// runs its argument on a thread that may block.
     pub async fn wait_for_results<E: From<ServiceCallError>, F: Future<Output = Result<ResultState, E>>>(
@@ -176,10 +193,8 @@ impl ServiceGateway {
                 } else if matches!(state, Some(ResultState::Unsynced(_))) {
                     self.results.request_sync();
                 }
-                let next_attempt_at =
-                    demand.next_attempt_at.filter(|_| is_readable && demand.height.is_none());
-                let timeout_at = next_attempt_at.unwrap_or_else(|| Instant::now() + CALL_TIMEOUT);
-                tokio::time::timeout_at(timeout_at, changes.changed()).await.ok();
+                let timeout = if is_readable { PROOF_POLL_INTERVAL } else { CALL_TIMEOUT };
+                tokio::time::timeout(timeout, changes.changed()).await.ok();
             }
         };
         let outcome = tokio::time::timeout(CALL_TIMEOUT, wait).await;

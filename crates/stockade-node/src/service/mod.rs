@@ -31,12 +31,11 @@ pub use config::{ServiceConfig, ServiceSetupError, SnapshotConfig};
 pub(crate) use gateway::{ProofNeed, ResultRead, ServiceAnswer, ServiceCallError, ServiceGateway};
 pub use handle::{ArtifactEvent, ArtifactSubscription, ServiceHandle};
 pub(crate) use host::{ServiceHost, ServiceNotification};
-pub(crate) use results::ResultSection;
+pub(crate) use results::{ResultQuery, ResultSection};
 pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
 pub use status::{HeldResults, ServiceState, ServiceStatus};
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};
-pub use stockade_results::MAX_RESULT_BYTES;
-pub use stockade_types::{Digest, Membership, Message, ReplicaId};
+pub use stockade_types::{Digest, MAX_RESULT_BYTES, Membership, Message, ReplicaId};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a service lock")

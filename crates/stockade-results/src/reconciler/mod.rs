@@ -51,7 +51,7 @@ pub struct ReconcilerContext<'a> {
     pub now: Instant,
     /// The heights whose blocks the log has, and whose results the replica keeps.
     pub held_heights: &'a HeightRanges,
-    /// The service has applied or skipped the blocks up to this height.
+    /// The service has applied or skipped the blocks up to this height, in this process or an earlier one.
     pub applied_height: u64,
     pub claims: &'a ResultClaims,
     /// No results are fetched then.
@@ -157,7 +157,7 @@ impl ResultReconciler {
     /// must ask again. The attempt has ended once [`Self::is_demand_active`] is `false`.
     pub fn start_demand(&mut self, context: &ReconcilerContext, height: u64) -> io::Result<bool> {
         let (window, held) = (get_window(height), context.held_heights.find_range(height));
-        let Some(held) = held.filter(|_| height <= context.applied_height) else { return Ok(true) };
+        let Some(held) = held else { return Ok(true) };
         let is_demanded =
             |job: &Job| job.priority == Priority::Demanded && window.contains(&job.start_height);
         if self.jobs.iter().any(is_demanded) || self.count_jobs(Priority::Demanded) == MAX_DEMANDED_JOBS {

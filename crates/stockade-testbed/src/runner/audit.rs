@@ -148,7 +148,8 @@ async fn read_history(group: &Group, id: ReplicaId, deadline: Instant) -> anyhow
     let mut history = History { start: LogStart::new(0), ids: Vec::new() };
     while history.get_end_index() < message_count {
         let from_index = history.get_end_index();
-        let request = proto::ReadRequest { from_index, limit: PAGE_MESSAGES, allow_stale: true };
+        let request =
+            proto::ReadRequest { from_index, limit: PAGE_MESSAGES, allow_stale: true, ..Default::default() };
         let result = stub.read(request).await.map(tonic::Response::into_inner);
         let is_repeatable = match result.as_ref().map_err(ErrorCode::from_status) {
             Err(ErrorCode::Pruned) if !is_archive => {

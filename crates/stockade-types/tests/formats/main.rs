@@ -4,6 +4,7 @@ mod evidence;
 mod fixture;
 mod ids;
 mod receipts;
+mod results;
 
 use serde_json::json;
 use stockade_types::{FORMAT_VERSION, GroupFile};
@@ -21,6 +22,7 @@ fn committed_vectors_match_the_implementation() {
         "records": evidence::create_record_vectors(&fixture),
         "epoch_chains": receipts::create_epoch_chain_vectors(&fixture),
         "receipts": receipts::create_receipt_vectors(&fixture),
+        "results": results::create_result_vectors(&fixture),
         "recovery": receipts::create_recovery_vector(&fixture),
         "extended_parameters": receipts::create_extended_parameter_vectors(&fixture),
         "evidence": evidence::create_evidence_vectors(&fixture),

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use stockade_types::*;
 
-use crate::fixture::{Fixture, check_result, edit_copy};
+use crate::{
+    fixture::{Fixture, check_result, edit_copy},
+    results::create_recovered_result_vectors,
+};
 
 /// Describes a receipt for one of five messages of a block, which get the indexes 100 to 104.
 #[derive(Clone)]
@@ -219,6 +222,7 @@ pub fn create_recovery_vector(fixture: &Fixture) -> Value {
                "index": receipt.inclusion.index, "height": height})
     });
     json!({"proof": *proof, "encoding": hex::encode(encode(&proof)), "receipts": receipts,
+           "results": create_recovered_result_vectors(fixture, &epochs),
            "group_file": GroupFile { epochs }.to_toml()})
 }
 

@@ -6,13 +6,19 @@
 use anyhow::{Context, bail, ensure};
 use stockade_accountability::EvidenceReport;
 use stockade_client::Client;
-use stockade_types::{DeliverySummary, EpochChain, Verdict};
+use stockade_types::{DeliverySummary, Digest, EpochChain, Verdict};
 use tokio::task::JoinSet;
 
 /// What a document states about the group's log.
 #[derive(Debug)]
 pub enum Claim {
     Block(DeliverySummary),
+    /// The results of the block that delivers `index` have this root.
+    Result {
+        index: u64,
+        summary: DeliverySummary,
+        root: Digest,
+    },
     Sanction(Verdict),
 }
 
@@ -55,6 +61,14 @@ async fn confirm_sanction(client: &Client, verdict: &Verdict) -> anyhow::Result<
 pub async fn confirm_claim(client: &Client, claim: Claim) -> anyhow::Result<()> {
     match claim {
         Claim::Sanction(verdict) => confirm_sanction(client, &verdict).await,
+        Claim::Result { index, summary, root } => {
+            let current = client.wait_for_proven_result(index).await?.proof.proof;
+            ensure!(
+                (current.summary, current.root) == (summary, root),
+                "its members prove another result at index {index}"
+            );
+            Ok(())
+        }
         Claim::Block(summary) => {
             let height = summary.height;
             let (_, proof) = client

@@ -1,10 +1,11 @@
-//! `verify`: checks a receipt, a proof or a complaint certificate against a group file. Only `--confirm` uses
+//! `verify`: checks a receipt, a result, a proof or a complaint certificate against a group file. Only `--confirm` uses
 //! the network.
 //!
 //! Invariant: every value that is printed comes from the verified proof, and a document field that contradicts
 //! the proof fails the verification.
 
 mod confirmation;
+mod results;
 
 use std::{
     path::{Path, PathBuf},
@@ -17,11 +18,14 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use stockade_client::Client;
 use stockade_types::{
-    Digest, EpochChain, EpochProof, Evidence, EvidenceDocument, MAX_PAYLOAD_BYTES, MemberSet, Message,
-    Receipt, ReceiptError, ReplicaId, Verdict,
+    DeliverySummary, Digest, EpochChain, EpochProof, Evidence, EvidenceDocument, Inclusion,
+    MAX_PAYLOAD_BYTES, MemberSet, Message, Receipt, ReceiptError, ReplicaId, Verdict,
 };
 
-use self::confirmation::{Claim, confirm_claim};
+use self::{
+    confirmation::{Claim, confirm_claim},
+    results::verify_result,
+};
 use crate::{
     client::{TlsOptions, block_on},
     options::{GroupOption, read_input},
@@ -29,8 +33,9 @@ use crate::{
 };
 
 const MAX_DOCUMENT_BYTES: usize = 64 << 20;
+const UNKNOWN_EPOCH_HINT: &str = "run `stockade group update` or pass --epochs";
 
-/// Verify a receipt, a proof or a complaint certificate offline
+/// Verify a receipt, a service's result, a proof or a complaint certificate offline
 #[derive(clap::Args)]
 #[command(after_help = r#"Example:
   curl -s http://127.0.0.1:7000/v1/messages -d '{"payload": "aGVsbG8="}' > receipt.json
@@ -38,7 +43,7 @@ const MAX_DOCUMENT_BYTES: usize = 64 << 20;
 pub struct VerifyArguments {
     #[command(flatten)]
     group: GroupOption,
-    /// JSON: the reply to a submission or a lookup, or a document from /v1/evidence; - for standard input
+    /// JSON: the reply to a submission, a lookup or /v1/results, a message of a page, or a document from /v1/evidence; - for standard input
     document: PathBuf,
     /// The reply to GET /v1/epochs, for a document of an epoch that the group file does not have yet
     #[arg(long, value_name = "FILE")]
@@ -49,7 +54,7 @@ pub struct VerifyArguments {
     /// Like --payload, with the content of a file
     #[arg(long, value_name = "FILE", conflicts_with = "payload")]
     payload_file: Option<PathBuf>,
-    /// Also ask the current members whether their log has the block or the sanction. Retired keys cannot forge that
+    /// Also ask the current members whether their log has the block, the result or the sanction. Retired keys cannot forge that
     #[arg(long)]
     confirm: bool,
     #[command(flatten)]
@@ -66,10 +71,12 @@ struct VerifiedDocument {
     claim: Claim,
 }
 
-/// The fields of a reply that the receipt proves.
+/// The fields of a reply that its receipt or its result_proof proves.
 #[derive(Deserialize)]
-struct ReceiptDocument {
-    receipt: String,
+struct MessageDocument {
+    receipt: Option<String>,
+    result: Option<String>,
+    result_proof: Option<String>,
     message_id: Option<Digest>,
     index: Option<u64>,
     height: Option<u64>,
@@ -145,15 +152,21 @@ fn verify_document(
     payload: Option<Vec<u8>>,
 ) -> anyhow::Result<VerifiedDocument> {
     let document = &decode_json::<Value>(bytes).context("it is not UTF-8 JSON")?;
-    if document.get("receipt").is_some() {
-        return verify_receipt(decode_json(bytes)?, epochs, payload);
+    if ["receipt", "result", "result_proof"].iter().any(|name| document.get(name).is_some()) {
+        let document: MessageDocument = decode_json(bytes)?;
+        let verify_encoding =
+            |encoding: &String| verify_receipt(&document, encoding, epochs, payload.clone());
+        return match document.receipt.as_ref().map(verify_encoding).transpose()? {
+            Some(receipt) if document.result.is_none() && document.result_proof.is_none() => Ok(receipt),
+            receipt => verify_result(&document, epochs, payload, receipt),
+        };
     }
     let evidence = document.get("document").unwrap_or(document);
     ensure!(
         evidence.get("evidence").is_some(),
-        r#"the document has neither a "receipt" nor an "evidence" field"#
+        r#"the document has neither a "receipt" nor an "evidence" field, and no "result""#
     );
-    ensure!(payload.is_none(), "--payload and --payload-file apply only to a receipt");
+    ensure!(payload.is_none(), "--payload and --payload-file apply only to a receipt or a result");
     let evidence = serde_path_to_error::deserialize::<_, EvidenceDocument>(evidence)?;
     let verdict = evidence.verify(epochs)?;
     let Verdict { replica, public_key, epoch, class, reason, .. } = &verdict;
@@ -204,50 +217,70 @@ fn check_field<T: PartialEq + std::fmt::Display>(
     name: &str,
     stated: Option<T>,
     proven: T,
+    proof_name: &str,
 ) -> anyhow::Result<()> {
     match stated {
-        Some(stated) if stated != proven => bail!("{name} is {stated}, but the receipt proves {proven}"),
+        Some(stated) if stated != proven => bail!("{name} is {stated}, but the {proof_name} proves {proven}"),
         _ => Ok(()),
     }
 }
 
+impl MessageDocument {
+    /// Compares the fields about the message with what `proof_name` has proved. Returns whether a payload was checked.
+    fn check_message(
+        &self,
+        epochs: &EpochChain,
+        expected_payload: Option<Vec<u8>>,
+        (inclusion, summary): (&Inclusion, &DeliverySummary),
+        proof_name: &str,
+    ) -> anyhow::Result<bool> {
+        check_field("message_id", self.message_id, inclusion.message_id, proof_name)?;
+        check_field("index", self.index, inclusion.index, proof_name)?;
+        check_field("height", self.height, summary.height, proof_name)?;
+        check_field("timestamp_ms", self.timestamp_ms, summary.timestamp_ms, proof_name)?;
+        let stated_payload = self.payload.as_ref().map(|text| decode_field("payload", text)).transpose()?;
+        let payloads: Vec<_> = expected_payload.into_iter().chain(stated_payload).collect();
+        for payload in &payloads {
+            let (Some(nonce), Some(expires_at_ms)) = (&self.nonce, self.expires_at_ms) else {
+                bail!("checking the payload needs the fields nonce and expires_at_ms");
+            };
+            let message =
+                Message::new(epochs.get_group_id(), &decode_field("nonce", nonce)?, expires_at_ms, payload)?;
+            check_field(
+                "the id of nonce, expires_at_ms and payload",
+                Some(message.get_id()),
+                inclusion.message_id,
+                proof_name,
+            )?;
+        }
+        Ok(!payloads.is_empty())
+    }
+}
+
 fn verify_receipt(
-    document: ReceiptDocument,
+    document: &MessageDocument,
+    encoding: &str,
     epochs: &EpochChain,
     expected_payload: Option<Vec<u8>>,
 ) -> anyhow::Result<VerifiedDocument> {
     let receipt: Receipt =
-        borsh::from_slice(&decode_field("receipt", &document.receipt)?).context("receipt is malformed")?;
+        borsh::from_slice(&decode_field("receipt", encoding)?).context("receipt is malformed")?;
     let summary = match receipt.verify(epochs) {
         Err(error @ ReceiptError::UnknownEpoch { .. }) => {
-            bail!("{error}; run `stockade group update` or pass --epochs")
+            bail!("{error}; {UNKNOWN_EPOCH_HINT}")
         }
         result => result?,
     };
     let (message_id, index, height) = (receipt.inclusion.message_id, receipt.inclusion.index, summary.height);
-    check_field("message_id", document.message_id, message_id)?;
-    check_field("index", document.index, index)?;
-    check_field("height", document.height, height)?;
-
-    let stated_payload = document.payload.map(|text| decode_field("payload", &text)).transpose()?;
-    let payloads: Vec<_> = expected_payload.into_iter().chain(stated_payload).collect();
-    for payload in &payloads {
-        let (Some(nonce), Some(expires_at_ms)) = (&document.nonce, document.expires_at_ms) else {
-            bail!("checking the payload needs the fields nonce and expires_at_ms");
-        };
-        let message =
-            Message::new(epochs.get_group_id(), &decode_field("nonce", nonce)?, expires_at_ms, payload)?;
-        check_field("the id of nonce, expires_at_ms and payload", Some(message.get_id()), message_id)?;
-    }
-
+    let is_payload_checked =
+        document.check_message(epochs, expected_payload, (&receipt.inclusion, summary), "receipt")?;
     let (epoch, signature_count) =
         (receipt.proof.certificate.block.epoch, receipt.proof.certificate.signatures.len());
-    check_field("epoch", document.epoch, epoch)?;
-    check_field("timestamp_ms", document.timestamp_ms, summary.timestamp_ms)?;
-    check_field("signature_count", document.signature_count, signature_count)?;
-    let payload_note = match payloads.is_empty() {
-        true => "Payload, nonce and expiry were not checked; pass --payload or --payload-file.",
-        false => "Payload, nonce and expiry match the message id.",
+    check_field("epoch", document.epoch, epoch, "receipt")?;
+    check_field("signature_count", document.signature_count, signature_count, "receipt")?;
+    let payload_note = match is_payload_checked {
+        false => "Payload, nonce and expiry were not checked; pass --payload or --payload-file.",
+        true => "Payload, nonce and expiry match the message id.",
     };
     let certificate = &receipt.proof.certificate;
     let retired_signers: Vec<_> = (certificate.signatures.iter().map(|vote| vote.signer))
@@ -264,7 +297,7 @@ fn verify_receipt(
     let result = json!({
         "valid": true, "kind": "receipt", "message_id": message_id, "index": index, "height": height, "epoch": epoch,
         "timestamp_ms": summary.timestamp_ms, "signature_count": signature_count,
-        "is_payload_checked": !payloads.is_empty(), "retired_signers": retired_signers,
+        "is_payload_checked": is_payload_checked, "retired_signers": retired_signers,
     });
     Ok(VerifiedDocument { result, text, claim: Claim::Block(*summary) })
 }

@@ -25,6 +25,7 @@ from .messages import LogMessage, Message
 from .options import ClientOptions, TlsOptions
 from .profile import Profile
 from .receipts import Receipt, verify_receipt
+from .result_proofs import ProvenResult, verify_result
 from .services import QueryResult
 from .subscription import Subscription
 
@@ -47,6 +48,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "Profile",
+    "ProvenResult",
     "PrunedError",
     "QueryResult",
     "Receipt",
@@ -57,4 +59,5 @@ __all__ = [
     "UnknownEpochError",
     "VerificationError",
     "verify_receipt",
+    "verify_result",
 ]

@@ -3,7 +3,7 @@
 import os
 from collections import deque
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import count
 from typing import Self, TypeVar
@@ -17,7 +17,10 @@ from .errors import (
     HistoryReplacedError,
     InvalidMessageError,
     InvalidQueryError,
+    NotFoundError,
+    PrunedError,
     StockadeError,
+    UnavailableError,
 )
 from .group import Group, decode_block_proof
 from .messages import LogMessage, Message
@@ -25,7 +28,10 @@ from .options import ClientOptions, FilePath
 from .queries import Query, QueryRun
 from .reads import MAX_INDEX, LogEndQuery, LookupQuery, PageQuery, confirm_block
 from .receipts import Receipt
-from .services import MessageResultQuery, QueryResult, StateQuery, SupportQuery
+from .result_proofs import MAX_RESULT_BYTES, ProvenResult
+from .result_verifier import ResultVerifier
+from .results import ResultReader
+from .services import QueryResult, StateQuery, SupportQuery
 from .submission import ChunkSubmission
 from .subscription import Subscription
 from .workers import start_job
@@ -44,6 +50,24 @@ def check_query(query: bytes) -> None:
         raise InvalidQueryError(f"query must be bytes, not {type(query).__name__}")
 
 
+def get_index(receipt: Receipt | int) -> int:
+    index = receipt.index if isinstance(receipt, Receipt) else receipt
+    check_range("index", index, 0, 2**63)
+    return index
+
+
+def describe_replaced_index(index: int) -> HistoryReplacedError:
+    return HistoryReplacedError(f"a recovery of the group may have given index {index} to another message")
+
+
+def check_result(receipt: Receipt | int, proven: ProvenResult) -> ProvenResult:
+    if isinstance(receipt, Receipt) and receipt._block.summary.digest != proven._tree.proof.summary.digest:
+        raise describe_replaced_index(proven.index)
+    if len(proven.result) > MAX_RESULT_BYTES:
+        raise InvalidQueryError(f"the result of index {proven.index} exceeds the limit of {MAX_RESULT_BYTES} bytes")
+    return proven
+
+
 class Client:
     """A blocking, thread-safe client of one group. It connects on first use."""
 
@@ -52,6 +76,8 @@ class Client:
         self.group = group if isinstance(group, Group) else Group.read_file(group)
         self._connections = Connections(self.group, options or ClientOptions())
         self._checker = EpochChecker(self._connections)
+        self._verifier = ResultVerifier(self._connections, self._checker)
+        self._results = ResultReader(self._connections, self._checker, self._verifier)
 
     def __enter__(self) -> Self:
         return self
@@ -155,12 +181,15 @@ class Client:
         """
         return self._run_query(LookupQuery(self.group.group_id, message))
 
-    def read_messages(self, from_index: int = 0, limit: int = 1000) -> list[LogMessage]:
-        """Return `limit` consecutive messages, or fewer if a quorum states that the log ends earlier."""
+    def read_messages(self, from_index: int = 0, limit: int = 1000, *, results: bool = False) -> list[LogMessage]:
+        """Return `limit` consecutive messages, or fewer if a quorum states that the log ends earlier.
+
+        With `results`, it waits for the service, and each message has its proven `result`.
+        """
         check_range("from_index", from_index, 0, 2**63)
         check_range("limit", limit, 1, 2**32 - 1)
         messages: list[LogMessage] = []
-        end_index = MAX_INDEX
+        end_index, verifier = MAX_INDEX, self._verifier if results else None
 
         def find_end_index() -> None:
             nonlocal end_index
@@ -172,29 +201,53 @@ class Client:
             if rotation == 2:
                 # A log that grows during each read barrier never yields an empty page.
                 start_job(find_end_index)
-            page = self._run_query(PageQuery(from_index + len(messages), limit - len(messages)), rotation)
+            page = self._run_query(PageQuery(from_index + len(messages), limit - len(messages), verifier), rotation)
             messages += page
             if not page or len(messages) == limit or from_index + len(messages) >= end_index:
                 break
         return messages
 
-    def subscribe(self, from_index: int = 0) -> Subscription:
+    def subscribe(self, from_index: int = 0, *, results: bool = False) -> Subscription:
+        """Follow the log. With `results`, a message is returned once it has its proven `result`."""
         check_range("from_index", from_index, 0, 2**63)
-        return Subscription(self._connections, self._checker, from_index)
+        return Subscription(self._connections, self._checker, from_index, self._verifier if results else None)
 
     def wait_for_result(self, receipt: Receipt | int) -> bytes:
-        """Return what the service answered to the message with this receipt or index, once f + 1 members agree."""
-        index = receipt.index if isinstance(receipt, Receipt) else receipt
-        check_range("index", index, 0, 2**63)
-        result = self._run_query(MessageResultQuery(index)).result
-        if isinstance(receipt, Receipt):
-            certificate = decode_block_proof(receipt._block.block_proof)[1]
-            position = LogPosition(certificate.epoch, receipt._block.summary)
-            if self.group.may_be_abandoned(certificate) and not confirm_block(
-                self._connections, self._checker, position
-            ):
-                raise HistoryReplacedError(f"a recovery of the group may have given index {index} to another message")
-        return result
+        """Return what the service answered to the message with this receipt or index, once any member proves it."""
+        return self.wait_for_proven_result(receipt).result
+
+    def wait_for_proven_result(self, receipt: Receipt | int) -> ProvenResult:
+        """Like `wait_for_result`, with the proof."""
+        summary_digest = receipt._block.summary.digest if isinstance(receipt, Receipt) else None
+        with self._explain_lacking_result([receipt]):
+            return check_result(receipt, self._results.wait_for_result(get_index(receipt), summary_digest))
+
+    def wait_for_proven_results(self, receipts: Iterable[Receipt | int]) -> list[ProvenResult]:
+        """Return the results of many messages in input order, with one call per few thousand."""
+        receipts = list(receipts)
+        indexes = [get_index(receipt) for receipt in receipts]
+        verified_blocks = {receipt._block.summary.digest for receipt in receipts if isinstance(receipt, Receipt)}
+        with self._explain_lacking_result(receipts):
+            results = self._results.wait_for_results(sorted(set(indexes)), verified_blocks)
+        results_by_index = {result.index: result for result in results}
+        return [
+            check_result(receipt, results_by_index[index]) for receipt, index in zip(receipts, indexes, strict=True)
+        ]
+
+    @contextmanager
+    def _explain_lacking_result(self, receipts: list[Receipt | int]) -> Iterator[None]:
+        """Replace the error if a recovery has abandoned the newest of `receipts`, whose index may be unused since."""
+        try:
+            yield
+        except (NotFoundError, PrunedError, UnavailableError) as error:
+            if newest := max((item for item in receipts if isinstance(item, Receipt)), key=get_index, default=None):
+                certificate = decode_block_proof(newest._block.block_proof)[1]
+                position = LogPosition(certificate.epoch, newest._block.summary)
+                if self.group.may_be_abandoned(certificate) and not confirm_block(
+                    self._connections, self._checker, position
+                ):
+                    raise describe_replaced_index(newest.index) from error
+            raise
 
     def query_service(self, query: bytes, min_height: int | None = None) -> QueryResult:
         """Read the service's state at `min_height` or later, once f + 1 members agree.

@@ -217,12 +217,12 @@ class Connections:
             call = stub(iter(batches), timeout_s, (*self._metadata, HEARTBEAT_HEADER))
         return Stream(replica, channel, call, events)
 
-    def start_subscription(self, replica: int, from_index: int, limit: int, events: Events) -> Stream:
+    def start_subscription(self, replica: int, request: pb.ReadRequest, events: Events) -> Stream:
         with self._start_call(replica) as channel:
             stub: grpc.UnaryStreamMultiCallable[bytes, pb.Page] = channel.grpc_channel.unary_stream(
                 SERVICE_PATH + "Subscribe", None, pb.Page.FromString
             )
-            call = stub(self._encode_request(pb.ReadRequest(from_index=from_index, limit=limit)), None, self._metadata)
+            call = stub(self._encode_request(request), None, self._metadata)
         return Stream(replica, channel, call, events)
 
     def fetch_epochs(self, replica: int, timeout_s: float, *, is_confirmation_required: bool = False) -> None:

@@ -1,7 +1,7 @@
 """Keeps the client's epoch chain current.
 
 Invariant: an answer that rests on counting members is returned only after a quorum of those members has confirmed, with
-a read barrier, that there is no later epoch, or has given that same immutable answer.
+a read barrier, that there is no later epoch, or has signed that answer.
 The bound of f hostile members holds for the current epoch only; in an older one, replaced members add to it.
 Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
 """
@@ -32,8 +32,6 @@ class EpochChecker:
         self._is_confirmed = False
         self._has_loaded_parameters = False
         self._call_permits: dict[int, threading.Semaphore] = {}
-        # Of the newest successful check.
-        self.duration_s: float | None = None
         # Of the newest check.
         self.failures: Failures = {}
 
@@ -46,8 +44,6 @@ class EpochChecker:
                 while (is_confirmed := self._check_epoch()) is None:
                     pass
                 self._started_at, self._is_confirmed = started_at, is_confirmed
-                if is_confirmed:
-                    self.duration_s = time.monotonic() - started_at
             return self._is_confirmed
 
     def load_parameters(self) -> None:

@@ -50,7 +50,7 @@ class UnavailableError(StockadeError):
 
 
 class PrunedError(StockadeError):
-    """Every member lacks the requested part of the log, or a quorum has deleted a service's result."""
+    """Every member lacks the requested part of the log, or the service's result."""
 
 
 class HistoryReplacedError(StockadeError):

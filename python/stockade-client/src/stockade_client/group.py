@@ -7,6 +7,7 @@ Memory: O(epochs).
 import struct
 import threading
 import tomllib
+from bisect import bisect_left
 from hashlib import sha256
 from itertools import pairwise
 from typing import Self
@@ -166,6 +167,22 @@ class Group:
     def get_signing_id(self) -> bytes:
         return self._epochs[-1][2]
 
+    def get_signers(self, epoch_number: int) -> tuple[Epoch, bytes]:
+        """Return an epoch, and the id that its signatures cover."""
+        for epoch, _, signing_id in self._epochs[epoch_number : epoch_number + 1]:
+            return epoch, signing_id
+        raise self._describe_unknown_epoch(epoch_number)
+
+    def _describe_unknown_epoch(self, number: int) -> UnknownEpochError:
+        return UnknownEpochError(
+            f"certificate is of epoch {number}, but the newest known epoch is {self.get_newest_epoch().number}; "
+            "run `stockade group update`"
+        )
+
+    def find_epoch_number(self, height: int) -> int:
+        """Return the epoch of the block at `height`, or the newest known one."""
+        return bisect_left(self._closing_headers, height, key=lambda header: header.height)
+
     def has_signing_id(self, signing_id: bytes) -> bool:
         return any(known_id == signing_id for _, _, known_id in reversed(self._epochs))
 
@@ -211,16 +228,16 @@ class Group:
             return False
         epoch = self._epochs[certificate.epoch][0]
         attesters = {signer for signer, attests_summary, _ in certificate.votes if attests_summary}
-        return len(attesters & self._list_members_with_current_keys(epoch)) <= epoch.get_max_faulty()
+        return len(attesters & self.list_members_with_current_keys(epoch)) <= epoch.get_max_faulty()
 
     def needs_retired_keys(self, certificate: Certificate) -> bool:
         """Return whether retired keys complete the quorum, as they could for a block that a view change dropped."""
         if certificate.epoch >= self.get_newest_epoch().number:
             return False
         epoch, signers = self._epochs[certificate.epoch][0], {signer for signer, _, _ in certificate.votes}
-        return len(signers & self._list_members_with_current_keys(epoch)) < epoch.get_quorum()
+        return len(signers & self.list_members_with_current_keys(epoch)) < epoch.get_quorum()
 
-    def _list_members_with_current_keys(self, epoch: Epoch) -> set[int]:
+    def list_members_with_current_keys(self, epoch: Epoch) -> set[int]:
         current_keys = {member.public_key for member in self.get_newest_epoch().members}
         return {member.replica for member in epoch.members if member.public_key in current_keys}
 
@@ -234,10 +251,7 @@ class Group:
         number, height, votes = certificate.epoch, certificate.height, certificate.votes
         epochs = self._epochs[number : number + 2]
         if not epochs:
-            raise UnknownEpochError(
-                f"certificate is of epoch {number}, but the newest known epoch is {self.get_newest_epoch().number}; "
-                "run `stockade group update`"
-            )
+            raise self._describe_unknown_epoch(number)
         epoch, start_height, signing_id = epochs[0]
         if height <= start_height or (len(epochs) == 2 and height > epochs[1][1]):
             raise VerificationError(f"height {height} does not belong to epoch {number}")

@@ -1,11 +1,12 @@
 """Messages and their ids."""
 
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from hashlib import sha256
 
-from .errors import InvalidMessageError
+from .errors import ConfigurationError, InvalidMessageError
 from .hashing import MESSAGE_DOMAIN
+from .result_proofs import ResultTree
 
 MAX_PAYLOAD_BYTES = 2 * 1024 * 1024
 MAX_NONCE_BYTES = 32
@@ -55,3 +56,12 @@ class LogMessage:
     payload: bytes
     nonce: bytes
     expires_at_ms: int
+    # What the service answered, if results were requested. It is also None if that exceeded the limit of 64 KiB.
+    result: bytes | None = None
+    _result_tree: ResultTree | None = field(default=None, repr=False, compare=False)
+
+    def encode_result_proof(self) -> bytes:
+        """Return the standalone proof of `result`, which `verify_result` accepts."""
+        if self._result_tree is None:
+            raise ConfigurationError(f"the message at index {self.index} was not read with results=True")
+        return self._result_tree.encode_proof(self.message_id, self.index)

@@ -3,7 +3,6 @@
 Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and only
 once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
 states that it lacks it, because any member can be an archive.
-A quorum of equal claims about an immutable answer replaces the check: both fail only if that whole quorum is hostile.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
 
@@ -57,10 +56,6 @@ class Query(ABC, Generic[T, Claim]):
 
     def evaluate_stale_claims(self, claims: list[Claim]) -> Established[T] | None:
         """With `allow_stale`, return the answer of fewer members than a quorum, if there is one without a proof."""
-        return None
-
-    def count_immutable_claims(self, claims: list[Claim], verdict: T) -> int | None:
-        """Return the number that equal `verdict` and state the client's newest epoch, or None if it can change."""
         return None
 
     def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
@@ -129,33 +124,6 @@ class QueryRun(Generic[T, Claim]):
     def _describe_outcome(self, outcome: str) -> str:
         return f"{self._query.description}: {outcome}: {describe_failures(self._failures)}"
 
-    def _wait_for_quorum(
-        self, calls: CallSet[Proven[T] | Claim], unasked: list[int], unanswered: set[int], verdict: T, epoch: Epoch
-    ) -> bool:
-        """Return whether a quorum agrees on an immutable `verdict` sooner than an epoch check would end."""
-        if (timeout_s := self._checker.duration_s) is None:
-            return False
-        deadline = min(time.monotonic() + min(timeout_s, HEDGE_DELAY_S), self._deadline)
-        while (equal_count := self._query.count_immutable_claims(self._claims, verdict)) is not None:
-            if (missing_count := epoch.get_quorum() - equal_count) <= 0:
-                return self._connections.group.get_newest_epoch() is epoch
-            if missing_count > calls.open_count + len(unasked):
-                break
-            while calls.open_count < missing_count:
-                unanswered.add(unasked[-1])
-                calls.start_call(unasked.pop())
-            if (received := calls.receive_result(deadline - time.monotonic())) is None:
-                for late_replica in unanswered:
-                    self._connections.avoid_replica(late_replica)
-                break
-            replica, result = received
-            unanswered.remove(replica)
-            if isinstance(result, ReplicaError):
-                self._connections.record_failure(replica, result)
-            elif not isinstance(result, Proven):
-                self._claims.append(result)
-        return False
-
     def _run_round(self, epoch: Epoch) -> Proven[T] | Established[T] | None:
         connections, query, timeout_s = self._connections, self._query, self._request_timeout_s
         unasked = connections.rank_replicas(self._rotation)[::-1]
@@ -195,17 +163,15 @@ class QueryRun(Generic[T, Claim]):
             if isinstance(result, ReplicaError):
                 failures[replica] = self._failures[replica] = result
                 connections.record_failure(replica, result)
-                if not query.HAS_PROOFS and len(list_claimants(failures, result.code)) >= epoch.get_quorum():
+                # Any member can be an archive, but none has what a quorum refuses for another reason.
+                is_final = not query.HAS_PROOFS or (result.code != "pruned" and result.code in query.REFUSAL_ERRORS)
+                if is_final and len(list_claimants(failures, result.code)) >= epoch.get_quorum():
                     break
                 continue
             self._claims.append(result)
             self._failures[replica] = ReplicaError("unconfirmed", "too few members give the same answer")
             if established := query.evaluate_claims(self._claims, epoch):
-                verdict = established.value
-                if isinstance(verdict, StockadeError):
-                    return established
-                is_proven = self._wait_for_quorum(calls, unasked, unanswered, verdict, epoch)
-                return Proven(verdict) if is_proven else established
+                return established
         may_be_proven = any(error.code in ("behind", "busy", "pruned") for error in failures.values())
         is_stale_answer_allowed = connections.options.allow_stale and self._claims and not may_be_proven
         if is_stale_answer_allowed and (established := query.evaluate_stale_claims(self._claims)):

@@ -3,7 +3,7 @@
 "Not saved so far" needs a quorum, so f hostile members and up to f correct ones that lag cannot hide a saved message.
 """
 
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 from . import stockade_pb2 as pb
 from .calls import CallSet
@@ -17,6 +17,9 @@ from .hashing import verify_multiproof
 from .messages import MAX_NONCE_BYTES, LogMessage, Message, compute_message_id
 from .queries import Established, Proven, Query, QueryRun
 from .receipts import Receipt
+from .result_proofs import MAX_RESULT_BYTES, BlockResultProof, verify_result_tree
+from .result_verifier import ResultVerifier
+from .services import SERVICE_REFUSAL_ERRORS
 
 MAX_INDEX = 2**63
 
@@ -31,8 +34,27 @@ class VerifiedPage(NamedTuple):
     position: LogPosition | None
 
 
-def verify_page(connections: Connections, replica: int, page: pb.Page, from_index: int) -> VerifiedPage:
-    """Each message is proven at the index after its predecessor's, so a page with a gap cannot verify."""
+def add_results(
+    verifier: ResultVerifier, replica: int, messages: list[LogMessage], block: pb.BlockResults
+) -> BlockResultProof:
+    """Set the results of `messages`, which are verified and of one block."""
+    if len(results := list(block.results)) != len(messages):
+        raise VerificationError(f"page has {len(results)} results for {len(messages)} messages")
+    proof = verifier.verify_proof(replica, block.block_result_proof)
+    entries = [(message.index, message.message_id, result) for message, result in zip(messages, results, strict=True)]
+    tree = verify_result_tree(proof, entries, block.siblings)
+    for message, result in zip(messages, results, strict=True):
+        message.result, message._result_tree = result if len(result) <= MAX_RESULT_BYTES else None, tree
+    return proof
+
+
+def verify_page(
+    connections: Connections, replica: int, page: pb.Page, from_index: int, verifier: ResultVerifier | None = None
+) -> VerifiedPage:
+    """Each message is proven at the index after its predecessor's, so a page with a gap cannot verify.
+
+    With `verifier`, each message must have a proven result.
+    """
     if not page.sections and not page.block_proof:
         return VerifiedPage([], None)
     summaries, _, epoch = connections.verify_block_proof(replica, page.block_proof)
@@ -44,6 +66,7 @@ def verify_page(connections: Connections, replica: int, page: pb.Page, from_inde
     summaries_by_height = {summary.height: summary for summary in summaries}
     group_id = connections.group.group_id
     messages: list[LogMessage] = []
+    result_proofs: list[BlockResultProof] = []
     for section in page.sections:
         summary = summaries_by_height.get(section.height)
         if summary is None:
@@ -57,6 +80,10 @@ def verify_page(connections: Connections, replica: int, page: pb.Page, from_inde
             leaves[index - first_index] = message_id = compute_message_id(group_id, payload, nonce, expires_at_ms)
             messages.append(LogMessage(index, height, timestamp_ms, message_id, payload, nonce, expires_at_ms))
         verify_multiproof(leaves, summary.message_count, section.siblings, summary.root)
+        if verifier:
+            result_proofs.append(add_results(verifier, replica, messages[-len(leaves) :], section.results))
+    if verifier:
+        verifier.confirm_proofs(result_proofs, are_blocks_verified=True)
     return VerifiedPage(messages, LogPosition(epoch, summaries_by_height[messages[-1].height]))
 
 
@@ -64,15 +91,17 @@ class PageQuery(Query[list[LogMessage], None]):
     """Its claim is that the log ends before `from_index`."""
 
     HAS_LARGE_ANSWERS = True
+    REFUSAL_ERRORS: ClassVar = {code: SERVICE_REFUSAL_ERRORS[code] for code in ("pruned", "not_found")}
 
-    def __init__(self, from_index: int, limit: int) -> None:
-        self.description = f"read from index {from_index}"
-        self._request = pb.ReadRequest(from_index=from_index, limit=limit)
+    def __init__(self, from_index: int, limit: int, verifier: ResultVerifier | None = None) -> None:
+        self.description, self._verifier = f"read from index {from_index}", verifier
+        has_results = verifier is not None
+        self._request = pb.ReadRequest(from_index=from_index, limit=limit, results=has_results, proofs=has_results)
 
     def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Proven[list[LogMessage]] | None:
         request, proven = self._request, connections.newest_summary
         response = connections.call_method(replica, "Read", request, pb.Page, timeout_s)
-        if messages := verify_page(connections, replica, response, request.from_index).messages:
+        if messages := verify_page(connections, replica, response, request.from_index, self._verifier).messages:
             return Proven(messages[: request.limit])
         if proven and request.from_index < proven.first_index + proven.message_count:
             raise ReplicaError("behind", f"the replica lacks the saved message at index {request.from_index}")

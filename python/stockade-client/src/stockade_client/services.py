@@ -1,8 +1,7 @@
-"""Results of messages, and queries of the group's service. They have no proof, so f + 1 members must agree."""
+"""Queries of the group's service. Their answers have no proof, so f + 1 members must agree."""
 
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import ClassVar
 
 from . import stockade_pb2 as pb
 from .codec import Epoch
@@ -15,6 +14,12 @@ from .queries import Established, Query
 # until every member passes its read barrier before that height.
 MIN_HEIGHT_MARGIN = 4
 MAX_HEIGHT_MARGIN = 2048
+SERVICE_REFUSAL_ERRORS: dict[str, type[StockadeError]] = {
+    "pruned": PrunedError,
+    "not_found": NotFoundError,
+    "invalid": InvalidQueryError,
+    "too_large": InvalidQueryError,
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,24 +30,23 @@ class QueryResult:
     height: int
 
 
-@dataclass(frozen=True, slots=True)
-class ServiceClaim:
-    result: bytes
-    height: int
-    # Whether the member states the client's newest epoch and its signing id.
-    is_epoch_equal: bool = False
-
-
-class ServiceQuery(Query[QueryResult, ServiceClaim]):
+class StateQuery(Query[QueryResult, QueryResult]):
     HAS_PROOFS = False
-    REFUSAL_ERRORS: ClassVar[dict[str, type[StockadeError]]] = {
-        "pruned": PrunedError,
-        "not_found": NotFoundError,
-        "invalid": InvalidQueryError,
-        "too_large": InvalidQueryError,
-    }
+    REFUSAL_ERRORS = SERVICE_REFUSAL_ERRORS
 
-    def evaluate_claims(self, claims: list[ServiceClaim], epoch: Epoch) -> Established[QueryResult] | None:
+    def __init__(self, query: bytes, min_height: int, is_default_height: bool) -> None:
+        self.description = f"service query at min_height {min_height}"
+        self._query, self._min_height, self._is_default_height = query, min_height, is_default_height
+        self._requested_height, self._height_margin = min_height, MIN_HEIGHT_MARGIN
+
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> QueryResult:
+        request = pb.QueryRequest(query=self._query, min_height=self._requested_height)
+        response = connections.call_method(replica, "Query", request, pb.QueryResponse, timeout_s)
+        if response.height < request.min_height:
+            raise ReplicaError("behind", f"the answer's height {response.height} is below {request.min_height}")
+        return QueryResult(response.result, response.height)
+
+    def evaluate_claims(self, claims: list[QueryResult], epoch: Epoch) -> Established[QueryResult] | None:
         heights_by_result: defaultdict[bytes, list[int]] = defaultdict(list)
         for claim in claims:
             heights_by_result[claim.result].append(claim.height)
@@ -50,37 +54,6 @@ class ServiceQuery(Query[QueryResult, ServiceClaim]):
             if len(heights) > epoch.get_max_faulty():
                 return Established(QueryResult(result, min(heights)))
         return None
-
-
-class MessageResultQuery(ServiceQuery):
-    def __init__(self, index: int) -> None:
-        self.description, self._request = f"result of index {index}", pb.ResultRequest(index=index)
-
-    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> ServiceClaim:
-        response = connections.call_method(replica, "GetResult", self._request, pb.ResultResponse, timeout_s)
-        known_epoch = connections.group.get_newest_epoch().number, connections.group.get_signing_id()
-        is_epoch_equal = (response.newest_epoch, response.signing_id) == known_epoch
-        return ServiceClaim(response.result, response.height, is_epoch_equal)
-
-    def count_immutable_claims(self, claims: list[ServiceClaim], verdict: QueryResult) -> int:
-        return sum(claim.is_epoch_equal and claim.result == verdict.result for claim in claims)
-
-    def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
-        return epoch.get_quorum()
-
-
-class StateQuery(ServiceQuery):
-    def __init__(self, query: bytes, min_height: int, is_default_height: bool) -> None:
-        self.description = f"service query at min_height {min_height}"
-        self._query, self._min_height, self._is_default_height = query, min_height, is_default_height
-        self._requested_height, self._height_margin = min_height, MIN_HEIGHT_MARGIN
-
-    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> ServiceClaim:
-        request = pb.QueryRequest(query=self._query, min_height=self._requested_height)
-        response = connections.call_method(replica, "Query", request, pb.QueryResponse, timeout_s)
-        if response.height < request.min_height:
-            raise ReplicaError("behind", f"the answer's height {response.height} is below {request.min_height}")
-        return ServiceClaim(response.result, response.height)
 
     def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
         """A member that is asked late can pass a common height, so silent members must not delay that call."""
@@ -94,7 +67,7 @@ class StateQuery(ServiceQuery):
         if self._is_default_height and verified_height < self._min_height:
             self._min_height = self._requested_height = verified_height
 
-    def prepare_retry(self, claims: list[ServiceClaim], epoch: Epoch) -> float:
+    def prepare_retry(self, claims: list[QueryResult], epoch: Epoch) -> float:
         """A value that changes often differs between heights. Services below min_height answer at exactly it."""
         heights = sorted(claim.height for claim in claims)
         if len(heights) < epoch.get_quorum():
@@ -112,7 +85,7 @@ class SupportQuery(Query[bool, bool]):
     """Whether every member's service accepts a query. It fails if more than f give no answer."""
 
     HAS_PROOFS = False
-    REFUSAL_ERRORS = ServiceQuery.REFUSAL_ERRORS
+    REFUSAL_ERRORS = SERVICE_REFUSAL_ERRORS
 
     def __init__(self, query: bytes) -> None:
         self.description, self._request = "service query of every member", pb.QueryRequest(query=query)

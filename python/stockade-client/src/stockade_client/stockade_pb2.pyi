@@ -46,19 +46,21 @@ MESSAGE_STATE_UNKNOWN: MessageState
 MESSAGE_STATE_EXPIRED: MessageState
 
 class Submission(_message.Message):
-    __slots__ = ("payload", "nonce", "expires_at_ms", "tag")
+    __slots__ = ("payload", "nonce", "expires_at_ms", "tag", "wait_for_result")
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     NONCE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FOR_RESULT_FIELD_NUMBER: _ClassVar[int]
     payload: bytes
     nonce: bytes
     expires_at_ms: int
     tag: int
-    def __init__(self, payload: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
+    wait_for_result: bool
+    def __init__(self, payload: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., tag: _Optional[int] = ..., wait_for_result: _Optional[bool] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("message_id", "index", "height", "receipt", "nonce", "expires_at_ms", "is_late")
+    __slots__ = ("message_id", "index", "height", "receipt", "nonce", "expires_at_ms", "is_late", "result", "result_proof", "result_error")
     MESSAGE_ID_FIELD_NUMBER: _ClassVar[int]
     INDEX_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -66,6 +68,9 @@ class SubmitResponse(_message.Message):
     NONCE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
     IS_LATE_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    RESULT_PROOF_FIELD_NUMBER: _ClassVar[int]
+    RESULT_ERROR_FIELD_NUMBER: _ClassVar[int]
     message_id: bytes
     index: int
     height: int
@@ -73,7 +78,10 @@ class SubmitResponse(_message.Message):
     nonce: bytes
     expires_at_ms: int
     is_late: bool
-    def __init__(self, message_id: _Optional[bytes] = ..., index: _Optional[int] = ..., height: _Optional[int] = ..., receipt: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., is_late: _Optional[bool] = ...) -> None: ...
+    result: bytes
+    result_proof: bytes
+    result_error: Refusal
+    def __init__(self, message_id: _Optional[bytes] = ..., index: _Optional[int] = ..., height: _Optional[int] = ..., receipt: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., is_late: _Optional[bool] = ..., result: _Optional[bytes] = ..., result_proof: _Optional[bytes] = ..., result_error: _Optional[_Union[Refusal, _Mapping]] = ...) -> None: ...
 
 class SubmissionBatch(_message.Message):
     __slots__ = ("submissions",)
@@ -122,14 +130,18 @@ class Refusal(_message.Message):
     def __init__(self, tags: _Optional[_Iterable[int]] = ..., code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., cause: _Optional[str] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("from_index", "limit", "allow_stale")
+    __slots__ = ("from_index", "limit", "allow_stale", "results", "proofs")
     FROM_INDEX_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    PROOFS_FIELD_NUMBER: _ClassVar[int]
     from_index: int
     limit: int
     allow_stale: bool
-    def __init__(self, from_index: _Optional[int] = ..., limit: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
+    results: bool
+    proofs: bool
+    def __init__(self, from_index: _Optional[int] = ..., limit: _Optional[int] = ..., allow_stale: _Optional[bool] = ..., results: _Optional[bool] = ..., proofs: _Optional[bool] = ...) -> None: ...
 
 class StoredMessage(_message.Message):
     __slots__ = ("payload", "nonce", "expires_at_ms")
@@ -142,14 +154,30 @@ class StoredMessage(_message.Message):
     def __init__(self, payload: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ...) -> None: ...
 
 class PageSection(_message.Message):
-    __slots__ = ("height", "messages", "siblings")
+    __slots__ = ("height", "messages", "siblings", "results")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     SIBLINGS_FIELD_NUMBER: _ClassVar[int]
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
     height: int
     messages: _containers.RepeatedCompositeFieldContainer[StoredMessage]
     siblings: bytes
-    def __init__(self, height: _Optional[int] = ..., messages: _Optional[_Iterable[_Union[StoredMessage, _Mapping]]] = ..., siblings: _Optional[bytes] = ...) -> None: ...
+    results: BlockResults
+    def __init__(self, height: _Optional[int] = ..., messages: _Optional[_Iterable[_Union[StoredMessage, _Mapping]]] = ..., siblings: _Optional[bytes] = ..., results: _Optional[_Union[BlockResults, _Mapping]] = ...) -> None: ...
+
+class BlockResults(_message.Message):
+    __slots__ = ("results", "block_result_proof", "siblings", "leaf_indexes", "message_ids")
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_RESULT_PROOF_FIELD_NUMBER: _ClassVar[int]
+    SIBLINGS_FIELD_NUMBER: _ClassVar[int]
+    LEAF_INDEXES_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_IDS_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedScalarFieldContainer[bytes]
+    block_result_proof: bytes
+    siblings: bytes
+    leaf_indexes: _containers.RepeatedScalarFieldContainer[int]
+    message_ids: bytes
+    def __init__(self, results: _Optional[_Iterable[bytes]] = ..., block_result_proof: _Optional[bytes] = ..., siblings: _Optional[bytes] = ..., leaf_indexes: _Optional[_Iterable[int]] = ..., message_ids: _Optional[bytes] = ...) -> None: ...
 
 class Page(_message.Message):
     __slots__ = ("first_index", "sections", "block_proof")
@@ -316,16 +344,32 @@ class ResultRequest(_message.Message):
     def __init__(self, index: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class ResultResponse(_message.Message):
-    __slots__ = ("height", "result", "newest_epoch", "signing_id")
+    __slots__ = ("height", "result", "newest_epoch", "signing_id", "result_proof")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
     NEWEST_EPOCH_FIELD_NUMBER: _ClassVar[int]
     SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
+    RESULT_PROOF_FIELD_NUMBER: _ClassVar[int]
     height: int
     result: bytes
     newest_epoch: int
     signing_id: bytes
-    def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ..., newest_epoch: _Optional[int] = ..., signing_id: _Optional[bytes] = ...) -> None: ...
+    result_proof: bytes
+    def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ..., newest_epoch: _Optional[int] = ..., signing_id: _Optional[bytes] = ..., result_proof: _Optional[bytes] = ...) -> None: ...
+
+class ResultsRequest(_message.Message):
+    __slots__ = ("indexes", "allow_stale")
+    INDEXES_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
+    indexes: _containers.RepeatedScalarFieldContainer[int]
+    allow_stale: bool
+    def __init__(self, indexes: _Optional[_Iterable[int]] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
+
+class ResultsResponse(_message.Message):
+    __slots__ = ("blocks",)
+    BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    blocks: _containers.RepeatedCompositeFieldContainer[BlockResults]
+    def __init__(self, blocks: _Optional[_Iterable[_Union[BlockResults, _Mapping]]] = ...) -> None: ...
 
 class QueryRequest(_message.Message):
     __slots__ = ("query", "min_height", "allow_stale")

@@ -12,13 +12,15 @@ from collections import deque
 from queue import Empty, Queue
 from typing import Any, Self
 
+from . import stockade_pb2 as pb
 from .connections import RETRY_DELAY_S, Connections, LogPosition
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
-from .errors import ClosedError, HistoryReplacedError, PrunedError, UnavailableError
+from .errors import ClosedError, HistoryReplacedError, NotFoundError, PrunedError, UnavailableError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
 from .queries import is_refusal_established
 from .reads import ArchiveUnavailableError, confirm_block, get_end_index, verify_page
+from .result_verifier import ResultVerifier
 from .streams import Stream
 
 # The limit of the timeout while members do not open the stream, as during an outage.
@@ -36,8 +38,11 @@ GROWTH_PAGE_COUNT = 16
 class Subscription:
     """An endless iterator of verified messages. One thread reads it; any thread may close it."""
 
-    def __init__(self, connections: Connections, checker: EpochChecker, from_index: int) -> None:
-        self._connections, self._checker = connections, checker
+    def __init__(
+        self, connections: Connections, checker: EpochChecker, from_index: int, verifier: ResultVerifier | None
+    ) -> None:
+        """With `verifier`, each message has its proven result."""
+        self._connections, self._checker, self._verifier = connections, checker, verifier
         # The epoch of this round, in which each member is tried once.
         self._epoch = connections.group.get_newest_epoch()
         self._stream_index = from_index
@@ -235,6 +240,9 @@ class Subscription:
                     self._check_archive_deadline(UnavailableError(description))
                 self._timeout_factor = max(self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
                 self._limit_index = len(PAGE_LIMITS) - 1
+        elif is_index_unserved and is_refusal_established(self._failures, "not_found", 0, self._epoch):
+            if self._checker.confirm_epoch(0) and self._connections.group.get_newest_epoch() is self._epoch:
+                raise NotFoundError(f"results from index {self._stream_index}: {describe_failures(self._failures)}")
         else:
             self._checker.refresh_epoch()
         time.sleep(RETRY_DELAY_S)
@@ -252,8 +260,9 @@ class Subscription:
     def _open_stream(self, replica: int) -> Stream:
         # A new queue drops what the previous stream had sent.
         self._events, self._waiting_since, self._stream_limit_index = Queue(), None, self._limit_index
-        limit = PAGE_LIMITS[self._limit_index]
-        return self._connections.start_subscription(replica, self._stream_index, limit, self._events)
+        limit, has_results = PAGE_LIMITS[self._limit_index], self._verifier is not None
+        request = pb.ReadRequest(from_index=self._stream_index, limit=limit, results=has_results, proofs=has_results)
+        return self._connections.start_subscription(replica, request, self._events)
 
     def _raise_page_limit(self, is_current: bool) -> None:
         """An outage causes the same timeouts as a slow link. The replica's timeout continues on the new stream."""
@@ -290,7 +299,7 @@ class Subscription:
         self._waited_s += max(self._stream.received_at - self._waiting_since, 0)
         self._waiting_since = None
         self._stream.acknowledge_response()
-        messages, position = verify_page(self._connections, replica, response, self._stream_index)
+        messages, position = verify_page(self._connections, replica, response, self._stream_index, self._verifier)
         self._has_received_page = True
         self._silent_replicas.clear()
         self._slow_replicas.clear()

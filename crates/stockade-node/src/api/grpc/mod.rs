@@ -5,6 +5,7 @@ mod health;
 mod page_buffer;
 mod pages;
 mod result_stream;
+mod results;
 mod router;
 mod service;
 

@@ -47,8 +47,11 @@ fn submit_batch(submissions: &Submissions, session: &Arc<Session>, encoding: Byt
         return Err(ApiError::new(ErrorCode::TooLarge, message));
     }
     let (mut messages, mut refusals) = (Vec::with_capacity(batch.submissions.len()), Refusals::default());
-    for proto::Submission { payload, nonce, expires_at_ms, tag } in batch.submissions {
+    for proto::Submission { payload, nonce, expires_at_ms, tag, wait_for_result } in batch.submissions {
         let message = match nonce.zip(expires_at_ms) {
+            _ if wait_for_result => {
+                Err(ApiError::invalid("a streamed submission cannot have wait_for_result; call GetResults"))
+            }
             Some((nonce, expiry_ms)) => {
                 UnhashedMessage::new(&nonce, expiry_ms, &payload).map_err(ApiError::from)
             }

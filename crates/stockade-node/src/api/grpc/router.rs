@@ -52,7 +52,9 @@ pub fn get_required_role(path: &str) -> ClientRole {
         | Some("GetStatus" | "GetBlock" | "GetBlockRange" | "GetEpochs" | "GetEvidence" | "GetProposals") => {
             ClientRole::Monitor
         }
-        Some("Read" | "Subscribe" | "ReadIds" | "Lookup" | "GetResult" | "Query") => ClientRole::Read,
+        Some("Read" | "Subscribe" | "ReadIds" | "Lookup" | "GetResult" | "GetResults" | "Query") => {
+            ClientRole::Read
+        }
         Some(_) => ClientRole::Write,
     }
 }

@@ -10,12 +10,15 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::{
     caller::{Caller, StreamInput, StreamOutput, split_request},
-    pages::{read_page, subscribe_to_pages},
+    pages::{get_proof_need, read_page, subscribe_to_pages},
     result_stream::ResultStream,
+    results::encode_results,
 };
 use crate::api::{
     limits::ApiError,
-    operations::{Api, BlockRange, Evidence, History, Lookup, ReadMode, SavedMessage, encode_json},
+    operations::{
+        Api, BlockRange, Evidence, History, Lookup, ReadMode, ResultSource, SavedMessage, encode_json,
+    },
 };
 
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -61,13 +64,17 @@ impl Stockade for GrpcService {
     type SubscribeStream = stream::BoxStream<'static, Result<proto::Page, Status>>;
 
     async fn submit(&self, request: Request<proto::Submission>) -> GrpcResult<proto::SubmitResponse> {
-        let (caller, proto::Submission { payload, nonce, expires_at_ms, .. }) = split_request(request);
+        let (caller, proto::Submission { payload, nonce, expires_at_ms, wait_for_result, .. }) =
+            split_request(request);
+        if wait_for_result {
+            self.0.service.check_service()?;
+        }
         caller.meter.release_received();
         // The copy lets the request's buffer be freed while the call waits.
         let nonce = nonce.map(Vec::from);
         let SavedMessage { receipt, nonce, expires_at_ms, is_late } =
             self.0.submissions.save_message(&caller.client, payload, nonce.as_deref(), expires_at_ms).await?;
-        Ok(Response::new(proto::SubmitResponse {
+        let mut response = proto::SubmitResponse {
             message_id: proto::encode_digests(&[receipt.inclusion.message_id]),
             index: receipt.inclusion.index,
             height: receipt.proof.summaries[0].height,
@@ -75,7 +82,21 @@ impl Stockade for GrpcService {
             nonce: nonce.into(),
             expires_at_ms,
             is_late,
-        }))
+            ..Default::default()
+        };
+        if wait_for_result {
+            match self.0.service.wait_for_result(&caller.client, ReadMode::Confirmed, response.index).await {
+                Ok(answer) => {
+                    let proof = answer.proof.map(|proof| encode(&proof)).unwrap_or_default();
+                    (response.result, response.result_proof) = (answer.result, proof.into());
+                }
+                Err(ApiError { code, message, .. }) => {
+                    response.result_error =
+                        Some(proto::Refusal { code: code.into(), message, ..Default::default() });
+                }
+            }
+        }
+        Ok(Response::new(response))
     }
 
     async fn submit_stream(
@@ -98,21 +119,28 @@ impl Stockade for GrpcService {
     async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
         let (caller, request) = split_request(request);
         let mode = ReadMode::from_allow_stale(request.allow_stale);
-        let read = move |history: &History, evidence: Evidence, max_bytes| {
-            let page = read_page(history, request, max_bytes)?;
-            if page.sections.is_empty() {
-                history.check_end_of_log(request.from_index, evidence)?;
-            }
-            Ok(page)
+        let read_with = |results: Option<ResultSource>| {
+            let read = move |history: &History, evidence: Evidence, max_bytes| {
+                let page = read_page(history, request, results.as_ref(), max_bytes)?;
+                if page.sections.is_empty() {
+                    history.check_end_of_log(request.from_index, evidence)?;
+                }
+                Ok(page)
+            };
+            self.0.reads.read_fitting_page(&caller.client, mode, read, proto::Page::encoded_len)
         };
-        let page =
-            self.0.reads.read_fitting_page(&caller.client, mode, read, proto::Page::encoded_len).await?;
+        let (from_index, proof_need) = (request.from_index, get_proof_need(request));
+        let page = self
+            .0
+            .service
+            .read_with_results((&caller.client, mode), from_index, proof_need, read_with)
+            .await?;
         Ok(Response::new(page))
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> GrpcResult<Self::SubscribeStream> {
         let (Caller { client, .. }, request) = split_request(request);
-        let pages = subscribe_to_pages(self.0.reads.clone(), client, request)?;
+        let pages = subscribe_to_pages(self.0.service.clone(), client, request)?;
         let mut response = Response::new(stream::empty().boxed());
         response.extensions_mut().insert(StreamOutput::new(Mutex::new(pages)));
         Ok(response)
@@ -241,9 +269,22 @@ impl Stockade for GrpcService {
         Ok(Response::new(proto::ResultResponse {
             height: answer.height,
             result: answer.result,
+            result_proof: answer.proof.map(|proof| encode(&proof)).unwrap_or_default().into(),
             newest_epoch: membership.epoch.number,
             signing_id: proto::encode_digests(&[membership.signing_id]),
         }))
+    }
+
+    async fn get_results(
+        &self,
+        request: Request<proto::ResultsRequest>,
+    ) -> GrpcResult<proto::ResultsResponse> {
+        let (caller, request) = split_request(request);
+        let mode = ReadMode::from_allow_stale(request.allow_stale);
+        let runs = self.0.service.read_listed_results(&caller.client, mode, request.indexes.into()).await?;
+        let blocks =
+            runs.chunk_by(|left, right| left.height == right.height).map(|runs| encode_results(runs, true));
+        Ok(Response::new(proto::ResultsResponse { blocks: blocks.collect() }))
     }
 
     async fn query(&self, request: Request<proto::QueryRequest>) -> GrpcResult<proto::QueryResponse> {

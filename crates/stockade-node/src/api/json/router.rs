@@ -15,7 +15,7 @@ use tonic::body::Body;
 
 use super::{
     input::{Query, decode_base64, discard_body, parse_body, read_body},
-    messages::{lookup_message, read_messages, submit_message},
+    messages::{lookup_message, read_messages, read_result, submit_message},
     probes::answer_probe,
     response::{create_error_response, create_response, create_route_response},
     route::{Route, find_route, find_routes},
@@ -106,7 +106,7 @@ async fn handle_route(
     body: &mut Option<RequestBody>,
 ) -> Result<String, ApiError> {
     let accepted_names: &[&str] = match route {
-        Route::Read => &["from_index", "limit", "proofs", "allow_stale"],
+        Route::Read => &["from_index", "limit", "proofs", "results", "allow_stale"],
         Route::Lookup(_) => &["expires_at_ms", "allow_stale"],
         Route::Block(_) | Route::MessageResult(_) | Route::ServiceQuery => &["allow_stale"],
         Route::Epochs => &["from_epoch"],
@@ -154,13 +154,7 @@ async fn handle_route(
         Route::Script => return Ok(STATUS_SCRIPT.into()),
         Route::Evidence => return api.governance.encode_evidence(client).await,
         Route::Proposals => return Ok(encode_json(&api.governance.build_proposals())),
-        Route::MessageResult(index) => {
-            let index = parse_value("index", index)?;
-            let answer = api.service.wait_for_result(client, query.get_read_mode()?, index).await?;
-            let (result, proof) =
-                (encode_base64(&answer.result), answer.proof.map(|proof| encode_base64(&encode(&proof))));
-            json!({"index": index, "height": answer.height, "result": result, "result_proof": proof})
-        }
+        Route::MessageResult(index) => read_result(api, client, parse_value("index", index)?, &query).await?,
         Route::ServiceQuery => {
             let mode = query.get_read_mode()?;
             let QueryBody { query, min_height, allow_stale } = parse_body(&read_body(body).await?)?;

@@ -5,12 +5,12 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use stockade_proto::ErrorCode;
+use stockade_proto::{ErrorCode, MAX_RESULT_INDEXES};
 use stockade_types::ResultProof;
 
 use super::{
     log_progress::{LogProgress, ReadMode},
-    reads::Reads,
+    reads::{Reads, ResultSource},
 };
 use crate::{
     api::limits::{ApiError, ClientQuota, QUERY_CHARGE_BYTES},
@@ -40,6 +40,7 @@ pub struct MessageResult {
     pub proof: Option<ResultProof>,
 }
 
+#[derive(Clone)]
 pub struct ServiceCalls {
     pub progress: Arc<LogProgress>,
     pub reads: Arc<Reads>,
@@ -82,7 +83,79 @@ impl ServiceCalls {
         let section =
             self.wait_for_results(client, mode, (index..index.saturating_add(1), 0), proof_need).await?;
         let proof = section.proven.as_ref().map(|proven| proven.build_proof(index));
-        Ok(MessageResult { height: section.height, result: section.get_first_result()?, proof })
+        Ok(MessageResult { height: section.height, result: section.get_result(0)?, proof })
+    }
+
+    /// Fails if a submission cannot have a result here, so that it is refused before it is saved.
+    pub fn check_service(&self) -> Result<(), ApiError> {
+        self.get_gateway().map(drop).map_err(|error| match error.code {
+            ErrorCode::NotFound => {
+                ApiError::new(ErrorCode::NotFound, "wait_for_result is true, but the replica has no service")
+            }
+            _ => error,
+        })
+    }
+
+    /// Runs `read`, which reads from `from_index` with the results that `proof_need` selects, if any. If the first of them
+    /// is lacking, it waits for that and reads again.
+    pub async fn read_with_results<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        (client, mode): (&ClientQuota, ReadMode),
+        from_index: u64,
+        proof_need: Option<ProofNeed>,
+        read: impl Fn(Option<ResultSource>) -> F,
+    ) -> Result<T, ApiError> {
+        let Some(proof_need) = proof_need else { return read(None).await };
+        let source = ResultSource { gateway: self.get_gateway()?, proof_need, accepts_retired_keys: false };
+        match read(Some(source.clone())).await {
+            Err(error) if error == ApiError::from_lacking_result(from_index) => {
+                let first =
+                    self.wait_for_results(client, mode, (from_index..from_index + 1, 0), proof_need).await?;
+                read(Some(ResultSource { accepts_retired_keys: !first.has_current_proof(), ..source })).await
+            }
+            result => result,
+        }
+    }
+
+    /// Waits for the first of `indexes`, and returns runs of proven results from there on that are readable then.
+    pub async fn read_listed_results(
+        &self,
+        client: &Arc<ClientQuota>,
+        mode: ReadMode,
+        indexes: Arc<[u64]>,
+    ) -> Result<Vec<ResultSection>, ApiError> {
+        let index_count = indexes.len();
+        if !(1..=MAX_RESULT_INDEXES).contains(&index_count) {
+            return Err(ApiError::invalid(format!(
+                "indexes has {index_count} entries, but must have 1 to {MAX_RESULT_INDEXES}"
+            )));
+        } else if let Some(pair) = indexes.windows(2).find(|pair| pair[0] >= pair[1]) {
+            return Err(ApiError::invalid(format!(
+                "indexes must ascend, but {} follows {}",
+                pair[1], pair[0]
+            )));
+        }
+        let first = self
+            .wait_for_results(
+                client,
+                mode,
+                (indexes[0]..indexes[0].saturating_add(1), 0),
+                ProofNeed::Required,
+            )
+            .await?;
+        if index_count == 1 {
+            return Ok(vec![first]);
+        }
+        let source = ResultSource {
+            gateway: self.get_gateway()?,
+            proof_need: ProofNeed::Required,
+            accepts_retired_keys: !first.has_current_proof(),
+        };
+        let read = move |_: &_, _, max_bytes| Ok(source.read_listed_results(&indexes, max_bytes));
+        let count_bytes =
+            |runs: &Vec<ResultSection>| runs.iter().flat_map(|run| &run.results).map(Bytes::len).sum();
+        let runs = self.reads.read_fitting_page(client, mode, read, count_bytes).await?;
+        Ok(if runs.is_empty() { vec![first] } else { runs })
     }
 
     pub async fn query_service(

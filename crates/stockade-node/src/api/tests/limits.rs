@@ -133,6 +133,7 @@ async fn flooding_client_leaves_part_of_the_lane_window_to_others() {
     let first = server.send_request(2, SUBMIT, r#"{"payload": ""}"#).await;
     wait_until(|| server.lock_replica().admitted.len() == 1).await;
     let create_submission = |tag: u64| proto::Submission {
+        wait_for_result: false,
         payload: vec![0; 20_000].into(),
         nonce: Some(vec![tag as u8].into()),
         expires_at_ms: Some(LATE_EXPIRY_MS),

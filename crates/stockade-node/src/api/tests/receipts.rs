@@ -271,6 +271,7 @@ async fn client_verifies_streamed_receipts_pages_and_lookups() {
 async fn stream_sends_one_proof_per_block_and_survives_an_invalid_submission() {
     let server = TestServer::start(ApiConfig::default());
     let create_submission = |tag: u64| proto::Submission {
+        wait_for_result: false,
         payload: vec![0; 9000].into(),
         nonce: (tag != 5).then(|| vec![tag as u8].into()),
         expires_at_ms: Some(LATE_EXPIRY_MS),

@@ -135,10 +135,12 @@ impl FetchThread {
         let was_empty = results.store.is_empty();
         let mut held_heights = results.reader.get_held_ranges();
         held_heights.remove_range(0..=results.store.get_pruned_height().saturating_sub(1));
+        // Stored results need their proofs also while the service is down.
+        let applied_height = results.progress.get_applied_height().max(results.store.get_durable_height());
         let context = ReconcilerContext {
             now,
             held_heights: &held_heights,
-            applied_height: results.progress.get_applied_height().min(results.reader.get_final_height()),
+            applied_height: applied_height.min(results.reader.get_final_height()),
             claims: &self.claims,
             is_space_low: results.reader.get_disk_usage().is_space_low,
         };

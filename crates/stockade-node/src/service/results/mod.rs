@@ -15,7 +15,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc,
     },
     thread::JoinHandle,
@@ -24,7 +24,7 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{ResultGroup, ServiceInput};
-use stockade_results::{RESULT_DIRECTORY, ResultProver, ResultStore};
+use stockade_results::{RESULT_DIRECTORY, ResultProver, ResultStore, SignerGoal};
 use stockade_storage::Reader;
 use stockade_types::{
     DeliverySummary, EpochChain, HeightRanges, ReplicaId, ResultRequest, SecretKey, Signature,
@@ -43,6 +43,8 @@ use crate::{NodeConfig, driver::Notifier};
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A service that is further behind the log signs its blocks only on request, since the peers have their proofs.
 const MAX_UNSIGNED_BLOCKS: usize = 64;
+/// A new block waits this long for the signatures of a quorum, which save each client a check of similar duration.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(250);
 /// The newest segment is never pruned, so it is small beside `max_disk_bytes`.
 const MIN_SEGMENT_COUNT: u64 = 16;
 const MAX_RESULTLESS_RANGES: usize = 1_024;
@@ -73,6 +75,10 @@ pub(super) struct Results {
     held_results: Mutex<HeldResults>,
     /// The recorded blocks that await their sync and signature, oldest first.
     unsigned_blocks: Mutex<VecDeque<DeliverySummary>>,
+    /// The blocks that were recorded within [`QUORUM_TIMEOUT`], and when, oldest first.
+    new_blocks: Mutex<VecDeque<(u64, Instant)>>,
+    /// Whether a quorum of linked members has results.
+    is_quorum_expected: AtomicBool,
     requests: mpsc::SyncSender<Request>,
     pub fetch_queue: FetchQueue,
 }
@@ -109,6 +115,8 @@ impl Results {
             next_index: Mutex::default(),
             held_results: Mutex::default(),
             unsigned_blocks: Mutex::default(),
+            new_blocks: Mutex::default(),
+            is_quorum_expected: true.into(),
             requests,
             fetch_queue,
         });
@@ -234,7 +242,18 @@ impl Results {
             }
             blocks.push_back(*block);
             drop(blocks);
+            let mut new_blocks = lock(&self.new_blocks);
+            new_blocks.retain(|(_, recorded_at)| recorded_at.elapsed() < QUORUM_TIMEOUT);
+            new_blocks.push_back((block.height, Instant::now()));
             self.request_sync();
+        }
+    }
+
+    fn choose_signer_goal(&self, height: u64) -> SignerGoal {
+        let is_new = |block: &(u64, Instant)| block.0 == height && block.1.elapsed() < QUORUM_TIMEOUT;
+        match self.is_quorum_expected.load(Ordering::Relaxed) && lock(&self.new_blocks).iter().any(is_new) {
+            true => SignerGoal::Quorum,
+            false => SignerGoal::OneHonest,
         }
     }
 
@@ -248,6 +267,10 @@ impl Results {
 
     pub fn set_group(&self, ResultGroup { known_epochs, signing_id, claims }: ResultGroup) {
         self.prover.set_epochs(&known_epochs, signing_id);
+        // The group's first results precede all claims.
+        let is_quorum_expected =
+            claims.is_empty() || claims.len() + 1 >= known_epochs.get_newest().thresholds.quorum;
+        self.is_quorum_expected.store(is_quorum_expected, Ordering::Relaxed);
         self.fetch_queue.set_claims(claims);
     }
 

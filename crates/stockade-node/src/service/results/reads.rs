@@ -5,9 +5,9 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use stockade_results::{MAX_RESULT_BYTES, ProvenResults, ResultLookup};
+use stockade_results::{ProvenResults, ResultLookup};
 use stockade_storage::ReadError;
-use stockade_types::DeliverySummary;
+use stockade_types::{DeliverySummary, MAX_RESULT_BYTES};
 
 use super::Results;
 use crate::service::{ServiceCallError, lock};
@@ -16,6 +16,7 @@ use crate::service::{ServiceCallError, lock};
 #[derive(Clone, Debug)]
 pub(crate) struct ResultSection {
     pub height: u64,
+    pub first_index: u64,
     /// One above [`MAX_RESULT_BYTES`] is cut, and must not be answered as a result.
     pub results: Vec<Bytes>,
     /// `None` if the reader asked for no proof, or none is stored.
@@ -27,11 +28,11 @@ impl ResultSection {
         self.proven.as_ref().is_some_and(|proven| !proven.rests_on_retired_keys)
     }
 
-    /// Fails if the first result exceeds the limit.
-    pub fn get_first_result(&self) -> Result<Bytes, ServiceCallError> {
+    /// Returns the result at `position` in this section, unless it exceeds the limit.
+    pub fn get_result(&self, position: usize) -> Result<Bytes, ServiceCallError> {
         let too_large =
             ServiceCallError::TooLarge { name: "the service's result", limit_bytes: MAX_RESULT_BYTES };
-        self.results.first().filter(|result| result.len() <= MAX_RESULT_BYTES).cloned().ok_or(too_large)
+        self.results.get(position).filter(|result| result.len() <= MAX_RESULT_BYTES).cloned().ok_or(too_large)
     }
 }
 
@@ -114,9 +115,11 @@ impl Results {
             }
             ResultLookup::Damaged => return Ok(report_damage()),
         };
-        let mut section = ResultSection { height, results, proven: None };
+        let mut section = ResultSection { height, first_index: index, results, proven: None };
         if query.needs_proof {
-            let ResultLookup::Found(proven) = self.prover.prove_block(block)? else {
+            let ResultLookup::Found(proven) =
+                self.prover.prove_block(block, self.choose_signer_goal(height))?
+            else {
                 return Ok(report_damage());
             };
             section.proven = proven;

@@ -3,9 +3,11 @@
 mod history;
 mod read_pool;
 mod requests;
+mod results;
 
 pub use history::{
     EncodedProof, Evidence, History, Location, MAX_PAGE_BYTES, Section, choose_page_bytes, create_receipt,
     withhold_pruned,
 };
 pub use requests::{BlockRange, Lookup, PendingMessages, Reads};
+pub use results::ResultSource;

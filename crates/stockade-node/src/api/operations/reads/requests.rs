@@ -130,11 +130,12 @@ impl Reads {
         &self,
         client: &Arc<ClientQuota>,
         mode: ReadMode,
-        read: impl FnOnce(&History, Evidence, usize) -> Result<T, ApiError> + Copy + Send + 'static,
+        read: impl FnOnce(&History, Evidence, usize) -> Result<T, ApiError> + Clone + Send + 'static,
         get_size_bytes: fn(&T) -> usize,
     ) -> Result<T, ApiError> {
         let mut max_bytes = choose_page_bytes(client);
         loop {
+            let read = read.clone();
             let page = self
                 .read_large(client, mode, move |history, evidence| read(history, evidence, max_bytes))
                 .await?;

@@ -1,5 +1,7 @@
 //! Compares the store with a map from blocks to their first results, under crashes, damage, replays and recoveries.
 
+mod group;
+
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},

@@ -1,0 +1,223 @@
+//! Proven results of messages.
+//!
+//! Invariant: a result is returned only with a proof that has `f + 1` keys of the current epoch. That epoch is confirmed
+//! after the proof has arrived, unless a quorum has signed: `f` hostile members and one key that an unknown later epoch
+//! has retired would otherwise suffice. A recovery can abandon what a quorum has signed, so the result of a block that
+//! the client has not verified otherwise also needs a recent confirmation.
+//! Memory: `MAX_CACHED_CERTIFICATES` digests.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_types::{
+    BlockResultProof, Digest, FORMAT_VERSION, Inclusion, MAX_RESULT_BYTES, PartialTree, ReplicaId,
+    ResultProof, ResultProofError, Thresholds, compute_result_leaf,
+};
+use tokio::time::Instant;
+
+use crate::{
+    Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
+    connections::Stub,
+    epochs::EPOCH_CHECK_LIFETIME,
+    group::Group,
+    mutex::lock,
+    proto,
+    query::{Answer, Query, ROUND_DELAY, run_query},
+    service::{SERVICE_REFUSAL_CODES, is_service_failure_transient},
+};
+
+const MAX_CACHED_CERTIFICATES: usize = 1024;
+
+/// What the group's service answered to one message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenResult {
+    /// The service's answer.
+    pub result: Bytes,
+    /// Names the message's id, index and block. Anyone can verify its Borsh encoding with the group file.
+    pub proof: ResultProof,
+}
+
+impl Group {
+    /// Verifies `proof` against the known epochs. The signatures of a certificate are checked once.
+    fn check_result_proof(&self, proof: &BlockResultProof) -> Result<(), ResultProofError> {
+        // Tasks that receive one block together wait for the first one's check.
+        let (mut verified, epochs) = (lock(&self.result_certificates), self.get_epochs());
+        proof.verify_without_signatures(&epochs)?;
+        let membership = epochs.get_membership(proof.certificate.epoch);
+        let signers = membership.map(|membership| (membership.signing_id, membership.epoch_digest));
+        let key = Digest::of_value("stockade/client/result-certificate", &(signers, &proof.certificate));
+        if !verified.contains(&key) {
+            proof.certificate.verify(&epochs)?;
+            if verified.len() == MAX_CACHED_CERTIFICATES {
+                verified.clear();
+            }
+            verified.insert(key);
+        }
+        Ok(())
+    }
+
+    /// The caller also passes `proof` to [`Self::confirm_result_proofs`].
+    async fn verify_result_proof(
+        &self,
+        replica: ReplicaId,
+        proof: &BlockResultProof,
+    ) -> Result<(), ReplicaFailure> {
+        if proof.certificate.epoch > self.get_epoch_number() {
+            // Without the epoch, the proof fails below.
+            self.fetch_epochs(replica).await.ok();
+        }
+        self.check_result_proof(proof)
+            .map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))?;
+        if proof.certificate.rests_on_retired_keys(&self.get_epochs()) {
+            let (height, epoch) = (proof.summary.height, proof.certificate.epoch);
+            let detail = format!(
+                "the proof of the results at height {height} rests on retired keys of epoch {epoch}, and too few current \
+                 members have these results to sign them again"
+            );
+            return Err(ReplicaFailure::new(replica, FailureKind::Unproven, detail));
+        }
+        Ok(())
+    }
+
+    /// Returns whether verified `proofs` still hold in the current epoch. `are_blocks_verified` if a receipt or a page has
+    /// proved their blocks.
+    pub async fn confirm_result_proofs(
+        self: &Arc<Self>,
+        proofs: &[&BlockResultProof],
+        are_blocks_verified: bool,
+    ) -> Result<bool, Failures> {
+        let epochs = self.get_epochs();
+        let has_quorums = proofs.iter().all(|proof| proof.certificate.has_current_quorum(&epochs));
+        if self.config.allow_stale || (has_quorums && are_blocks_verified) {
+            return Ok(true);
+        }
+        self.confirm_epoch(if has_quorums { EPOCH_CHECK_LIFETIME } else { Duration::ZERO }).await?;
+        let epochs = self.get_epochs();
+        Ok(proofs.iter().all(|proof| {
+            self.check_result_proof(proof).is_ok() && !proof.certificate.rests_on_retired_keys(&epochs)
+        }))
+    }
+
+    /// Like [`Self::confirm_result_proofs`], for the messages of a verified page.
+    pub async fn confirm_page_results(self: &Arc<Self>, messages: &[LogMessage]) -> Result<bool, Failures> {
+        let blocks = messages.chunk_by(|left, right| left.height == right.height);
+        let results = blocks.filter_map(|block| block.iter().find_map(|message| message.result.as_ref()));
+        self.confirm_result_proofs(&Vec::from_iter(results.map(|result| &*result.proof.proof)), true).await
+    }
+
+    /// Sets the results of `messages`, which are verified, consecutive and of one block.
+    pub async fn verify_section_results(
+        &self,
+        replica: ReplicaId,
+        messages: &mut [LogMessage],
+        block: proto::BlockResults,
+    ) -> Result<(), ReplicaFailure> {
+        let height = messages.first().map_or(0, |message| message.height);
+        let describe_failure = || {
+            ReplicaFailure::from_invalid_answer(
+                replica,
+                format!("the page does not prove its results at height {height}"),
+            )
+        };
+        let proof = borsh::from_slice::<Arc<BlockResultProof>>(&block.block_result_proof).ok();
+        let proof = proof.filter(|_| block.results.len() == messages.len()).ok_or_else(describe_failure)?;
+        let get_leaf_index =
+            |message: &LogMessage| u32::try_from(message.index.checked_sub(proof.summary.first_index)?).ok();
+        let leaves = messages.iter().zip(&block.results).map(|(message, result)| {
+            Some((
+                get_leaf_index(message)?,
+                compute_result_leaf(message.index, message.message.get_id(), result),
+            ))
+        });
+        let (leaves, siblings) = (leaves.collect::<Option<_>>(), proto::decode_digests(&block.siblings));
+        let tree = leaves
+            .and_then(|leaves| {
+                PartialTree::verify_multiproof(proof.root, proof.summary.message_count, leaves, siblings)
+            })
+            .ok_or_else(describe_failure)?;
+        self.verify_result_proof(replica, &proof).await?;
+        for (message, result) in messages.iter_mut().zip(block.results) {
+            let path = tree.get_path(get_leaf_index(message).ok_or_else(describe_failure)?);
+            let inclusion = Inclusion { message_id: message.message.get_id(), index: message.index, path };
+            let proof = ResultProof { format_version: FORMAT_VERSION, inclusion, proof: proof.clone() };
+            message.result = (result.len() <= MAX_RESULT_BYTES).then_some(ProvenResult { result, proof });
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone)]
+struct ResultQuery {
+    index: u64,
+}
+
+impl Query for ResultQuery {
+    type Output = ProvenResult;
+    type Claim = Infallible;
+
+    const REFUSAL_CODES: &[ErrorCode] = SERVICE_REFUSAL_CODES;
+    const PREFERS_LAST_REPLICA: bool = true;
+
+    async fn ask_replica(
+        &self,
+        group: &Group,
+        replica: ReplicaId,
+    ) -> Result<Answer<ProvenResult, Infallible>, ReplicaFailure> {
+        let request = proto::ResultRequest { index: self.index, allow_stale: group.config.allow_stale };
+        let call = |mut stub: Stub| async move { stub.get_result(request).await };
+        let proto::ResultResponse { result, result_proof, .. } = group.call_replica(replica, call).await?;
+        if result_proof.is_empty() {
+            return Err(ReplicaFailure::new(replica, FailureKind::Unconfirmed, "the result has no proof"));
+        }
+        let proof = borsh::from_slice::<ResultProof>(&result_proof).ok();
+        let proof = proof
+            .filter(|proof| proof.inclusion.index == self.index && result.len() <= MAX_RESULT_BYTES)
+            .ok_or_else(|| {
+                ReplicaFailure::from_invalid_answer(
+                    replica,
+                    format!("result_proof is not one of index {}", self.index),
+                )
+            })?;
+        proof
+            .verify_inclusion(&result)
+            .map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))?;
+        group.verify_result_proof(replica, &proof.proof).await?;
+        Ok(Answer::Proven(ProvenResult { result, proof }))
+    }
+
+    fn evaluate_claims(_claims: &[Infallible], _thresholds: &Thresholds) -> Option<ProvenResult> {
+        None
+    }
+
+    fn is_transient(failure: &ReplicaFailure) -> bool {
+        is_service_failure_transient(failure)
+    }
+}
+
+impl Client {
+    /// Returns what the group's service answered to the message at `index`, which is in the message's receipt.
+    /// It waits for up to `submit_timeout` until any member proves that.
+    pub async fn wait_for_result(&self, index: u64) -> Result<Bytes, ClientError> {
+        Ok(self.wait_for_proven_result(index).await?.result)
+    }
+
+    /// Like [`Self::wait_for_result`], with the proof. A recovery can give an index to another message, so compare
+    /// `proof.inclusion.message_id` with that of the receipt.
+    pub async fn wait_for_proven_result(&self, index: u64) -> Result<ProvenResult, ClientError> {
+        let (group, deadline) = (&self.group, Instant::now() + self.group.config.submit_timeout);
+        loop {
+            let proven = run_query(group, ResultQuery { index }, deadline - Instant::now()).await?;
+            let summary = proven.proof.proof.summary;
+            let is_verified =
+                group.get_cached_proof(summary.height).is_some_and(|known| known.summaries[0] == summary);
+            match group.confirm_result_proofs(&[&proven.proof.proof], is_verified).await {
+                Ok(true) => return Ok(proven),
+                Ok(false) => {}
+                Err(failures) if Instant::now() >= deadline => {
+                    return Err(ClientError::Unavailable(failures));
+                }
+                Err(_) => tokio::time::sleep(ROUND_DELAY).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The results of the mock replicas, each in a block of its own.
+
+use stockade_client::proto;
+use stockade_types::{testing::TestGroup, *};
+
+use crate::mock::{Behavior, Log};
+
+/// `AlterPayload` signs with its key of the first epoch. It adds that of replica 3 once it is retired, and otherwise a
+/// forged signature. `WrongIndex` proves the result of the next index.
+pub fn create_result_response(log: &Log, replica: usize, index: u64) -> proto::ResultResponse {
+    let (behavior, genesis) = (log.behaviors[replica], TestGroup::new(4));
+    let (is_altered, index) =
+        (behavior == Behavior::AlterPayload, index + u64::from(behavior == Behavior::WrongIndex));
+    let result = if is_altered { "altered".to_owned() } else { format!("result {index}") };
+    let (message_id, digest) = (Digest::of_value("test", &index), Digest::ZERO);
+    let root = compute_result_leaf(index, message_id, result.as_bytes());
+    let height = if is_altered { 1 } else { 1000 + index };
+    let summary = DeliverySummary {
+        previous: digest,
+        height,
+        block: digest,
+        timestamp_ms: 0,
+        first_index: index,
+        message_count: 1,
+        root: message_id,
+    };
+    let statement = ResultStatement::from_blocks(&[BlockResults::new(&summary, root)]);
+    let (signers, key_indexes) = match is_altered {
+        true if log.signers.membership.epoch.number > 0 => (&genesis, vec![(0, 0), (3, 3)]),
+        true => (&genesis, vec![(replica, replica), ((replica + 1) % 4, replica)]),
+        false => (&log.signers, Vec::from_iter((0..log.result_signer_count).map(|signer| (signer, signer)))),
+    };
+    let signatures = key_indexes.into_iter().map(|(signer, key_index)| {
+        (
+            ReplicaId::from_index(signer),
+            signers.keys[key_index].sign_statement(signers.membership.signing_id, &statement),
+        )
+    });
+    let certificate = ResultCertificate {
+        epoch: signers.membership.epoch.number,
+        statement,
+        signatures: signatures.collect(),
+    };
+    let proof = ResultProof {
+        format_version: FORMAT_VERSION,
+        inclusion: Inclusion { message_id, index, path: Vec::new() },
+        proof: BlockResultProof { summary, root, position: 0, path: Vec::new(), certificate }.into(),
+    };
+    proto::ResultResponse {
+        height,
+        result: result.into(),
+        result_proof: encode(&proof).into(),
+        ..Default::default()
+    }
+}

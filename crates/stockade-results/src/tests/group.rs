@@ -1,0 +1,433 @@
+//! Seven members whose reconcilers exchange requests on a virtual clock, beside members that lie.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use stockade_types::{testing::TestGroup, *};
+
+use super::{Replica, compute_result, edit_file, list_indexes};
+use crate::{
+    certificates::CertifiedBlocks,
+    segment::FIRST_BODY_OFFSET,
+    serving::{BlockChunk, SignedBlocks},
+    *,
+};
+
+const MEMBER_COUNT: usize = 7;
+const BLOCK_COUNT: u64 = 40;
+const STEP_DURATION: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct SharedLog(Mutex<Vec<DeliverySummary>>);
+
+impl ResultLog for SharedLog {
+    fn read_summary(&self, height: u64) -> Option<DeliverySummary> {
+        self.0.lock().get(height as usize - 1).copied()
+    }
+
+    fn read_message_ids(&self, height: u64) -> Option<Vec<Digest>> {
+        Some(vec![Digest::ZERO; self.read_summary(height)?.message_count as usize])
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Behavior {
+    Honest,
+    Silent,
+    /// It answers from results of rule 1, which it signs.
+    FalseService,
+    /// It signs the right results, and sends those of rule 1.
+    FalseBodies,
+    /// It also has these keys of epoch 0, and sends certificates of its results with them.
+    LeakedKeys([usize; 3]),
+    RandomBytes,
+}
+
+struct Member {
+    replica: Replica,
+    prover: Arc<ResultProver>,
+    reconciler: ResultReconciler,
+    behavior: Behavior,
+}
+
+struct Group {
+    keys: TestGroup,
+    log: Arc<SharedLog>,
+    members: Vec<Member>,
+    now: Instant,
+    random: fastrand::Rng,
+    request_count: usize,
+}
+
+impl Group {
+    /// `get_rule` returns the rule by which a member has applied a height, or `None` if it lacks those results.
+    fn new(get_rule: impl Fn(usize, u64) -> Option<u8>) -> Self {
+        let (keys, log) = (TestGroup::new(MEMBER_COUNT), Arc::<SharedLog>::default());
+        let mut group = Self {
+            keys,
+            log,
+            members: Vec::new(),
+            now: Instant(0),
+            random: fastrand::Rng::with_seed(1),
+            request_count: 0,
+        };
+        for index in 0..MEMBER_COUNT {
+            let member = group.create_member(index, |height| get_rule(index, height));
+            group.members.push(member);
+        }
+        group
+    }
+
+    /// Every fifth block is empty, and every seventh needs several responses.
+    fn create_member(&self, index: usize, get_rule: impl Fn(u64) -> Option<u8>) -> Member {
+        let mut replica = Replica::new();
+        for height in 1..=BLOCK_COUNT {
+            replica.extend_log(
+                0,
+                if height % 5 == 0 {
+                    0
+                } else if height % 7 == 0 {
+                    12
+                } else {
+                    2
+                },
+            );
+            get_rule(height).map(|rule| replica.apply_block(height, rule));
+        }
+        replica.store.sync_results().unwrap();
+        *self.log.0.lock() = replica.log.iter().map(|(block, _)| *block).collect();
+        self.start_member(index, replica)
+    }
+
+    fn start_member(&self, index: usize, mut replica: Replica) -> Member {
+        replica.reopen_store();
+        let (signer, epochs) =
+            ((ReplicaId::from_index(index), self.keys.keys[index].clone()), &self.keys.epochs);
+        let prover =
+            Arc::new(ResultProver::new(replica.store.clone(), self.log.clone(), signer, epochs.clone()));
+        prover.set_epochs(epochs, epochs.get_newest().signing_id);
+        Member {
+            replica,
+            reconciler: ResultReconciler::new(prover.clone()),
+            prover,
+            behavior: Behavior::Honest,
+        }
+    }
+
+    fn restart_members(&mut self) {
+        for (index, member) in std::mem::take(&mut self.members).into_iter().enumerate() {
+            self.members
+                .push(Member { behavior: member.behavior, ..self.start_member(index, member.replica) });
+        }
+    }
+
+    /// Closes the epoch above the log, with new keys for `indexes`. A `view` of a recovery changes the signing id.
+    fn start_epoch(&mut self, indexes: &[usize], view: u64) {
+        let previous = self.keys.epochs.get_newest().clone();
+        let mut epoch = Epoch { number: 1, previous: previous.epoch_digest, ..previous.epoch.clone() };
+        epoch.format_version = if view == RECOVERY_VIEW { RECOVERED_EPOCH_VERSION } else { FORMAT_VERSION };
+        let mut keys = self.keys.keys.clone();
+        for &index in indexes {
+            keys[index] = SecretKey::from_seed([index as u8; 32]);
+            epoch.members[index].public_key = keys[index].get_public_key();
+        }
+        let (group_id, height, next_epoch) =
+            (previous.group_id, BLOCK_COUNT + 10, Some(epoch.compute_digest()));
+        let closing_header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id,
+            epoch: 0,
+            view,
+            height,
+            parent: Digest::ZERO,
+            timestamp_ms: 0,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch,
+        };
+        let block = BlockRef { epoch: 0, view, height, digest: closing_header.compute_digest() };
+        let certificate = self.keys.create_certificate(block, Digest::ZERO);
+        self.keys.epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        self.keys.keys = keys;
+        self.restart_members();
+    }
+
+    fn list_claims(&self, requester: usize) -> ResultClaims {
+        let claims = self.members.iter().enumerate().filter(|(index, _)| *index != requester).map(
+            |(index, member)| {
+                let indexes = match member.behavior {
+                    Behavior::Honest => member.replica.store.list_stored_indexes(100).unwrap(),
+                    _ => (0..=u64::MAX).into(),
+                };
+                (ReplicaId::from_index(index), indexes)
+            },
+        );
+        claims.filter(|(_, indexes)| !indexes.is_empty()).collect()
+    }
+
+    fn answer_request(&mut self, holder: usize, request: ResultRequest) -> Option<Vec<u8>> {
+        let member = &self.members[holder];
+        let body = member.prover.serve_request(request).unwrap();
+        Some(match (member.behavior, request) {
+            (Behavior::Silent, _) => return None,
+            (Behavior::RandomBytes, _) => {
+                let mut body = body;
+                let offset = self.random.usize(..body.len());
+                body[offset] ^= self.random.u8(1..);
+                body
+            }
+            (Behavior::FalseBodies, ResultRequest::Results { .. }) => {
+                let mut chunks: Vec<BlockChunk> = borsh::from_slice(&body).unwrap();
+                chunks.iter_mut().flat_map(|chunk| &mut chunk.results).for_each(|result| result[0] = 1);
+                encode(&chunks)
+            }
+            (
+                Behavior::LeakedKeys(signers),
+                ResultRequest::Certificates { first_height, last_height, .. },
+            ) => {
+                let SignedBlocks { blocks, .. } =
+                    member.prover.sign_blocks(first_height..=last_height, Digest::ZERO).unwrap()?;
+                let (statement, genesis) =
+                    (ResultStatement::from_blocks(&blocks), TestGroup::new(MEMBER_COUNT));
+                let sign = |index: usize| {
+                    (
+                        ReplicaId::from_index(index),
+                        genesis.keys[index].sign_statement(genesis.membership.signing_id, &statement),
+                    )
+                };
+                let certificate =
+                    ResultCertificate { epoch: 0, statement, signatures: signers.map(sign).into() };
+                encode(&vec![CertifiedBlocks { blocks, certificate }])
+            }
+            _ => body,
+        })
+    }
+
+    /// Each need goes to one holder per step, a hostile one in three of four cases if there is one.
+    fn run_for(&mut self, duration_s: u64) {
+        let held_heights = HeightRanges::from(1..=BLOCK_COUNT);
+        for _ in 0..duration_s * 10 {
+            self.now = self.now + STEP_DURATION;
+            for index in 0..MEMBER_COUNT {
+                if self.members[index].behavior != Behavior::Honest {
+                    continue;
+                }
+                let (now, claims) = (self.now, &self.list_claims(index));
+                let context = ReconcilerContext {
+                    now,
+                    held_heights: &held_heights,
+                    applied_height: BLOCK_COUNT,
+                    claims,
+                    is_space_low: false,
+                };
+                self.members[index].reconciler.advance_jobs(&context).unwrap();
+                for (request, holders) in self.members[index].reconciler.list_needs(claims) {
+                    let mut holders = Vec::from_iter(holders.iter());
+                    self.random.shuffle(&mut holders);
+                    if self.random.u8(..4) > 0 {
+                        holders.sort_by_key(|holder| {
+                            self.members[holder.to_index()].behavior == Behavior::Honest
+                        });
+                    }
+                    self.request_count += 1;
+                    if let Some(body) = self.answer_request(holders[0].to_index(), request) {
+                        self.members[index]
+                            .reconciler
+                            .handle_response(&context, holders[0], request, &body)
+                            .unwrap();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the heights whose results `index` proves with current keys. Each must be of rule 0.
+    fn list_proven_heights(&self, index: usize) -> Vec<u64> {
+        let (Member { replica, prover, .. }, summaries) = (&self.members[index], self.log.0.lock().clone());
+        let is_proven = |block: &&DeliverySummary| {
+            let ResultLookup::Found(proven) = prover.prove_block(block, SignerGoal::OneHonest).unwrap()
+            else {
+                return false;
+            };
+            for result_index in list_indexes(block) {
+                let result = compute_result(block, result_index, 0);
+                assert_eq!(
+                    replica.store.read_result(block, result_index).unwrap(),
+                    ResultLookup::Found(result.clone())
+                );
+                let proof = proven
+                    .as_ref()
+                    .filter(|_| result_index == block.first_index)
+                    .map(|proven| proven.build_proof(result_index));
+                proof.into_iter().for_each(|proof| proof.verify(&self.keys.epochs, &result).unwrap());
+            }
+            proven.is_some_and(|proven| !proven.rests_on_retired_keys)
+        };
+        summaries.iter().filter(is_proven).map(|block| block.height).collect()
+    }
+}
+
+fn list_result_heights() -> Vec<u64> {
+    (1..=BLOCK_COUNT).filter(|height| height % 5 != 0).collect()
+}
+
+#[test]
+fn member_fetches_the_right_results_whatever_f_members_answer() {
+    for behavior in [Behavior::Silent, Behavior::FalseService, Behavior::FalseBodies, Behavior::RandomBytes] {
+        let mut group = Group::new(|index, _| {
+            (index > 0).then_some(u8::from(index > 4 && behavior == Behavior::FalseService))
+        });
+        group.members[5..].iter_mut().for_each(|member| member.behavior = behavior);
+        group.run_for(30);
+        (0..5).for_each(|index| {
+            assert_eq!(group.list_proven_heights(index), list_result_heights(), "{behavior:?}")
+        });
+    }
+}
+
+#[test]
+fn one_holder_supplies_the_others_beside_f_false_services() {
+    let mut group = Group::new(|index, _| Some(u8::from(index > 4)));
+    group.members[5..].iter_mut().for_each(|member| member.behavior = Behavior::FalseService);
+    group.run_for(5);
+    for index in 1..5 {
+        group.members[index] = group.create_member(index, |_| None);
+    }
+    group.run_for(30);
+    (0..5).for_each(|index| assert_eq!(group.list_proven_heights(index), list_result_heights()));
+}
+
+#[test]
+fn members_with_different_gaps_prove_each_block_that_f_plus_one_have() {
+    let has_block =
+        |index: usize, height: u64| (index as u64 + height) % 7 < if height == 11 { 2 } else { 3 };
+    let mut group = Group::new(|index, height| has_block(index, height).then_some(0));
+    group.run_for(30);
+    let expected = Vec::from_iter(list_result_heights().into_iter().filter(|&height| height != 11));
+    (0..MEMBER_COUNT).for_each(|index| assert_eq!(group.list_proven_heights(index), expected));
+}
+
+#[test]
+fn retired_key_does_not_complete_the_signatures_of_f_members() {
+    let mut group = Group::new(|index, _| (index > 4).then_some(1));
+    group.members[5..].iter_mut().for_each(|member| member.behavior = Behavior::LeakedKeys([4, 5, 6]));
+    group.start_epoch(&[4], 0);
+    group.run_for(10);
+    assert!(
+        group.request_count > 0 && group.members[..5].iter().all(|member| member.replica.store.is_empty())
+    );
+}
+
+#[test]
+fn members_sign_again_after_all_keys_have_changed() {
+    let mut group = Group::new(|_, _| Some(0));
+    group.run_for(5);
+    group.start_epoch(&[0, 1, 2, 3], 0);
+    assert_eq!(group.list_proven_heights(0), list_result_heights(), "the spare signatures are not stored");
+    group.keys = TestGroup::new(MEMBER_COUNT);
+    group.start_epoch(&[0, 1, 2, 3, 4, 5, 6], 0);
+    assert_eq!(group.list_proven_heights(0), [0; 0]);
+    group.run_for(5);
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+}
+
+#[test]
+fn results_of_an_abandoned_block_are_not_signed_under_the_new_signing_id() {
+    let mut group = Group::new(|_, _| Some(0));
+    group.log.0.lock()[38].timestamp_ms += 1;
+    group.start_epoch(&[], RECOVERY_VIEW);
+    let signed = group.members[0].prover.sign_blocks(37..=40, Digest::ZERO).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(signed.blocks.iter().map(|block| block.height)), [37, 38]);
+    assert_eq!(group.members[0].prover.sign_block(&group.log.read_summary(39).unwrap()).unwrap(), None);
+}
+
+#[test]
+fn member_keeps_its_own_results_although_the_others_prove_different_ones() {
+    let mut group = Group::new(|index, _| Some(u8::from(index == 0)));
+    let path = group.members[0].replica.list_segment_paths().remove(0);
+    edit_file(&path, |content| content[FIRST_BODY_OFFSET as usize] ^= 2);
+    group.run_for(10);
+    let (own, other) = (&group.members[0].replica, &group.members[1].replica);
+    copy_results(other.directory.path(), own.directory.path(), u64::MAX).unwrap();
+    let stored = other.store.find_entry(&other.get_block(2)).unwrap().unwrap();
+    let insertion = (stored.entry, |_: &std::fs::File, _| Ok(()));
+    assert_eq!(own.store.insert_blocks(vec![insertion]).unwrap(), 0);
+    group.restart_members();
+    let own = &group.members[0].replica;
+    assert_eq!(own.read_results(1)[0], ResultLookup::Damaged);
+    assert_eq!(own.read_results(2), own.compute_results(2, 1));
+}
+
+#[test]
+fn scrub_repairs_damaged_results_and_certificates_and_then_sends_nothing() {
+    let mut group = Group::new(|_, _| Some(0));
+    group.run_for(5);
+    let (replica, request_count) = (&group.members[0].replica, group.request_count);
+    edit_file(&replica.list_segment_paths()[0], |content| content[FIRST_BODY_OFFSET as usize] ^= 2);
+    let certificates =
+        replica.directory.path().join(RESULT_DIRECTORY).join(format!("{:020}.certificates", 1));
+    edit_file(&certificates, |content| content[100] ^= 1);
+    group.restart_members();
+    group.run_for(5);
+    assert_eq!(group.list_proven_heights(0), list_result_heights()[1..]);
+    group.now = group.now + Duration::from_secs(600);
+    group.run_for(10);
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+    assert!(group.request_count > request_count);
+    let request_count = group.request_count;
+    group.run_for(10);
+    assert_eq!(group.request_count, request_count);
+}
+
+#[test]
+fn fetched_results_are_compared_with_a_replay_copied_and_pruned() {
+    let mut group = Group::new(|index, _| (index > 0).then_some(0));
+    group.run_for(10);
+    group.restart_members();
+    let (fetching, mut copy) = (&mut group.members[0].replica, Replica::new());
+    assert_eq!([1, 0].map(|rule| fetching.apply_block(9, rule)), [Recording::Mismatch, Recording::Accepted]);
+    let report = copy_results(fetching.directory.path(), copy.directory.path(), u64::MAX).unwrap();
+    assert_eq!(report, ResultCopyReport { copied_block_count: 32, damaged_block_count: 0 });
+    copy.log.clone_from(&fetching.log);
+    group.members[0] = group.start_member(0, copy);
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+
+    let (store, first_index) =
+        (group.members[0].replica.store.clone(), group.log.read_summary(31).unwrap().first_index);
+    let used_bytes = store.get_used_bytes();
+    store.prune_below(31).unwrap();
+    assert!(
+        store.get_used_bytes() < used_bytes / 2,
+        "{} of {used_bytes} bytes remain",
+        store.get_used_bytes()
+    );
+    assert_eq!(store.list_stored_indexes(1).unwrap().get_first_height(), Some(first_index));
+}
+
+#[test]
+fn recent_signatures_prove_a_block_beside_forged_ones() {
+    let group = Group::new(|index, _| Some(u8::from(index == 1)));
+    let (prover, block) = (&group.members[0].prover, group.log.read_summary(39).unwrap());
+    let mut signatures = BTreeMap::from_iter(
+        (0..MEMBER_COUNT)
+            .map(|index| (index, group.members[index].prover.sign_block(&block).unwrap().unwrap())),
+    );
+    signatures.insert(2, Signature([7; 64]));
+    let add_signature = |index: usize| {
+        prover.add_signature(BLOCK_COUNT, ReplicaId::from_index(index), 39, signatures[&index])
+    };
+    let count_signers = |goal| match prover.prove_block(&block, goal).unwrap() {
+        ResultLookup::Found(Some(proven)) => proven
+            .proof
+            .verify(&group.keys.epochs)
+            .map(|()| proven.proof.certificate.signatures.len())
+            .unwrap(),
+        _ => 0,
+    };
+    assert_eq!([1, 2, 0, 3, 3].map(add_signature), [false; 5]);
+    assert_eq!(count_signers(SignerGoal::OneHonest), 0);
+    assert_eq!([1, 4].map(add_signature), [false, true]);
+    assert_eq!(count_signers(SignerGoal::Quorum), 0);
+    assert_eq!([5, 6].map(add_signature), [false, true]);
+    assert_eq!(count_signers(SignerGoal::Quorum), 5);
+}

@@ -1,0 +1,123 @@
+"""Proven results on four replica processes, through the JSON API, `stockade verify` and the Python client."""
+
+import base64
+import json
+import subprocess
+
+import pytest
+import stockade_client
+from stockade_client import Client, VerificationError, verify_result
+from stockade_test_support import BINARY, run_command, wait_until
+from test_stored_results import REPLICAS, Group
+
+
+@pytest.fixture
+def group():
+    with Group("--set", "service.socket_path=service.sock") as group:
+        group.start_members()
+        yield group
+
+
+def submit_for_result(group, replica):
+    status, reply = group.call_api(replica, "/v1/messages", {"payload": "YWRk", "wait_for_result": True})
+    assert status == 200, reply
+    return reply
+
+
+def verify_document(group, document, *options):
+    """Return the report of `stockade verify`, or its error message."""
+    command = [BINARY, "verify", "--json", "--group", group.group_file, *options, "-"]
+    process = subprocess.run(command, input=json.dumps(document), capture_output=True, text=True)
+    return json.loads(process.stdout) if process.returncode == 0 else process.stderr
+
+
+def rotate_key(group, replica):
+    key_path, config_path = group.get_path(replica, "new.key"), group.get_config_path(replica)
+    public_key = json.loads(run_command("keygen", "--json", "--output-file", key_path))["public_key"]
+    proposer, *approvers = (other for other in REPLICAS if other != replica)
+    epoch = group.call_api(proposer, "/v1/status")[1]["epoch"]
+    options = ["--json", "--config", group.get_config_path(proposer), "--rekey", f"{replica},{public_key}"]
+    proposal_id = json.loads(run_command("member", "propose", *options))["id"]
+    for approver in approvers:
+        run_command("member", "approve", "--config", group.get_config_path(approver), proposal_id)
+    wait_until("the epoch has started", lambda: group.call_api(proposer, "/v1/status")[1]["epoch"] > epoch)
+    group.kill_process("replica", replica)
+    run_command("group", "update", "--group", group.group_file)
+    key_path.replace(group.get_path(replica, "replica.key"))
+    run_command("replica", "adopt-key", "--config", config_path)
+    group.start_replica(replica)
+    wait_until("the replica is ready", lambda: group.call_api(replica, "/readyz")[0] == 200)
+
+
+def test_verify_accepts_each_reply_with_a_result_and_no_changed_one(group):
+    first, second = submit_for_result(group, 0), submit_for_result(group, 1)
+    page = group.call_api(2, "/v1/messages?results=true&proofs=true")[1]["messages"]
+    submitted = json.loads(run_command("submit", "--group", group.group_file, "--json", "--wait-for-result", "add"))
+    streamed = json.loads(run_command("subscribe", "--group", group.group_file, "--json", "--results", "--count", 1))
+    documents = [first, second, *page, group.call_api(3, "/v1/results/1")[1], submitted, streamed]
+    results = [base64.b64decode(verify_document(group, document)["result"]) for document in documents]
+    assert results == [b"1", b"2", b"1", b"2", b"2", b"3", b"1"]
+    assert verify_document(group, first, "--payload", "add", "--confirm")["is_confirmed"]
+
+    for change, expected in [
+        ({"result": second["result"]}, "does not prove result"),
+        ({"result": second["result"], "result_proof": second["result_proof"]}, "but the result_proof proves"),
+        ({"result_proof": None}, "no result_proof"),
+        ({"result": None}, "but no result"),
+        ({"result_proof": first["result_proof"][:-8] + "AAAAAAAA"}, "result_proof"),
+    ]:
+        assert expected in verify_document(group, first | change), change
+    mixed = {"receipt": first["receipt"], "result": second["result"], "result_proof": second["result_proof"]}
+    assert "but the receipt proves 0" in verify_document(group, mixed)
+    unproven = group.call_api(2, "/v1/messages?results=true&limit=1")[1]["messages"]
+    assert [(message["result"], "result_proof" in message) for message in unproven] == [("MQ==", False)]
+
+
+def test_client_reads_and_streams_proven_results(group):
+    with Client(group.group_file) as client, client.subscribe(results=True) as subscription:
+        receipts = client.submit_messages([b"add"] * 3000)
+        expected = [b"%d" % (receipt.index + 1) for receipt in receipts]
+        assert [client.wait_for_result(receipt) for receipt in receipts] == expected
+        assert [proven.result for proven in client.wait_for_proven_results(receipts)] == expected
+        for messages in ([next(subscription) for _ in receipts], client.read_messages(0, 3000, results=True)):
+            assert [message.result for message in messages] == [b"%d" % count for count in range(1, 3001)]
+            proven = verify_result(client.group, messages[1500].result, messages[1500].encode_result_proof())
+            assert (proven.index, proven.message_id) == (1500, messages[1500].message_id)
+
+
+def test_false_service_gets_no_proof_and_its_member_still_returns_the_receipt():
+    with Group("--set", "service.socket_path=service.sock") as group, Client(group.group_file) as client:
+        group.start_members(increments=(1, 1, 1, 7))
+        assert submit_for_result(group, 3)["result"] == "MQ=="
+        reply = submit_for_result(group, 3)
+        assert "result" not in reply and reply["result_error"]["code"] == "unavailable", reply
+        assert verify_document(group, reply)["index"] == 1
+        assert client.wait_for_result(1) == b"2"
+
+
+def test_results_are_proven_with_current_keys_after_three_rotations(group):
+    old_reply = submit_for_result(group, 0)
+    for replica in (0, 1, 2):
+        rotate_key(group, replica)
+    epochs = stockade_client.Group.read_file(group.group_file)
+    with pytest.raises(VerificationError, match="not retired"):
+        verify_result(epochs, b"1", base64.b64decode(old_reply["result_proof"]))
+    assert verify_document(group, old_reply)["retired_signers"]
+    assert verify_document(group, old_reply, "--confirm")["is_confirmed"]
+    for replica in REPLICAS:
+        reply = group.call_api(replica, "/v1/results/0")[1]
+        assert verify_result(epochs, b"1", base64.b64decode(reply["result_proof"])).index == 0
+
+
+def test_proof_of_an_abandoned_block_does_not_verify_after_a_recovery(group):
+    kept = submit_for_result(group, 0)
+    backup = group.directory / "backup"
+    run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    abandoned = [submit_for_result(group, 0) for _ in range(6)]
+    group.recover_from_backup(backup)
+    run_command("group", "update", "--group", group.group_file)
+    assert verify_document(group, {name: kept[name] for name in ("result", "result_proof")})["valid"]
+    for reply in abandoned:
+        error = verify_document(group, {name: reply[name] for name in ("result", "result_proof")})
+        assert "outside epoch" in error or "not an ancestor" in error, error
+    assert verify_document(group, submit_for_result(group, 1))["result"] == "Mg=="
