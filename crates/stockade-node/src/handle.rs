@@ -53,7 +53,7 @@ pub enum Submission {
 /// Nothing was admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
-    #[error("the submission queue holds more than {MAX_QUEUED_SUBMISSION_BYTES} bytes")]
+    #[error("the client's part of the submission queue of {MAX_QUEUED_SUBMISSION_BYTES} bytes is full")]
     QueueFull,
     #[error("the replica is stopping")]
     Stopped,
@@ -164,14 +164,14 @@ impl NodeHandle {
         precedence: Precedence,
     ) -> Result<(), SubmitError> {
         let size_bytes = get_charged_bytes(&messages);
-        self.push_submission(Submission::Messages { token, messages, precedence }, size_bytes)
+        self.push_submission(Submission::Messages { token, messages, precedence }, size_bytes, precedence)
     }
 
     /// Submits an encoded governance record and returns the replica's verdict.
     pub async fn submit_record(&self, record: Bytes) -> Result<Result<(), RecordRejection>, SubmitError> {
         let (reply, verdict) = oneshot::channel();
         let size_bytes = RECORD_OVERHEAD_BYTES + record.len();
-        self.push_submission(Submission::Record { record, reply }, size_bytes)?;
+        self.push_submission(Submission::Record { record, reply }, size_bytes, Precedence::MAX)?;
         verdict.await.map_err(|_| SubmitError::Stopped)
     }
 
@@ -190,12 +190,17 @@ impl NodeHandle {
         lock(&self.0.node_status).clone()
     }
 
-    fn push_submission(&self, submission: Submission, size_bytes: usize) -> Result<(), SubmitError> {
+    fn push_submission(
+        &self,
+        submission: Submission,
+        size_bytes: usize,
+        precedence: Precedence,
+    ) -> Result<(), SubmitError> {
         let mut queue = lock(&self.0.submissions);
         if queue.is_closed {
             return Err(SubmitError::Stopped);
         }
-        if queue.size_bytes > MAX_QUEUED_SUBMISSION_BYTES {
+        if queue.size_bytes as u64 > precedence.scale_hard_limit(MAX_QUEUED_SUBMISSION_BYTES as u64) {
             return Err(SubmitError::QueueFull);
         }
         queue.push_entry(submission, size_bytes);

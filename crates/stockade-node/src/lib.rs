@@ -79,7 +79,7 @@ mod setup;
 mod status_log;
 
 pub use admin::{AdminRequest, call_admin_socket};
-pub use api::{ApiConfig, ServeError, TlsConfig};
+pub use api::{ApiConfig, ClientLoad, ClientPolicy, HeaviestClients, ServeError, TlsConfig};
 pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
 pub use drain_report::{DrainReport, HeldHistory};
 pub use error::{ABANDONED_FILE, NodeError};

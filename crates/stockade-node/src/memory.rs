@@ -142,12 +142,12 @@ mod tests {
 
     /// `docs/performance.md` states this sum. It exceeds the target of 768 MiB, so it has no margin for growth.
     #[test]
-    fn default_configuration_of_40_members_declares_1613_mib() {
+    fn default_configuration_of_40_members_declares_1619_mib() {
         let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
         let address = "127.0.0.1:1".parse().unwrap();
         let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
         let budget = MemoryBudget::from_config(&config, &membership);
-        assert_eq!(budget.get_total_bytes(), 1_690_990_906, "{budget:?}");
+        assert_eq!(budget.get_total_bytes(), 1_697_806_650, "{budget:?}");
     }
 
     #[test]

@@ -19,6 +19,6 @@ mod server;
 mod tests;
 
 pub(crate) use limits::TlsContext;
-pub use limits::{ApiConfig, ServeError, TlsConfig};
+pub use limits::{ApiConfig, ClientLoad, ClientPolicy, HeaviestClients, ServeError, TlsConfig};
 pub(crate) use operations::ApiResources;
 pub(crate) use server::{MAX_REFUSED_CONNECTIONS, serve_api};

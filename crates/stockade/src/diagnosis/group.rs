@@ -8,6 +8,7 @@ use stockade_types::{Membership, ReplicaId, Thresholds};
 
 use super::{
     Causes, Verdict, View, Views,
+    clients::{GroupClientLoad, list_busy_causes, list_heaviest},
     events::{GroupEvent, list_group_events},
     fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
     findings::{Dispute, Finding, Sanction, Symptom, list_disputes, list_findings, list_sanctions},
@@ -36,6 +37,10 @@ pub(super) struct Diagnosis {
     pub ordered_bytes_per_s: BTreeMap<ReplicaId, u64>,
     /// What ready members say they refuse as busy, including retries.
     pub busy_per_s: BTreeMap<ReplicaId, u64>,
+    /// The limits behind those refusals.
+    pub busy_causes: BTreeMap<ReplicaId, Vec<String>>,
+    pub heaviest_writers: Vec<GroupClientLoad>,
+    pub heaviest_readers: Vec<GroupClientLoad>,
     pub capacity_bytes_per_s: u64,
     /// Members whose event loops are rarely idle, by their own claim, and what to change.
     pub small_hosts: Vec<SmallHost>,
@@ -155,6 +160,9 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         leader_advice: progress.leader.and_then(|leader| find_leader_advice(membership, after, leader)),
         events: list_group_events(after, thresholds.one_honest),
         busy_per_s,
+        busy_causes: list_busy_causes(before, after),
+        heaviest_writers: list_heaviest(after, |clients| &clients.heaviest_writers),
+        heaviest_readers: list_heaviest(after, |clients| &clients.heaviest_readers),
         capacity_bytes_per_s: membership.epoch.parameters.capacity_bytes_per_s,
         name: membership.epoch.name.clone(),
         epoch: membership.epoch.number,

@@ -3,6 +3,7 @@
 //! Invariant: each member is one witness, whatever its reply contains, and a conclusion about another member needs
 //! `f + 1` witnesses, so at least one is honest. Text from a member is escaped before it reaches the terminal.
 
+mod clients;
 mod doctor;
 mod events;
 mod fillers;
@@ -25,7 +26,7 @@ pub use peers::{PeersArguments, run_peers};
 use serde::Deserialize;
 use stockade_accountability::{ComplaintTally, MemberState, MemberStatus, SanctionSummary};
 use stockade_client::Client;
-use stockade_node::{Event, EventLoopLoad, Problem};
+use stockade_node::{Event, EventLoopLoad, HeaviestClients, Problem};
 use stockade_replica::{PeerStatus, ReplicaStatus};
 use stockade_types::ReplicaId;
 pub use verdict::{Causes, Verdict};
@@ -48,6 +49,10 @@ struct View {
     problem: Option<Problem>,
     warnings: Vec<String>,
     busy_count: u64,
+    #[serde(default)]
+    busy_counts: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    clients: HeaviestClients,
     event_loop: Option<EventLoopLoad>,
     retention_s: Option<u64>,
     /// `None` if the member takes no snapshots.

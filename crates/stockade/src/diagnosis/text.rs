@@ -94,17 +94,24 @@ impl fmt::Display for Diagnosis {
         let fillers = (self.likely_fillers.iter())
             .map(|replica| format!("replica {replica} orders {} bytes/s", self.ordered_bytes_per_s[replica]));
         let refusals = (self.busy_per_s.iter()).map(|(replica, rate)| {
-            format!("replica {replica} refuses {rate} submissions/s, including retries")
+            let causes = self.busy_causes.get(replica).map(|causes| format!(" ({})", causes.join(", ")));
+            format!(
+                "replica {replica} refuses {rate} submissions/s, including retries{}",
+                causes.unwrap_or_default()
+            )
         });
         let usage = (!self.busy_per_s.is_empty()).then(|| {
             let (total, capacity) = (sum_rates(&self.ordered_bytes_per_s), self.capacity_bytes_per_s);
             format!("the group orders {total} bytes/s, and capacity_bytes_per_s is {capacity}")
         });
+        let clients = (self.heaviest_writers.iter().map(|load| load.format_line("writes")))
+            .chain(self.heaviest_readers.iter().map(|load| load.format_line("reads")));
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         for (heading, lines) in [
             ("Confirmed by f + 1 members", describe_findings(true)),
             ("Using up the capacity, with filler or with their clients' load", fillers.collect()),
             ("At capacity", refusals.chain(usage).collect()),
+            ("Heaviest clients, by each member's own claim", clients.collect()),
             ("Hosts that are too small for the parameters and the load", self.sizing_advice.clone()),
             ("Retention", Vec::from_iter(self.pruning_advice.clone())),
             ("Leader order", Vec::from_iter(self.leader_advice.clone())),

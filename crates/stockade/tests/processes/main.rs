@@ -9,6 +9,7 @@ mod dev;
 mod diagnosis;
 mod disaster;
 mod discarded_disk;
+mod fairness;
 mod faults;
 mod fleet;
 mod harness;

@@ -150,10 +150,10 @@ impl PageBuffer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::limits::{ApiConfig, ClientKey, Quotas};
+    use crate::api::limits::{ApiConfig, Quotas};
 
     fn create_buffer(quotas: &Quotas, host: u8, page_bytes: usize) -> PageBuffer {
-        let client = quotas.get_client(ClientKey::from_address([127, 0, 0, host].into()));
+        let client = quotas.get_address_client([127, 0, 0, host].into());
         let page = proto::Page { block_proof: vec![0; page_bytes].into(), ..Default::default() };
         PageBuffer::new(client.clone(), &page, client.subscription_bytes.force_charge(page_bytes))
     }

@@ -11,5 +11,5 @@ mod route;
 mod router;
 
 pub use input::discard_body;
-pub use route::is_monitoring;
+pub use route::{find_required_role, is_monitoring};
 pub use router::{handle_request, refuse_request};

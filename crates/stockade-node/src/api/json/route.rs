@@ -84,3 +84,7 @@ pub fn is_monitoring(head: &Parts) -> bool {
     use Route::{Liveness, Metrics, Page, Readiness, Samples, Script, Status};
     matches!(find_route(head), Some(Liveness | Readiness | Status | Metrics | Samples | Page | Script))
 }
+
+pub fn find_required_role(head: &Parts) -> Option<ClientRole> {
+    find_route(head).map(Route::get_required_role)
+}

@@ -150,7 +150,7 @@ impl Body for RequestBody {
                     format!(
                         "the request is incomplete after request_timeout_ms = {timeout_ms}, plus 1 s per 100 kB received"
                     ),
-                )
+                ).with_cause("request_timeout_ms")
             }
         };
         Poll::Ready(Some(Err(error.into())))
@@ -234,6 +234,8 @@ pub struct ActiveRequest {
     /// that takes no results cannot send more.
     is_bidirectional: bool,
     is_prepaid: bool,
+    /// Whether the response counts toward the client's reads.
+    pub is_read: bool,
     /// Empty for a refused request, which [`super::metered_stream`] accounts for.
     charge: Charge,
 }
@@ -243,7 +245,7 @@ impl ActiveRequest {
     pub fn start_request(connection: Arc<Connection>, client: Arc<ClientQuota>) -> Self {
         connection.update_activity(|activity| activity.request_count += 1);
         let charge = client.in_flight_bytes.force_charge(0);
-        Self { connection, client, is_bidirectional: false, is_prepaid: false, charge }
+        Self { connection, client, is_bidirectional: false, is_prepaid: false, is_read: false, charge }
     }
 
     /// Charges the overhead and `buffer_bytes`. One request per connection is prepaid, so idle streams use no shared limit.
@@ -342,6 +344,9 @@ impl ResponseBody {
                 return Poll::Ready(());
             }
         };
+        if self.request.is_read {
+            lock(&self.request.client.usage).record_read(&self.request.client.identity, bytes.len());
+        }
         let queue_chunk = |bytes| {
             let chunk = UnsentChunk::new(bytes, self.request.clone());
             lock(&self.pending).frames.push_back(Ok(Frame::data(Bytes::from_owner(chunk))));

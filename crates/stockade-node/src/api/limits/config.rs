@@ -1,13 +1,19 @@
 //! The `[api]` table of the configuration file.
 
 use std::{
+    collections::BTreeMap,
     io,
+    net::IpAddr,
     path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize};
 
-use super::sizes::{CONNECTION_BYTES, MONITORING_BYTES, TLS_CONNECTION_BYTES};
+use super::{
+    identity::ClientPolicy,
+    sizes::{CONNECTION_BYTES, MONITORING_BYTES, TLS_CONNECTION_BYTES},
+    usage::USAGE_TABLE_BYTES,
+};
 
 /// Each byte limit must admit the largest request or page.
 const MIN_LIMIT_BYTES: usize = 4 << 20;
@@ -18,6 +24,8 @@ const MIN_TIMEOUT_MS: u64 = 400;
 pub enum ServeError {
     #[error("api.{name} {value} is outside the range {minimum} to {maximum}")]
     OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("api.clients.{client:?}.{name} is 0, but must be positive")]
+    ZeroPolicy { client: String, name: &'static str },
     #[error("api.tls.{name} {path} is not usable: {cause}")]
     Tls { name: &'static str, path: PathBuf, cause: String },
     #[error("cannot use the listening socket: {0}")]
@@ -60,8 +68,14 @@ pub struct ApiConfig {
     /// Permits an `api_listen_address` beyond loopback without `tls`, which lets everyone who reaches it read and
     /// submit messages.
     pub allow_plaintext: bool,
+    /// Addresses of proxies. The client of a request from one is the last address of its header `X-Forwarded-For`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<IpAddr>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
+    /// By the common name of the client's certificate, or else by its address as the status shows it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub clients: BTreeMap<String, ClientPolicy>,
 }
 
 /// PEM files. Relative paths are relative to the configuration file. If any authority is set, every client must
@@ -102,7 +116,9 @@ impl Default for ApiConfig {
             idle_timeout_ms: 620_000,
             send_timeout_ms: 60_000,
             allow_plaintext: false,
+            trusted_proxies: Vec::new(),
             tls: None,
+            clients: BTreeMap::new(),
         }
     }
 }
@@ -110,6 +126,16 @@ impl Default for ApiConfig {
 impl ApiConfig {
     /// Checks the ranges of the values. It does not read the TLS files.
     pub fn validate(&self) -> Result<(), ServeError> {
+        for (client, policy) in &self.clients {
+            let values = [
+                ("weight", Some(policy.weight.into())),
+                ("max_messages_per_s", policy.max_messages_per_s),
+                ("max_bytes_per_s", policy.max_bytes_per_s),
+            ];
+            if let Some((name, _)) = values.into_iter().find(|(_, value)| *value == Some(0)) {
+                return Err(ServeError::ZeroPolicy { client: client.clone(), name });
+            }
+        }
         let (min_bytes, max_bytes) = (MIN_LIMIT_BYTES as u64, 1 << 40);
         let ranges = [
             ("max_connections", self.max_connections as u64, 1, 1 << 20),
@@ -160,6 +186,7 @@ impl ApiConfig {
         (budget_count * self.max_in_flight_bytes
             + self.max_unsent_bytes
             + 2 * MONITORING_BYTES
+            + USAGE_TABLE_BYTES
             + connection_bytes) as u64
     }
 }

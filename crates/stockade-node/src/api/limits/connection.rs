@@ -69,6 +69,8 @@ impl Activity {
 pub struct Connection {
     pub client: Arc<ClientQuota>,
     pub role: ClientRole,
+    /// Whether the peer is in `trusted_proxies`.
+    pub is_proxy: bool,
     /// The earliest expiry in the client's certificate chain, as Unix time.
     expires_at_ms: u64,
     /// The reply to requests, if the connection is beyond a limit or has no role.
@@ -93,6 +95,7 @@ impl Connection {
     pub fn new(
         client: Arc<ClientQuota>,
         role: ClientRole,
+        is_proxy: bool,
         expires_at_ms: u64,
         refusal: Option<ApiError>,
     ) -> Arc<Self> {
@@ -100,6 +103,7 @@ impl Connection {
         Arc::new(Self {
             client,
             role,
+            is_proxy,
             expires_at_ms,
             refusal: refusal.map(OnceLock::from).unwrap_or_default(),
             stream_refusal: Mutex::default(),

@@ -5,6 +5,7 @@ use std::{fmt, time::Duration};
 use hyper::StatusCode;
 use serde_json::{Value, json};
 use stockade_proto::{ERROR_CODE_HEADER, ErrorCode};
+use stockade_replica::BusyCause;
 use stockade_storage::ReadError;
 use stockade_types::MessageError;
 use tonic::{Code, Status, metadata::AsciiMetadataValue};
@@ -44,8 +45,8 @@ impl ApiError {
         Self::new(ErrorCode::Invalid, message)
     }
 
-    pub fn at_limit(name: &str, value: usize) -> Self {
-        Self::new(ErrorCode::Busy, format!("the limit {name} = {value} is reached"))
+    pub fn at_limit(name: &'static str, value: usize) -> Self {
+        Self::new(ErrorCode::Busy, format!("the limit {name} = {value} is reached")).with_cause(name)
     }
 
     pub fn from_problem(code: ErrorCode, problem: &Problem) -> Self {
@@ -151,10 +152,12 @@ impl From<MessageError> for ApiError {
 
 impl From<SubmitError> for ApiError {
     fn from(error: SubmitError) -> Self {
-        Self::new(
-            if error == SubmitError::QueueFull { ErrorCode::Busy } else { ErrorCode::Unavailable },
-            error,
-        )
+        match error {
+            SubmitError::QueueFull => {
+                Self::new(ErrorCode::Busy, error).with_cause(BusyCause::HostQueue.get_name())
+            }
+            SubmitError::Stopped => Self::new(ErrorCode::Unavailable, error),
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    net::{IpAddr, Ipv6Addr},
+    net::IpAddr,
     sync::{
         Arc, Mutex, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -15,35 +15,19 @@ use std::{
 };
 
 use stockade_proto::ErrorCode;
-use stockade_types::Digest;
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     config::ApiConfig,
     error::ApiError,
+    identity::{ClientIdentity, ClientKey},
     mutex::lock,
     sizes::{MONITORING_BYTES, QUERY_CHARGE_BYTES},
+    usage::UsageTable,
 };
 
 const RESERVE_DIVISOR: usize = 4;
 const BASIC_SHARE_DIVISOR: usize = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum ClientKey {
-    Address(IpAddr),
-    Certificate(Digest),
-    /// A certificate whose role may not submit.
-    ReadOnlyCertificate(Digest),
-}
-
-impl ClientKey {
-    pub fn from_address(address: IpAddr) -> Self {
-        Self::Address(match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        })
-    }
-}
 
 /// A counted resource with an optional replica-wide parent.
 pub struct Budget {
@@ -211,17 +195,27 @@ impl Drop for Charge {
     }
 }
 
-/// Submissions that ended with an error, by its code.
+/// Submissions that ended with an error, by its code and its cause. The replica's source has a fixed set of causes.
 #[derive(Default)]
-pub struct RefusalCounts(Mutex<BTreeMap<ErrorCode, u64>>);
+pub struct RefusalCounts(Mutex<BTreeMap<(ErrorCode, String), u64>>);
 
 impl RefusalCounts {
-    pub fn add_refusals(&self, code: ErrorCode, message_count: usize) {
-        *lock(&self.0).entry(code).or_default() += message_count as u64;
+    pub fn add_refusals(&self, error: &ApiError, message_count: usize) {
+        let cause = error.get_cause().unwrap_or_default().to_owned();
+        *lock(&self.0).entry((error.code, cause)).or_default() += message_count as u64;
+    }
+
+    pub fn list_cause_counts(&self, code: ErrorCode) -> BTreeMap<String, u64> {
+        let counts = lock(&self.0);
+        counts
+            .iter()
+            .filter(|(key, _)| key.0 == code)
+            .map(|((_, cause), &count)| (cause.clone(), count))
+            .collect()
     }
 
     pub fn get_count(&self, code: ErrorCode) -> u64 {
-        lock(&self.0).get(&code).copied().unwrap_or(0)
+        self.list_cause_counts(code).values().sum()
     }
 }
 
@@ -233,7 +227,7 @@ enum Pool {
 }
 
 pub struct ClientQuota {
-    pub key: ClientKey,
+    pub identity: Arc<ClientIdentity>,
     pub connections: Arc<Budget>,
     pub in_flight_bytes: Arc<Budget>,
     /// The part of the main lane's window that the client's waiting messages occupy. It has no limit of its own.
@@ -249,6 +243,8 @@ pub struct ClientQuota {
     pub queries: Semaphore,
     /// Shared by all clients.
     pub refusals: Arc<RefusalCounts>,
+    /// Shared by all clients.
+    pub usage: Arc<Mutex<UsageTable>>,
 }
 
 pub struct Quotas {
@@ -257,7 +253,7 @@ pub struct Quotas {
     in_flight_bytes: Arc<Budget>,
     /// Separate, so that clients that may not submit cannot block submissions.
     read_only_in_flight_bytes: Arc<Budget>,
-    pub lane_bytes: Arc<Budget>,
+    pub usage: Arc<Mutex<UsageTable>>,
     unsent_bytes: Arc<Budget>,
     subscriptions: Arc<Budget>,
     pub refusals: Arc<RefusalCounts>,
@@ -274,7 +270,7 @@ impl Quotas {
             connections: Budget::new("max_connections", config.max_connections, None),
             in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
             read_only_in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
-            lane_bytes: Budget::new("lane_window_bytes", usize::MAX, None),
+            usage: Arc::default(),
             unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
             subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
             refusals: Arc::default(),
@@ -285,15 +281,20 @@ impl Quotas {
         }
     }
 
-    pub fn get_client(&self, key: ClientKey) -> Arc<ClientQuota> {
-        self.get_quota(key, Pool::General)
+    /// `common_name` is that of the client's certificate.
+    pub fn get_client(&self, key: ClientKey, common_name: Option<&str>) -> Arc<ClientQuota> {
+        self.get_quota(key, common_name, Pool::General)
     }
 
-    pub fn get_monitoring_client(&self, key: ClientKey) -> Arc<ClientQuota> {
-        self.get_quota(key, Pool::Monitoring)
+    pub fn get_address_client(&self, address: IpAddr) -> Arc<ClientQuota> {
+        self.get_client(ClientKey::from_address(address), None)
     }
 
-    fn get_quota(&self, key: ClientKey, pool: Pool) -> Arc<ClientQuota> {
+    pub fn get_monitoring_client(&self, identity: &ClientIdentity) -> Arc<ClientQuota> {
+        self.get_quota(identity.key, Some(&identity.name), Pool::Monitoring)
+    }
+
+    fn get_quota(&self, key: ClientKey, common_name: Option<&str>, pool: Pool) -> Arc<ClientQuota> {
         let mut clients = lock(&self.clients);
         if let Some(client) = clients.get(&(key, pool)).and_then(Weak::upgrade) {
             return client;
@@ -301,7 +302,7 @@ impl Quotas {
         if clients.len() == clients.capacity() {
             clients.retain(|_, client| client.strong_count() > 0);
         }
-        let mut client = self.create_quota(key);
+        let mut client = self.create_quota(key, key.format_name(common_name));
         if pool == Pool::Monitoring {
             let create_budget =
                 |parent| Budget::new("client_monitoring_bytes", MONITORING_BYTES / 2, Some(parent));
@@ -313,10 +314,11 @@ impl Quotas {
         client
     }
 
-    fn create_quota(&self, key: ClientKey) -> ClientQuota {
+    fn create_quota(&self, key: ClientKey, name: String) -> ClientQuota {
         let config = &self.config;
+        let policy = config.clients.get(&name).copied().unwrap_or_default();
         ClientQuota {
-            key,
+            identity: Arc::new(ClientIdentity { key, name, policy }),
             connections: Budget::new(
                 "client_max_connections",
                 config.client_max_connections,
@@ -335,7 +337,7 @@ impl Quotas {
                     _ => &self.in_flight_bytes,
                 }),
             ),
-            lane_bytes: Budget::new("lane_window_bytes", usize::MAX, Some(&self.lane_bytes)),
+            lane_bytes: Budget::new("lane_window_bytes", usize::MAX, None),
             unsent_bytes: Budget::new(
                 "client_max_unsent_bytes",
                 config.client_max_unsent_bytes,
@@ -353,6 +355,7 @@ impl Quotas {
                 Some(&self.subscriptions),
             ),
             refusals: self.refusals.clone(),
+            usage: self.usage.clone(),
             reads: Arc::new(Semaphore::new(config.client_max_reads)),
             queries: Semaphore::new((config.client_max_in_flight_bytes / 2 / QUERY_CHARGE_BYTES).max(1)),
         }

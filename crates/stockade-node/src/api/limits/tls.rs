@@ -95,6 +95,12 @@ pub fn find_earliest_expiry_ms(chain: &[CertificateDer<'_>]) -> Result<u64, x509
     })
 }
 
+/// Returns the first common name of a certificate's subject.
+pub fn find_common_name(encoding: &CertificateDer<'_>) -> Option<String> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(encoding).ok()?;
+    certificate.subject().iter_common_name().next()?.as_str().ok().map(str::to_owned)
+}
+
 impl ApiConfig {
     /// Loads the TLS files as a start does.
     pub fn check_tls_files(&self) -> Result<(), ServeError> {

@@ -58,7 +58,7 @@ impl Api {
         let submissions = Submissions::new(
             node.clone(),
             reads.clone(),
-            quotas.lane_bytes.clone(),
+            quotas.clone(),
             latencies.clone(),
             submit_timeout_ms,
         );

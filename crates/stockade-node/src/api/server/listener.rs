@@ -27,7 +27,7 @@ use crate::{
     api::{
         limits::{
             ApiError, BUFFER_BYTES, Charge, ClientKey, ClientQuota, ClientRole, Connection, ServeError,
-            TlsContext, find_earliest_expiry_ms,
+            TlsContext, find_common_name, find_earliest_expiry_ms,
         },
         operations::{Api, ApiResources},
     },
@@ -70,6 +70,7 @@ struct Accepted {
     address_client: Arc<ClientQuota>,
     admission: Result<Charge, ApiError>,
     cell: ConnectionCell,
+    is_proxy: bool,
 }
 
 impl Server {
@@ -103,10 +104,11 @@ impl Server {
             if configure_socket(&socket).is_err() {
                 continue;
             }
-            let address_client = self.api.quotas.get_client(ClientKey::from_address(address.ip()));
+            let address_client = self.api.quotas.get_address_client(address.ip());
             let admission = table.admit_connection(&address_client).await;
             let (is_admitted, cell) = (admission.is_ok(), ConnectionCell::default());
-            let accepted = Accepted { socket, address_client, admission, cell: cell.clone() };
+            let is_proxy = self.api.config.trusted_proxies.contains(&address.ip().to_canonical());
+            let accepted = Accepted { socket, address_client, admission, cell: cell.clone(), is_proxy };
             // Boxed, so that a plaintext connection has no space for TLS, and an ended task keeps no memory.
             let serving = match self.tls.clone() {
                 Some(tls) => self.clone().serve_tls(accepted, tls).boxed(),
@@ -118,14 +120,14 @@ impl Server {
     }
 
     async fn serve_plaintext(self: Arc<Self>, accepted: Accepted) {
-        let Accepted { socket, address_client, admission, cell } = accepted;
+        let Accepted { socket, address_client, admission, cell, is_proxy } = accepted;
         let refusal = admission.as_ref().err().cloned();
-        let connection = Connection::new(address_client, ClientRole::Write, u64::MAX, refusal);
+        let connection = Connection::new(address_client, ClientRole::Write, is_proxy, u64::MAX, refusal);
         serve_http(&self.router, socket, cell.get_or_init(|| connection).clone()).await;
     }
 
     async fn serve_tls(self: Arc<Self>, accepted: Accepted, mut tls: watch::Receiver<Arc<TlsContext>>) {
-        let Accepted { socket, address_client, admission, cell } = accepted;
+        let Accepted { socket, address_client, admission, cell, is_proxy } = accepted;
         let (mut refusal, mut charge) = (admission.as_ref().err().cloned(), admission.ok());
         let context = tls.borrow_and_update().clone();
         let request_timeout = Duration::from_millis(self.api.config.request_timeout_ms);
@@ -141,21 +143,25 @@ impl Server {
             let message =
                 "the client's key is in api.tls.denied_client_keys_file, or its certificate has expired";
             let refusal = Some(ApiError::new(ErrorCode::Forbidden, message));
-            let connection = Connection::new(address_client, ClientRole::Monitor, u64::MAX, refusal);
+            let connection = Connection::new(address_client, ClientRole::Monitor, false, u64::MAX, refusal);
             return serve_http(&self.router, stream, cell.get_or_init(|| connection).clone()).boxed().await;
         };
         drop(context);
         let create_key =
             if role == ClientRole::Write { ClientKey::Certificate } else { ClientKey::ReadOnlyCertificate };
         let key = chain.first().map(|der| create_key(Digest::of_parts("stockade/client", [&der[..]])));
-        let client = key.map_or_else(|| address_client.clone(), |key| self.api.quotas.get_client(key));
+        let client = key.map_or_else(
+            || address_client.clone(),
+            |key| self.api.quotas.get_client(key, chain.first().and_then(find_common_name).as_deref()),
+        );
         // The address pays for the handshake, and for the brief life of a connection that the certificate cannot pay for.
         if key.is_some()
             && let Some(address_charge) = &mut charge
         {
             refusal = address_charge.try_move_to(&client.connections).err();
         }
-        let connection = Connection::new(client, role, find_earliest_expiry_ms(&chain).unwrap_or(0), refusal);
+        let connection =
+            Connection::new(client, role, is_proxy, find_earliest_expiry_ms(&chain).unwrap_or(0), refusal);
         let wait_for_role_change = async {
             while tls.changed().await.is_ok() && tls.borrow_and_update().find_role(&chain) == Some(role) {}
         };

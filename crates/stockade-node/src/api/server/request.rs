@@ -2,7 +2,7 @@
 //!
 //! Invariant: a request is charged to its client before its handler starts.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{future::ready, net::IpAddr, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::Either};
 use hyper::{
@@ -19,7 +19,7 @@ use super::browser::check_browser_request;
 use crate::api::{
     grpc::{self, GrpcRouter},
     json,
-    limits::{ActiveRequest, ApiError, ClientRole, Connection, RequestBody, ResponseBody, lock},
+    limits::{ActiveRequest, ApiError, ClientQuota, ClientRole, Connection, RequestBody, ResponseBody, lock},
     operations::{Api, parse_value},
 };
 
@@ -43,6 +43,27 @@ fn copy_head(head: &Parts) -> (Parts, usize) {
     (copy, size_bytes)
 }
 
+/// Returns the address that the proxy has appended. A client can write the earlier ones.
+fn find_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
+    headers
+        .get_all("x-forwarded-for")
+        .iter()
+        .next_back()?
+        .to_str()
+        .ok()?
+        .rsplit(',')
+        .next()?
+        .trim()
+        .parse()
+        .ok()
+}
+
+fn is_write(head: &Parts, is_grpc: bool) -> bool {
+    let role =
+        if is_grpc { Some(grpc::get_required_role(head.uri.path())) } else { json::find_required_role(head) };
+    role == Some(ClientRole::Write)
+}
+
 pub struct Router {
     api: Arc<Api>,
     grpc: GrpcRouter,
@@ -64,10 +85,7 @@ impl Router {
         let is_grpc = content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
         let is_monitoring =
             if is_grpc { grpc::is_monitoring(head.uri.path()) } else { json::is_monitoring(&head) };
-        let client = match is_monitoring {
-            true => self.api.quotas.get_monitoring_client(connection.client.key),
-            false => connection.client.clone(),
-        };
+        let client = self.find_client(connection, &head, is_monitoring);
         let mut active_request = ActiveRequest::start_request(connection.clone(), client.clone());
         let stream_refusal = lock(&connection.stream_refusal).clone();
         // A connection beyond a limit still serves monitoring.
@@ -80,6 +98,7 @@ impl Router {
                 let ((copy, copied_bytes), path) = (copy_head(&head), head.uri.path());
                 let buffer_bytes = copied_bytes + grpc::get_library_buffer_bytes(path);
                 active_request.admit_request(buffer_bytes, is_grpc && grpc::is_bidirectional(path))?;
+                active_request.is_read = !is_monitoring && !is_write(&head, is_grpc);
                 Ok(copy)
             });
         let timeout = Duration::from_millis(self.api.config.request_timeout_ms);
@@ -116,6 +135,14 @@ impl Router {
             ResponseBody::wrap_response(response, active_request)
         };
         Either::Right(handle_request.boxed())
+    }
+
+    /// A request without a valid forwarded address is the proxy's own.
+    fn find_client(&self, connection: &Connection, head: &Parts, is_monitoring: bool) -> Arc<ClientQuota> {
+        let forwarded_address = connection.is_proxy.then(|| find_forwarded_address(&head.headers)).flatten();
+        let client = forwarded_address
+            .map_or_else(|| connection.client.clone(), |address| self.api.quotas.get_address_client(address));
+        if is_monitoring { self.api.quotas.get_monitoring_client(&client.identity) } else { client }
     }
 
     fn check_request(&self, head: &Parts, role: ClientRole, is_grpc: bool) -> Result<(), ApiError> {

@@ -21,7 +21,7 @@ fn write_pem(directory: &Path, name: &str, pem: &str) -> PathBuf {
     name.into()
 }
 
-fn create_tls_stub(server: &TestServer, own: &Pem, client: Option<&Pem>) -> StockadeClient<Channel> {
+pub fn create_tls_stub(server: &TestServer, own: &Pem, client: Option<&Pem>) -> StockadeClient<Channel> {
     StockadeClient::new(create_tls_channel(server, own, client))
 }
 
@@ -149,7 +149,7 @@ async fn connection_ends_when_its_client_certificate_expires() {
 }
 
 /// Returns a server with the identities of itself, of a writer and of a monitor.
-fn start_with_roles(config: ApiConfig) -> (TestServer, [Pem; 3]) {
+pub fn start_with_roles(config: ApiConfig) -> (TestServer, [Pem; 3]) {
     let [own, writer, monitor] = [(); 3].map(|()| create_identity());
     let directory = tempfile::tempdir().unwrap();
     let write_file = |name, pem: &str| directory.path().join(write_pem(directory.path(), name, pem));

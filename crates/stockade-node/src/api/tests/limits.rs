@@ -100,20 +100,6 @@ async fn every_connection_beyond_the_limit_gets_a_reply() {
 }
 
 #[tokio::test]
-async fn client_that_fills_the_deduplication_table_leaves_capacity_for_others() {
-    let server = TestServer::start(ApiConfig::default());
-    for (host, nonce) in [(2, 0), (2, 1), (2, 2), (2, 3), (2, 4), (1, 5)] {
-        let request = server.send_request(host, SUBMIT, &create_body(b"", nonce, LATE_EXPIRY_MS)).await;
-        assert_eq!(read_response(request).await.0, 200);
-    }
-    server.lock_replica().deduplication_used_percent = 90;
-    server.lock_replica().set_ready(true);
-    assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
-    let (status, _, reply) = read_response(server.send_request(2, SUBMIT, r#"{"payload": ""}"#).await).await;
-    assert_eq!((status, &reply["error"]["cause"]), (429, &json!("deduplication_full")));
-}
-
-#[tokio::test]
 async fn dropped_message_is_answered_before_the_timeout_with_its_cause() {
     let server = TestServer::start(ApiConfig::default());
     server.lock_replica().is_delivering = false;
@@ -124,31 +110,6 @@ async fn dropped_message_is_answered_before_the_timeout_with_its_cause() {
     server.lock_replica().driver.push_event(NodeEvent::Dropped { cause, message_ids });
     let error = &read_response(request).await.2["error"];
     assert_eq!((&error["code"], &error["cause"]), (&json!("outcome_unknown"), &json!("deduplication_full")));
-}
-
-#[tokio::test]
-async fn flooding_client_leaves_part_of_the_lane_window_to_others() {
-    let server = TestServer::start(ApiConfig::default());
-    server.lock_replica().is_delivering = false;
-    let first = server.send_request(2, SUBMIT, r#"{"payload": ""}"#).await;
-    wait_until(|| server.lock_replica().admitted.len() == 1).await;
-    let create_submission = |tag: u64| proto::Submission {
-        wait_for_result: false,
-        payload: vec![0; 20_000].into(),
-        nonce: Some(vec![tag as u8].into()),
-        expires_at_ms: Some(LATE_EXPIRY_MS),
-        tag,
-    };
-    let batch = proto::SubmissionBatch { submissions: (0..105).map(create_submission).collect() };
-    let mut results =
-        server.create_stub().submit_stream(futures_util::stream::iter([batch])).await.unwrap().into_inner();
-    let refusal = results.message().await.unwrap().unwrap().refusals.remove(0);
-    // 79 messages fill three quarters of the 2 MiB window.
-    assert_eq!((refusal.code(), refusal.tags), (ErrorCode::Busy, (79..105).collect()));
-    let second = server.send_request(2, SUBMIT, r#"{"payload": ""}"#).await;
-    wait_until(|| server.lock_replica().admitted.len() == 81).await;
-    server.lock_replica().deliver_block(true);
-    assert_eq!([read_response(first).await.0, read_response(second).await.0], [200, 200]);
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod access;
 mod connections;
 mod evidence;
 mod exhaustion;
+mod fairness;
 mod gaps;
 mod http2;
 mod lateness;
@@ -22,7 +23,7 @@ use std::{
 use serde_json::{Value, json};
 use stockade_accountability::Governance;
 use stockade_client::{Client, ClientConfig, proto::stockade_client::StockadeClient};
-use stockade_replica::{Admission, RecordRejection, ReplicaStatus, Role};
+use stockade_replica::{Admission, Precedence, RecordRejection, ReplicaStatus, Role};
 use stockade_storage::{StorageConfig, Writer};
 use stockade_types::{testing::TestGroup, *};
 use tokio::{
@@ -59,7 +60,8 @@ struct MockReplica {
     /// Whether delivered blocks reach storage.
     is_storing: bool,
     is_ready: bool,
-    deduplication_used_percent: u64,
+    /// A hard limit on the admitted messages that wait, with its cause.
+    limit: Option<(u64, stockade_replica::BusyCause)>,
     /// A paused replica publishes no status.
     is_paused: bool,
     /// Makes the service reject every message for this reason.
@@ -113,13 +115,17 @@ fn create_node_status(group: &TestGroup, is_ready: bool) -> NodeStatus {
 }
 
 impl MockReplica {
-    fn admit_message(&mut self, message: Message) -> Admission {
+    fn admit_message(&mut self, message: Message, precedence: Precedence) -> Admission {
         if message.get_expiry_ms() < self.summary.map_or(0, |summary| summary.timestamp_ms) {
             Admission::PastExpiry
         } else if let Some(&index) = self.indexes.get(&message.get_id()) {
             Admission::Duplicate { index }
         } else if let Some(refusal) = self.refusal {
             refusal
+        } else if let Some((count, cause)) = self.limit
+            && self.admitted.len() as u64 >= precedence.scale_hard_limit(count)
+        {
+            Admission::Busy { cause, retry_after: Duration::from_millis(100) }
         } else {
             self.admitted.push(message);
             Admission::Admitted
@@ -129,7 +135,6 @@ impl MockReplica {
     fn set_ready(&mut self, is_ready: bool) {
         self.is_ready = is_ready;
         let mut node_status = create_node_status(&self.group, is_ready);
-        node_status.status.deduplication_used_percent = self.deduplication_used_percent;
         node_status.status.timeliness = self.timeliness;
         node_status.read_lease_expiry -= self.lease_lag;
         self.driver.set_node_status(node_status);
@@ -146,9 +151,11 @@ impl MockReplica {
                         (token..).zip(messages).map(|(serial, new)| (serial, new.get_id(), reason.clone()));
                     self.driver.push_event(NodeEvent::Rejections(rejections.collect()));
                 }
-                Submission::Messages { token, messages, .. } => {
-                    let admissions =
-                        messages.into_iter().map(|new| (new.get_id(), self.admit_message(new))).collect();
+                Submission::Messages { token, messages, precedence } => {
+                    let admissions = messages
+                        .into_iter()
+                        .map(|new| (new.get_id(), self.admit_message(new, precedence)))
+                        .collect();
                     self.driver.push_event(NodeEvent::Admissions { token, admissions });
                 }
                 Submission::Record { record, reply } => {
@@ -320,7 +327,7 @@ impl TestServer {
             is_delivering: true,
             is_storing: true,
             is_ready: true,
-            deduplication_used_percent: 0,
+            limit: None,
             is_paused: false,
             rejection: None,
             is_passing_barriers: true,

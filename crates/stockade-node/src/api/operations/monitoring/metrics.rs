@@ -1,7 +1,7 @@
 //! `GET /metrics`, in the Prometheus text format.
 //!
 //! Invariant: label values come from fixed sets, the member list or the group's name, so no client or peer can add
-//! a series. Each series has the labels `group` and `replica`.
+//! a series. The exception is the five heaviest writers and readers. Each series has the labels `group` and `replica`.
 
 use std::fmt;
 
@@ -20,7 +20,11 @@ use super::{
     sampling::Sampler,
     status::{StatusDocument, StatusSource},
 };
-use crate::{Cause, api::limits::lock, latency::StageLatencies};
+use crate::{
+    Cause,
+    api::limits::{HeaviestClients, lock},
+    latency::StageLatencies,
+};
 
 const REFUSAL_CODES: [ErrorCode; 7] = [
     ErrorCode::Busy,
@@ -167,6 +171,33 @@ impl Scrape {
         );
     }
 
+    fn add_clients(&mut self, document: &StatusDocument) {
+        let HeaviestClients { heaviest_writers, heaviest_readers } = &document.clients;
+        for (name, help, clients) in [
+            (
+                "stockade_heaviest_writer_bytes_per_second",
+                "Saved bytes of the five heaviest writers.",
+                heaviest_writers,
+            ),
+            (
+                "stockade_heaviest_reader_bytes_per_second",
+                "Response bytes of the five heaviest readers.",
+                heaviest_readers,
+            ),
+        ] {
+            let series = (1..).zip(clients).map(|(rank, load)| {
+                (vec![("rank", format!("{rank}")), ("client", load.client.clone())], load.bytes_per_s as f64)
+            });
+            self.add_family((Gauge, name, help), series);
+        }
+        let causes =
+            document.busy_counts.iter().map(|(cause, &count)| (vec![("cause", cause.clone())], count as f64));
+        self.add_family(
+            (Counter, "stockade_busy_messages", "Submissions that got busy, by the limit."),
+            causes,
+        );
+    }
+
     fn add_process(&mut self) {
         let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else { return };
         let cpu_s = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
@@ -231,6 +262,7 @@ pub fn encode_metrics(source: &StatusSource, sampler: &Sampler, latencies: &Stag
     let links = node_status.links.iter().map(|(peer, link)| (vec![("peer", peer.to_string())], link));
     scrape.add_definitions(LINK_METRICS, &links.collect::<Vec<_>>());
     scrape.add_accountability(&document);
+    scrape.add_clients(&document);
     scrape.add_process();
     let refusals = REFUSAL_CODES
         .map(|code| (vec![("code", code.get_name().into())], source.quotas.refusals.get_count(code) as f64));

@@ -1,5 +1,6 @@
 //! The document of `GET /v1/status`.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use serde::Serialize;
@@ -15,7 +16,7 @@ use super::event_log::EventLog;
 use crate::{
     Event, NodeConfig,
     api::{
-        limits::{Quotas, TlsContext, lock},
+        limits::{HeaviestClients, Quotas, TlsContext, lock},
         operations::log_progress::LogProgress,
     },
     health::Health,
@@ -102,6 +103,10 @@ pub struct StatusDocument {
     pub damaged_block_count: usize,
     /// Submissions that were refused as busy since the start.
     busy_count: u64,
+    /// The same by cause.
+    pub busy_counts: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    pub clients: HeaviestClients,
     pub version: &'static str,
     /// The members whose votes arrive.
     voters: Vec<ReplicaId>,
@@ -166,6 +171,8 @@ impl StatusSource {
             is_space_low: node_status.is_space_low,
             service: node_status.service.clone(),
             busy_count: self.quotas.refusals.get_count(ErrorCode::Busy),
+            busy_counts: self.quotas.refusals.list_cause_counts(ErrorCode::Busy),
+            clients: lock(&self.quotas.usage).heaviest.clone(),
             damaged_block_count: node_status.damaged_block_count,
             version: crate::VERSION,
         }

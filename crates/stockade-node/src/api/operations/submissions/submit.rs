@@ -12,6 +12,7 @@ use std::{
 };
 
 use stockade_proto::ErrorCode;
+use stockade_replica::{Admission, BusyCause};
 use stockade_types::{
     Digest, FORMAT_VERSION, Inclusion, MAX_INLINE_MESSAGE_BYTES, Message, Receipt, get_message_charge,
 };
@@ -21,7 +22,7 @@ use super::waiters::{HistoryWaiter, Refusals, Reply, Session, SessionLeaves, Wai
 use crate::{
     EventReceiver, NodeEvent, NodeHandle,
     api::{
-        limits::{ApiError, Budget, ClientQuota, WAITER_PERCENT, lock},
+        limits::{ApiError, ClientQuota, Demand, Quotas, WAITER_PERCENT, lock},
         operations::{
             encoding::encode_base64,
             latency_recorder::LatencyRecorder,
@@ -38,8 +39,6 @@ const DEFAULT_LIFETIME_MS: u64 = 30_000;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// Charged per waiter in addition to its message.
 const WAITER_OVERHEAD_BYTES: usize = 192;
-/// Once this share of the lane's window is in use, a client beyond its equal share gets `busy`.
-const CONTENDED_WINDOW_PERCENT: usize = 75;
 /// Waiters per storage job, which bounds how long one client occupies a read thread.
 const MAX_HISTORY_JOB_WAITERS: usize = 256;
 
@@ -47,8 +46,7 @@ pub struct Submissions {
     node: NodeHandle,
     group_id: Digest,
     submit_timeout_ms: u64,
-    /// The part of the main lane's window that the waiting messages of all clients occupy.
-    lane_bytes: Arc<Budget>,
+    quotas: Arc<Quotas>,
     latencies: StageLatencies,
     progress: Arc<LogProgress>,
     reads: Arc<Reads>,
@@ -69,7 +67,7 @@ impl Submissions {
     pub fn new(
         node: NodeHandle,
         reads: Arc<Reads>,
-        lane_bytes: Arc<Budget>,
+        quotas: Arc<Quotas>,
         latencies: StageLatencies,
         submit_timeout_ms: u64,
     ) -> Self {
@@ -77,7 +75,7 @@ impl Submissions {
             group_id: node.get_node_status().epochs.get_group_id(),
             node,
             submit_timeout_ms,
-            lane_bytes,
+            quotas,
             latencies,
             progress: reads.progress.clone(),
             reads,
@@ -106,30 +104,23 @@ impl Submissions {
 
     fn queue_messages(&self, session: &Arc<Session>, messages: Vec<(u64, Message)>, is_after_barrier: bool) {
         let (client, now, mut refusals) = (&session.client, Instant::now(), Refusals::default());
-        let node_status = self.node.get_node_status();
-        let parameters = &node_status.epochs.get_newest().epoch.parameters;
-        let window_bytes = parameters.lane_window_bytes as usize;
+        let max_lifetime_ms =
+            self.node.get_node_status().epochs.get_newest().epoch.parameters.max_lifetime_ms;
         // The lock is held across the submission, so the events find the waiters registered.
         let mut waiters = lock(&self.waiters);
-        let (token, client_count) = (waiters.next_serial, waiters.mark_active(now, client.key));
+        let (token, unix_ms) = (waiters.next_serial, get_unix_ms());
         let (mut new_waiters, mut admitted) =
             (Vec::with_capacity(messages.len()), Vec::with_capacity(messages.len()));
-        let used_percent = node_status.status.deduplication_used_percent;
-        let mut refusal = waiters
-            .live_counts
-            .check_share(client.key, client_count, used_percent, parameters.max_live_messages)
-            .err();
+        let (waiting, mut offered) = (measure_waiting_demand(client), Demand::default());
+        let (mut usage, mut refusal) = (lock(&client.usage), None);
         for (tag, message) in messages {
             let size_bytes = message.get_encoding().len() + WAITER_OVERHEAD_BYTES;
-            let is_inline = message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES;
-            let lane_bytes = if is_inline { get_message_charge(&message) as usize } else { 0 };
+            let demand = measure_demand(&message, unix_ms, max_lifetime_ms);
             refusal = refusal.or_else(|| {
-                let share = if is_inline {
-                    self.check_lane_share(client, client_count, window_bytes)
-                } else {
-                    Ok(())
-                };
-                share.and_then(|()| client.in_flight_bytes.check_capacity(size_bytes, WAITER_PERCENT)).err()
+                let capacity = client.in_flight_bytes.check_capacity(size_bytes, WAITER_PERCENT);
+                let rate_bytes = message.get_encoding().len() as u64;
+                let mut consume_rate = || usage.consume_rate(now, &client.identity, rate_bytes);
+                capacity.and_then(|()| if is_after_barrier { Ok(()) } else { consume_rate() }).err()
             });
             if let Some(error) = &refusal {
                 refusals.add_refusal(session, tag, error);
@@ -146,41 +137,27 @@ impl Submissions {
                 message: (!is_after_barrier).then(|| message.clone()),
                 serial: token + admitted.len() as u64,
                 rejection: None,
+                demand,
                 _charges: [
                     client.in_flight_bytes.force_charge(size_bytes),
-                    client.lane_bytes.force_charge(lane_bytes),
+                    client.lane_bytes.force_charge(demand.small_bytes as usize),
                 ],
             });
             admitted.push(message);
+            offered += demand;
         }
+        let precedence = usage.compute_precedence(now, &client.identity, offered, waiting);
+        drop(usage);
         if admitted.is_empty() {
             return;
         }
         waiters.next_serial += admitted.len() as u64;
-        match self.node.submit_messages(token, admitted, Default::default()).map_err(ApiError::from) {
+        match self.node.submit_messages(token, admitted, precedence).map_err(ApiError::from) {
             Ok(()) => new_waiters.into_iter().for_each(|waiter| waiters.add_waiter(waiter)),
             Err(error) => {
                 new_waiters.iter().for_each(|waiter| refusals.add_refusal(session, waiter.tag, &error))
             }
         }
-    }
-
-    /// Keeps one client from filling the lane's window while others are submitting.
-    fn check_lane_share(
-        &self,
-        client: &ClientQuota,
-        client_count: usize,
-        window_bytes: usize,
-    ) -> Result<(), ApiError> {
-        let is_contended =
-            client_count > 1 && self.lane_bytes.get_used() > window_bytes / 100 * CONTENDED_WINDOW_PERCENT;
-        let share_bytes = window_bytes / client_count;
-        if is_contended && client.lane_bytes.get_used() >= share_bytes {
-            let message =
-                format!("the client has used its share of {share_bytes} bytes of lane_window_bytes");
-            return Err(ApiError::new(ErrorCode::Busy, message));
-        }
-        Ok(())
     }
 
     /// Submits one message and waits for its receipt. An error that invites a retry names the message's inputs.
@@ -250,6 +227,7 @@ impl Submissions {
                     None => return,
                 },
                 _ = sweeps.tick() => {
+                    lock(&self.quotas.usage).decay_usage(Instant::now());
                     let timeout_error = self.create_timeout_error();
                     let expired = lock(&self.waiters).remove_overdue(Instant::now(), timeout, &timeout_error);
                     self.answer_from_history(expired, describe_history_failure);
@@ -261,6 +239,12 @@ impl Submissions {
     fn handle_event(self: &Arc<Self>, time: Instant, event: NodeEvent) {
         match event {
             NodeEvent::Admissions { token, admissions } => {
+                let is_table_refusal = |(_, admission): &(_, Admission)| {
+                    matches!(admission, Admission::Busy { cause: BusyCause::DeduplicationTable, .. })
+                };
+                if admissions.iter().any(is_table_refusal) {
+                    lock(&self.quotas.usage).record_table_refusal(time);
+                }
                 let node_status = self.node.get_node_status();
                 let mut waiters = lock(&self.waiters);
                 waiters.time_admission(time, &admissions, &self.latencies);
@@ -338,6 +322,23 @@ impl Submissions {
             });
         }
     }
+}
+
+fn measure_demand(message: &Message, unix_ms: u64, max_lifetime_ms: u64) -> Demand {
+    let charge_bytes = get_message_charge(message) as f64;
+    let is_small = message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES;
+    Demand {
+        small_bytes: if is_small { charge_bytes } else { 0.0 },
+        large_bytes: if is_small { 0.0 } else { charge_bytes },
+        table_ms: message.get_expiry_ms().saturating_sub(unix_ms).min(max_lifetime_ms) as f64,
+    }
+}
+
+/// Large messages dominate the bytes in flight wherever they matter.
+fn measure_waiting_demand(client: &ClientQuota) -> Demand {
+    let small_bytes = client.lane_bytes.get_used();
+    let large_bytes = client.in_flight_bytes.get_used().saturating_sub(small_bytes);
+    Demand { small_bytes: small_bytes as f64, large_bytes: large_bytes as f64, table_ms: 0.0 }
 }
 
 pub struct SavedMessage {

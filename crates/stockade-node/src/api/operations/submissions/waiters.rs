@@ -9,7 +9,6 @@
 use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use stockade_consensus::LIMITED_BYTES_PER_S;
 use stockade_proto::ErrorCode;
 use stockade_replica::{Admission, DropCause};
 use stockade_types::{BlockProof, DeliveredBlock, DeliverySummary, Digest, MerkleTree, Message};
@@ -18,7 +17,7 @@ use tokio::{sync::mpsc, time::Instant};
 use crate::{
     Cause, NodeStatus,
     api::{
-        limits::{ApiError, Charge, ClientKey, ClientQuota, LiveCounts},
+        limits::{ApiError, Charge, ClientQuota, Demand, lock},
         operations::{latency_recorder::LatencyRecorder, reads::EncodedProof},
     },
     latency::{Stage, StageLatencies},
@@ -26,8 +25,6 @@ use crate::{
 
 /// Keeps one reply within the default message limit of gRPC libraries.
 const MAX_LEAVES_PER_REPLY: usize = 4096;
-/// A client that submitted within this time competes for the lane's window.
-const ACTIVE_CLIENT_LIFETIME: Duration = Duration::from_secs(2);
 
 /// One unary call or submission stream. Its channel closes once no waiter refers to it.
 pub struct Session {
@@ -44,7 +41,10 @@ impl Session {
 
     pub fn send_reply(&self, reply: Reply) {
         if let Reply::Refused { tags, error } = &reply {
-            self.client.refusals.add_refusals(error.code, tags.len());
+            self.client.refusals.add_refusals(error, tags.len());
+            if error.code == ErrorCode::Busy {
+                lock(&self.client.usage).record_busy(&self.client.identity, tags.len());
+            }
         }
         let charge = self.client.in_flight_bytes.force_charge(size_of::<Reply>() + reply.get_size_bytes());
         // A client that has disconnected needs no reply.
@@ -101,6 +101,7 @@ pub struct Waiter {
     pub serial: u64,
     /// Why the message is invalid, unless it was saved earlier.
     pub rejection: Option<Box<str>>,
+    pub demand: Demand,
     pub _charges: [Charge; 2],
 }
 
@@ -141,19 +142,10 @@ fn describe_refusal(admission: Admission, node_status: &NodeStatus) -> Option<Ap
         | Admission::Duplicate { .. }
         | Admission::PastExpiry
         | Admission::ExpiryTooFar { .. } => None,
-        Admission::Busy { retry_after, .. } => {
+        Admission::Busy { retry_after, cause } => {
             let error = match &node_status.get_health().problem {
                 Some(problem) => ApiError::from_problem(ErrorCode::Busy, problem),
-                None if node_status.governance.get_limited().contains(node_status.status.replica) => {
-                    let message = format!(
-                        "services have reported this replica, so it holds at most {LIMITED_BYTES_PER_S} bytes of \
-                         unordered messages; submit to another replica"
-                    );
-                    ApiError::new(ErrorCode::Busy, message)
-                }
-                None => {
-                    ApiError::new(ErrorCode::Busy, "the replica is at capacity; the message was not admitted")
-                }
+                None => ApiError::new(ErrorCode::Busy, cause).with_cause(cause.get_name()),
             };
             Some(ApiError { retry_after: Some(retry_after), ..error })
         }
@@ -173,8 +165,6 @@ pub struct Waiters {
     by_id: HashMap<Digest, (Waiter, Vec<Waiter>)>,
     /// From the oldest block that has a reply waiting for a certificate.
     uncertified: Vec<UncertifiedBlock>,
-    active_clients: HashMap<ClientKey, Instant>,
-    pub live_counts: LiveCounts,
     pub next_serial: u64,
     pub latencies: LatencyRecorder,
     /// Of the newest delivered block.
@@ -190,12 +180,6 @@ impl Waiters {
     /// Returns `false` for a message that was admitted before a snapshot restore.
     pub fn is_admitted(&self, id: &Digest) -> bool {
         self.by_id.get(id).is_some_and(|(first, _)| first.is_admitted)
-    }
-
-    /// Returns how many clients have submitted recently, including `client`.
-    pub fn mark_active(&mut self, now: Instant, client: ClientKey) -> usize {
-        self.active_clients.insert(client, now);
-        self.active_clients.len()
     }
 
     pub fn add_waiter(&mut self, waiter: Waiter) {
@@ -321,26 +305,31 @@ impl Waiters {
         if self.summary.replace(summary).map_or(0, |parent| parent.height) + 1 != summary.height {
             self.handle_skipped_blocks();
         }
-        let mut sessions = HashMap::<usize, (Arc<Session>, Vec<(u32, u64)>, u64)>::default();
+        let mut sessions = HashMap::<usize, (Arc<Session>, Vec<(u32, u64)>, Demand)>::default();
         for (leaf_index, message) in (0..).zip(&delivered.block.messages) {
             if self.by_id.is_empty() {
                 break;
             }
             let Some((first, others)) = self.by_id.remove(&message.id) else { continue };
-            for Waiter { session, tag, arrived_at, admitted_at, .. } in std::iter::once(first).chain(others) {
+            for Waiter { session, tag, arrived_at, admitted_at, demand, .. } in
+                std::iter::once(first).chain(others)
+            {
                 self.latencies.record_latency(now - arrived_at);
                 if let Some(admitted_at) = admitted_at {
                     latencies.record_latency(Stage::Ordering, now - admitted_at);
                 }
-                let (_, leaves, latest_expiry_ms) =
-                    sessions.entry(Arc::as_ptr(&session).addr()).or_insert((session, Vec::new(), 0));
+                let (_, leaves, saved) = sessions.entry(Arc::as_ptr(&session).addr()).or_insert((
+                    session,
+                    Vec::new(),
+                    Demand::default(),
+                ));
                 leaves.push((leaf_index, tag));
-                *latest_expiry_ms = message.expires_at_ms.max(*latest_expiry_ms);
+                *saved += demand;
             }
         }
         let mut replies = Vec::new();
-        for (session, leaves, latest_expiry_ms) in sessions.into_values() {
-            self.live_counts.add_messages(session.client.key, latest_expiry_ms, leaves.len() as u64);
+        for (session, leaves, saved) in sessions.into_values() {
+            lock(&session.client.usage).record_saved(&session.client.identity, saved);
             replies.extend(
                 SessionLeaves::prove_leaves(&delivered.tree, &leaves).map(|leaves| (session.clone(), leaves)),
             );
@@ -369,11 +358,9 @@ impl Waiters {
         timeout: Duration,
         timeout_error: &ApiError,
     ) -> Vec<HistoryWaiter> {
-        self.active_clients.retain(|_, submitted_at| now - *submitted_at < ACTIVE_CLIENT_LIFETIME);
         let overdue_count = self.uncertified.partition_point(|block| block.delivered_at + timeout <= now);
         self.refuse_uncertified_blocks(overdue_count, timeout_error);
         let timestamp_ms = self.summary.map_or(0, |summary| summary.timestamp_ms);
-        self.live_counts.remove_expired(timestamp_ms);
         let is_overdue =
             |waiter: &Waiter| waiter.arrived_at + timeout <= now || waiter.expires_at_ms < timestamp_ms;
         let affected: Vec<_> = self

@@ -1,0 +1,369 @@
+//! What each client has written and read recently, which decides whom the replica refuses first. No I/O.
+//!
+//! Invariant: the client with the highest usage per weight has precedence 0, and one without usage has 100. Usage counts
+//! saved and waiting messages, and no refused ones, so backlogged clients converge to shares in proportion to their weights.
+//! Rationale: the replica's limits change with the load, so a share of a fixed limit would apply too late.
+//! Memory: [`MAX_CLIENTS`] entries.
+
+use std::{sync::Arc, time::Duration};
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use stockade_proto::ErrorCode;
+use stockade_replica::Precedence;
+use tokio::time::Instant;
+
+use super::{
+    error::ApiError,
+    identity::{ClientIdentity, ClientKey},
+};
+
+/// A further client is judged by its waiting messages alone, until a sweep has removed an entry.
+const MAX_CLIENTS: usize = 1 << 15;
+/// Bounds the table's memory, at twice its capacity.
+pub const USAGE_TABLE_BYTES: usize = 2 * MAX_CLIENTS * size_of::<(ClientKey, Entry)>();
+/// The time in which usage decays to 1/e.
+const AVERAGING_TIME_S: f64 = 4.0;
+/// An entry with less usage, in bytes, is removed.
+const MIN_USAGE_BYTES: f64 = 16.0;
+/// The entries of the deduplication table count for this long after it has refused a message.
+const TABLE_CONTENTION_LIFETIME: Duration = Duration::from_secs(30);
+/// A client with a rate may send this much of it at once.
+const RATE_BURST: Duration = Duration::from_secs(1);
+const MAX_LISTED_CLIENTS: usize = 5;
+
+/// An amount of each resource that a limit of the replica can bind.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Demand {
+    pub small_bytes: f64,
+    pub large_bytes: f64,
+    /// The sum of the messages' lifetimes, for which each has an entry in the deduplication table.
+    pub table_ms: f64,
+}
+
+impl Demand {
+    fn combine(self, other: Self, combine: impl Fn(f64, f64) -> f64) -> Self {
+        Self {
+            small_bytes: combine(self.small_bytes, other.small_bytes),
+            large_bytes: combine(self.large_bytes, other.large_bytes),
+            table_ms: combine(self.table_ms, other.table_ms),
+        }
+    }
+
+    fn scale(self, factor: f64) -> Self {
+        self.combine(self, |amount, _| amount * factor)
+    }
+
+    fn get_bytes(self) -> f64 {
+        self.small_bytes + self.large_bytes
+    }
+}
+
+impl std::ops::AddAssign for Demand {
+    fn add_assign(&mut self, other: Self) {
+        *self = self.combine(other, |own, other| own + other);
+    }
+}
+
+struct Entry {
+    identity: Arc<ClientIdentity>,
+    saved: Demand,
+    read_bytes: f64,
+    busy_count: f64,
+    /// When the client's rates will have paid for everything that it has submitted.
+    paid_at: Option<Instant>,
+}
+
+/// One of the heaviest clients, by the replica's own measurement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientLoad {
+    /// The common name of its certificate, or else its address.
+    pub client: String,
+    /// Of saved messages for a writer, and of responses for a reader.
+    pub bytes_per_s: u64,
+    /// Its messages that got `busy`, including retries.
+    pub busy_per_s: u64,
+}
+
+/// Averages of the last few seconds, in descending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HeaviestClients {
+    /// By the bytes of their saved messages.
+    pub heaviest_writers: Vec<ClientLoad>,
+    /// By the bytes of their responses.
+    pub heaviest_readers: Vec<ClientLoad>,
+}
+
+#[derive(Default)]
+pub struct UsageTable {
+    entries: HashMap<ClientKey, Entry>,
+    /// The highest saved amount per weight, for each resource.
+    highest: Demand,
+    /// The heaviest submitter since the last decay, with its waiting messages, per weight. A client that starts to flood
+    /// has saved nothing yet.
+    heaviest_submitter: Option<(ClientKey, Demand)>,
+    table_refused_at: Option<Instant>,
+    decayed_at: Option<Instant>,
+    pub heaviest: HeaviestClients,
+}
+
+impl UsageTable {
+    /// A client with a rate always gets an entry. The configuration and its authorities bound their number.
+    fn get_entry(&mut self, identity: &Arc<ClientIdentity>) -> Option<&mut Entry> {
+        if self.entries.len() >= MAX_CLIENTS && !identity.policy.has_rate() {
+            return self.entries.get_mut(&identity.key);
+        }
+        let create_entry = || Entry {
+            identity: identity.clone(),
+            saved: Demand::default(),
+            read_bytes: 0.0,
+            busy_count: 0.0,
+            paid_at: None,
+        };
+        Some(self.entries.entry(identity.key).or_insert_with(create_entry))
+    }
+
+    pub fn record_saved(&mut self, identity: &Arc<ClientIdentity>, demand: Demand) {
+        let Some(entry) = self.get_entry(identity) else { return };
+        entry.saved += demand;
+        let weighted = entry.saved.scale(1.0 / f64::from(identity.policy.weight));
+        self.highest = self.highest.combine(weighted, f64::max);
+    }
+
+    pub fn record_read(&mut self, identity: &Arc<ClientIdentity>, size_bytes: usize) {
+        self.get_entry(identity).into_iter().for_each(|entry| entry.read_bytes += size_bytes as f64);
+    }
+
+    pub fn record_busy(&mut self, identity: &Arc<ClientIdentity>, message_count: usize) {
+        self.get_entry(identity).into_iter().for_each(|entry| entry.busy_count += message_count as f64);
+    }
+
+    pub fn record_table_refusal(&mut self, now: Instant) {
+        self.table_refused_at = Some(now);
+    }
+
+    /// Charges one message to the client's configured rates.
+    pub fn consume_rate(
+        &mut self,
+        now: Instant,
+        identity: &Arc<ClientIdentity>,
+        size_bytes: u64,
+    ) -> Result<(), ApiError> {
+        let Some((cost, name, value)) = identity.policy.find_cost(size_bytes) else { return Ok(()) };
+        let Some(entry) = self.get_entry(identity) else { return Ok(()) };
+        let paid_at = entry.paid_at.map_or(now, |paid_at| paid_at.max(now));
+        if paid_at >= now + RATE_BURST {
+            let message = format!("the client {:?} exceeds its {name} = {value}", identity.name);
+            let error = ApiError::new(ErrorCode::Busy, message).with_cause("client_rate");
+            let retry_after = Some(paid_at - (now + RATE_BURST)).max(error.retry_after);
+            return Err(ApiError { retry_after, ..error });
+        }
+        entry.paid_at = Some(paid_at + cost);
+        Ok(())
+    }
+
+    /// Returns the precedence of `offered`, from the resource of which the client has the largest share. `waiting` is what
+    /// it has submitted earlier, without a result yet.
+    pub fn compute_precedence(
+        &mut self,
+        now: Instant,
+        identity: &ClientIdentity,
+        offered: Demand,
+        waiting: Demand,
+    ) -> Precedence {
+        let mut usage = self.entries.get(&identity.key).map(|entry| entry.saved).unwrap_or_default();
+        usage += waiting;
+        usage += offered;
+        let usage = usage.scale(1.0 / f64::from(identity.policy.weight));
+        let rival = self.heaviest_submitter.filter(|(key, _)| *key != identity.key).unzip().1.unwrap_or_default();
+        if usage.get_bytes() > rival.get_bytes() {
+            self.heaviest_submitter = Some((identity.key, usage));
+        }
+        let shares = usage.combine(self.highest.combine(rival, f64::max), |own, highest| own / highest.max(1.0));
+        let is_table_contended = self.table_refused_at.is_some_and(|at| now - at < TABLE_CONTENTION_LIFETIME);
+        let share = [
+            (offered.small_bytes > 0.0, shares.small_bytes),
+            (offered.large_bytes > 0.0, shares.large_bytes),
+            (is_table_contended, shares.table_ms),
+        ]
+        .into_iter()
+        .filter_map(|(is_needed, share)| is_needed.then_some(share))
+        .fold(0.0, f64::max);
+        // Steep near 0, which separates light clients from the rest, and near 1, which equalizes the backlogged ones.
+        Precedence::from_percent((100.0 - 50.0 * (share.sqrt() + share.powi(8))).round() as u64)
+    }
+
+    /// Call it about twice a second.
+    pub fn decay_usage(&mut self, now: Instant) {
+        let elapsed_s = self.decayed_at.replace(now).map_or(0.0, |at| (now - at).as_secs_f64());
+        if elapsed_s == 0.0 {
+            return;
+        }
+        let factor = (-elapsed_s / AVERAGING_TIME_S).exp();
+        let to_rate = |amount: f64| (amount * (1.0 - factor) / elapsed_s).round() as u64;
+        let list_heaviest = |get_bytes: fn(&Entry) -> f64| {
+            let mut entries: Vec<_> =
+                self.entries.values().filter(|entry| to_rate(get_bytes(entry)) > 0).collect();
+            let compare = |left: &&Entry, right: &&Entry| get_bytes(right).total_cmp(&get_bytes(left));
+            if entries.len() > MAX_LISTED_CLIENTS {
+                entries.select_nth_unstable_by(MAX_LISTED_CLIENTS, compare);
+                entries.truncate(MAX_LISTED_CLIENTS);
+            }
+            entries.sort_by(compare);
+            let describe_entry = |entry: &Entry| ClientLoad {
+                client: entry.identity.name.clone(),
+                bytes_per_s: to_rate(get_bytes(entry)),
+                busy_per_s: to_rate(entry.busy_count),
+            };
+            entries.into_iter().map(describe_entry).collect()
+        };
+        self.heaviest = HeaviestClients {
+            heaviest_writers: list_heaviest(|entry| entry.saved.get_bytes()),
+            heaviest_readers: list_heaviest(|entry| entry.read_bytes),
+        };
+        self.highest = self.highest.scale(factor);
+        self.heaviest_submitter = None;
+        self.entries.retain(|_, entry| {
+            entry.saved = entry.saved.scale(factor);
+            entry.read_bytes *= factor;
+            entry.busy_count *= factor;
+            entry.saved.get_bytes() + entry.read_bytes >= MIN_USAGE_BYTES || entry.paid_at > Some(now)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::identity::ClientPolicy, *};
+
+    const TICK: Duration = Duration::from_millis(10);
+    const MESSAGE: Demand = Demand { small_bytes: 500.0, large_bytes: 0.0, table_ms: 30_000.0 };
+
+    fn create_identity(host: u32, policy: ClientPolicy) -> Arc<ClientIdentity> {
+        let address = std::net::Ipv4Addr::from_bits(host);
+        Arc::new(ClientIdentity {
+            key: ClientKey::from_address(address.into()),
+            name: address.to_string(),
+            policy,
+        })
+    }
+
+    /// Models a replica that saves 5,000 messages/s, with a hard limit of 1,000 waiting ones. Each client has a weight and
+    /// an offered rate. Returns the saved rates of the last 10 of 30 s.
+    fn simulate_rates(clients: &[(u32, u32)]) -> Vec<u32> {
+        let identities: Vec<_> = (0..)
+            .zip(clients)
+            .map(|(host, &(weight, _))| create_identity(host, ClientPolicy { weight, ..Default::default() }))
+            .collect();
+        let (mut table, mut now) = (UsageTable::default(), Instant::now());
+        let mut queue = std::collections::VecDeque::<usize>::new();
+        let (mut waiting_counts, mut saved_counts) = (vec![0; clients.len()], vec![0; clients.len()]);
+        for tick in 0..3_000 {
+            now += TICK;
+            if tick % 50 == 0 {
+                table.decay_usage(now);
+            }
+            for index in queue.drain(..queue.len().min(50)) {
+                table.record_saved(&identities[index], MESSAGE);
+                waiting_counts[index] -= 1;
+                saved_counts[index] += u32::from(tick >= 2_000);
+            }
+            for (index, &(_, rate)) in clients.iter().enumerate() {
+                let count = (tick + 1) * rate / 100 - tick * rate / 100;
+                let [offered, waiting] =
+                    [count, waiting_counts[index]].map(|count| MESSAGE.scale(count.into()));
+                let limit = table
+                    .compute_precedence(now, &identities[index], offered, waiting)
+                    .scale_hard_limit(1_000);
+                let admitted_count = count.min((limit as u32).saturating_sub(queue.len() as u32));
+                queue.extend(std::iter::repeat_n(index, admitted_count as usize));
+                waiting_counts[index] += admitted_count;
+            }
+        }
+        saved_counts.into_iter().map(|count| count / 10).collect()
+    }
+
+    #[test]
+    fn light_clients_are_not_refused_beside_greedy_ones() {
+        for greedy_count in [1, 10] {
+            let rates = simulate_rates(&[vec![(1, 20_000); greedy_count], vec![(1, 5); 40]].concat());
+            assert_eq!(rates[greedy_count..], [5; 40]);
+            assert!(rates.iter().sum::<u32>() >= 4_990, "{rates:?}");
+        }
+    }
+
+    #[test]
+    fn backlogged_clients_get_shares_in_proportion_to_their_weights() {
+        let rates = simulate_rates(&[(1, 50_000), (1, 2_000), (3, 5_000)]);
+        for (rate, expected) in rates.iter().zip([1_000, 1_000, 3_000]) {
+            assert!(rate.abs_diff(expected) < expected / 8, "{rates:?}");
+        }
+    }
+
+    #[test]
+    fn client_is_heavy_only_in_the_resources_that_it_needs() {
+        let (mut table, now) = (UsageTable::default(), Instant::now());
+        let [uploader, streamer, chatter] =
+            [0, 1, 2].map(|host| create_identity(host, ClientPolicy::default()));
+        let upload = Demand { large_bytes: 1e6, table_ms: 30_000.0, ..Demand::default() };
+        table.record_saved(&uploader, upload.scale(100.0));
+        table.record_saved(&streamer, Demand { small_bytes: 1e7, ..MESSAGE.scale(400.0) });
+        table.record_saved(&chatter, Demand { small_bytes: 1e6, ..MESSAGE.scale(20_000.0) });
+        let list_percents = |table: &mut UsageTable, offered| {
+            [&uploader, &streamer, &chatter]
+                .map(|client| table.compute_precedence(now, client, offered, Demand::default()))
+        };
+        assert_eq!(list_percents(&mut table, MESSAGE), [100, 0, 84].map(Precedence::from_percent));
+        assert_eq!(list_percents(&mut table, upload), [0, 95, 95].map(Precedence::from_percent));
+        table.record_table_refusal(now);
+        assert_eq!(list_percents(&mut table, MESSAGE), [96, 0, 0].map(Precedence::from_percent));
+    }
+
+    #[test]
+    fn light_client_has_precedence_before_a_flood_has_saved_anything() {
+        let (mut table, now) = (UsageTable::default(), Instant::now());
+        let [light, greedy] = [0, 1].map(|host| create_identity(host, ClientPolicy::default()));
+        table.record_saved(&light, MESSAGE.scale(19.0));
+        let mut compute = |client, offered| table.compute_precedence(now, client, offered, Demand::default());
+        assert_eq!(compute(&greedy, MESSAGE.scale(2_000.0)), Precedence::default());
+        assert_eq!(compute(&light, MESSAGE), Precedence::from_percent(95));
+    }
+
+    #[test]
+    fn rates_admit_a_burst_of_one_second_and_any_single_message() {
+        let (mut table, now) = (UsageTable::default(), Instant::now());
+        let policy =
+            ClientPolicy { max_messages_per_s: Some(100), max_bytes_per_s: Some(1_000_000), weight: 1 };
+        let client = create_identity(0, policy);
+        let mut count_admitted = |now, size_bytes| {
+            (0..1_000).take_while(|_| table.consume_rate(now, &client, size_bytes).is_ok()).count()
+        };
+        assert_eq!(count_admitted(now, 100), 100);
+        assert_eq!(count_admitted(now + RATE_BURST / 2, 100), 50);
+        assert_eq!(count_admitted(now + 10 * RATE_BURST, 2_000_000), 1);
+        let error = table.consume_rate(now + 10 * RATE_BURST, &client, 100).unwrap_err();
+        assert_eq!((error.get_cause(), error.retry_after), (Some("client_rate"), Some(RATE_BURST)));
+    }
+
+    #[test]
+    fn table_is_bounded_and_lists_the_heaviest_rates() {
+        let (mut table, mut now) = (UsageTable::default(), Instant::now());
+        let heavy = create_identity(u32::MAX, ClientPolicy::default());
+        for _ in 0..80 {
+            table.decay_usage(now);
+            table.record_saved(&heavy, MESSAGE.scale(100.0));
+            now += Duration::from_millis(500);
+        }
+        for host in 0..2 * MAX_CLIENTS as u32 {
+            table.record_saved(&create_identity(host, ClientPolicy::default()), MESSAGE);
+        }
+        assert_eq!(table.entries.len(), MAX_CLIENTS);
+        table.decay_usage(now);
+        let writers = &table.heaviest.heaviest_writers;
+        assert_eq!((writers.len(), &writers[0].client), (MAX_LISTED_CLIENTS, &heavy.name));
+        assert!(writers[0].bytes_per_s.abs_diff(100_000) < 100, "{writers:?}");
+        table.decay_usage(now + Duration::from_secs(60));
+        assert!(table.entries.is_empty());
+    }
+}
