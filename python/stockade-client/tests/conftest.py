@@ -62,6 +62,10 @@ class LocalGroup(Launcher):
         self.kill_processes()
 
 
+def is_ready(client, replica):
+    return client._connections.call_method(replica, "GetStatus", pb.StatusRequest(), pb.StatusResponse, 60).is_ready
+
+
 @pytest.fixture(scope="session")
 def vectors():
     return json.loads((REPOSITORY / "docs/test-vectors.json").read_text())
@@ -84,6 +88,9 @@ def shared_group():
     with LocalGroup() as group:
         group.start_replicas()
         with Client(group.group_file) as client:
+            wait_until(
+                "every replica is ready", lambda: all(is_ready(client, item) for item in range(4)), READY_TIMEOUT_S
+            )
             client.submit_messages(b"initial %d" % number for number in range(50))
         yield group
 

@@ -10,10 +10,8 @@ from types import SimpleNamespace
 
 import grpc
 import pytest
-from stockade_test_support import wait_until
 
 from stockade_client import Client, ClientOptions
-from stockade_client import stockade_pb2 as pb
 from stockade_client.subscription import GROWTH_PAGE_COUNT
 
 
@@ -191,10 +189,6 @@ def test_silent_connections_are_replaced_before_the_keepalive_timeout(shared_gro
         assert run_operation(client)
 
 
-def is_ready(client, replica):
-    return client._connections.call_method(replica, "GetStatus", pb.StatusRequest(), pb.StatusResponse, 60).is_ready
-
-
 def test_upload_at_150_kb_per_s_is_not_hedged(shared_group):
     def forward_slowly(inbound, port):
         due_time = time.monotonic()
@@ -208,8 +202,6 @@ def test_upload_at_150_kb_per_s_is_not_hedged(shared_group):
                     time.sleep(max(due_time - time.monotonic(), 0))
 
     uploaded_bytes = Counter()
-    with Client(shared_group.group_file) as client:
-        wait_until("replica 0 is ready", lambda: is_ready(client, 0), 60)
     with ExitStack() as stack:
         options = ClientOptions(api_addresses=start_proxies(stack, shared_group, forward_slowly))
         stack.enter_context(Client(shared_group.group_file, options)).submit_message(bytes(1_500_000))

@@ -164,8 +164,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         if this.connection.is_new_turn.swap(false, Relaxed) {
             this.begin_turn();
         }
-        this.drain_if_due();
         let max_bytes = this.limit_read_bytes();
+        if this.streams.count_free_entries() == 0 {
+            // Requests wait in the socket, so the burst has not ended.
+            this.connection.record_busy();
+        }
+        this.drain_if_due();
         let is_charged = this.pinned_charge.get_amount() > 0 || this.streams.is_oversized();
         this.connection.is_read_paused.store(max_bytes == 0, Relaxed);
         this.connection.needs_periodic_turn.store(max_bytes == 0 || is_charged, Relaxed);

@@ -18,6 +18,7 @@ fn create_batch(message_count: u64, payload_bytes: usize) -> proto::SubmissionBa
         nonce: Some(rand::random::<[u8; 8]>().to_vec().into()),
         expires_at_ms: Some(LATE_EXPIRY_MS),
         tag,
+        ..Default::default()
     };
     proto::SubmissionBatch { submissions: (0..message_count).map(create_submission).collect() }
 }
