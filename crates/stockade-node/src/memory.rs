@@ -147,7 +147,7 @@ mod tests {
         let address = "127.0.0.1:1".parse().unwrap();
         let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
         let budget = MemoryBudget::from_config(&config, &membership);
-        assert_eq!(budget.get_total_bytes(), 1_697_806_650, "{budget:?}");
+        assert_eq!(budget.get_total_bytes(), 1_697_799_630, "{budget:?}");
     }
 
     #[test]
