@@ -176,11 +176,13 @@ impl UsageTable {
         usage += waiting;
         usage += offered;
         let usage = usage.scale(1.0 / f64::from(identity.policy.weight));
-        let rival = self.heaviest_submitter.filter(|(key, _)| *key != identity.key).unzip().1.unwrap_or_default();
+        let rival =
+            self.heaviest_submitter.filter(|(key, _)| *key != identity.key).unzip().1.unwrap_or_default();
         if usage.get_bytes() > rival.get_bytes() {
             self.heaviest_submitter = Some((identity.key, usage));
         }
-        let shares = usage.combine(self.highest.combine(rival, f64::max), |own, highest| own / highest.max(1.0));
+        let shares =
+            usage.combine(self.highest.combine(rival, f64::max), |own, highest| own / highest.max(1.0));
         let is_table_contended = self.table_refused_at.is_some_and(|at| now - at < TABLE_CONTENTION_LIFETIME);
         let share = [
             (offered.small_bytes > 0.0, shares.small_bytes),
