@@ -9,7 +9,7 @@ use stockade_accountability::{MemberState, MemberStatus, SanctionSummary};
 use stockade_types::{MemberSet, ReplicaId};
 
 use super::latency_rise::LatencyRise;
-use crate::{Event, EventKind, Problem};
+use crate::{ClientLoad, Event, EventKind, Problem};
 
 const MAX_MEMBER_EVENTS: usize = 2;
 const MAX_OWN_EVENTS: usize = 8;
@@ -29,6 +29,7 @@ pub struct Observation {
     pub missing_voters: MemberSet,
     /// For each peer, how often its quota has delayed it or dropped its packets.
     pub quota_counts: BTreeMap<ReplicaId, u64>,
+    pub heaviest_writer: Option<ClientLoad>,
     pub problem: Option<Problem>,
     pub latency_rise: Option<LatencyRise>,
 }

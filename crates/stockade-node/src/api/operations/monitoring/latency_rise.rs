@@ -82,7 +82,7 @@ impl RiseDetector {
 }
 
 impl LatencyRise {
-    /// Names the stage, and the members that `observation` shows to be at fault in the same second.
+    /// Names the stage, and the members and the client that stand out in `observation`, which is of the same second.
     pub fn describe(&self, observation: &Observation) -> String {
         let Self { latency_ms, median_ms, stage_description, stage_growth_ms, .. } = self;
         let describe_members = |label: &str, members: MemberSet| {
@@ -96,6 +96,9 @@ impl LatencyRise {
             observation.term.map(|(_, _, leader)| format!("the leader was {leader}")),
             describe_members("no votes came from", observation.missing_voters),
             describe_members("the late members were", observation.late_members),
+            (observation.heaviest_writer.as_ref()).map(|load| {
+                format!("the heaviest writer here was {} at {} bytes/s", load.client, load.bytes_per_s)
+            }),
         ];
         clauses.into_iter().flatten().collect::<Vec<_>>().join("; ")
     }

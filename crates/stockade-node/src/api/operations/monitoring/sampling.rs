@@ -19,7 +19,11 @@ use crate::{
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
-fn build_observation(node_status: &NodeStatus, latency_rise: Option<LatencyRise>) -> Observation {
+fn build_observation(
+    source: &StatusSource,
+    node_status: &NodeStatus,
+    latency_rise: Option<LatencyRise>,
+) -> Observation {
     let (status, problem) = (&node_status.status, node_status.get_health().problem.clone());
     // A replica without a quorum, or behind one, knows nothing current about the others.
     let is_current = node_status.get_complete_height().is_some();
@@ -36,6 +40,7 @@ fn build_observation(node_status: &NodeStatus, latency_rise: Option<LatencyRise>
         quota_counts: (node_status.links.iter())
             .map(|(peer, stats)| (*peer, stats.quota_drops.saturating_add(stats.read_pauses)))
             .collect(),
+        heaviest_writer: lock(&source.quotas.usage).heaviest.heaviest_writers.first().cloned(),
         problem,
         latency_rise,
     }
@@ -74,7 +79,8 @@ impl Sampler {
             lock(&self.samples).add_sample(counters, &latencies);
             let maxima = stage_latencies.take_maxima();
             let rise = latencies.get_quantile_ms(0.99).and_then(|p99_ms| detector.add_sample(p99_ms, maxima));
-            lock(&source.events).add_observation(build_observation(&node_status, rise));
+            let observation = build_observation(source, &node_status, rise);
+            lock(&source.events).add_observation(observation);
         }
     }
 
