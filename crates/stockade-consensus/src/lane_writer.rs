@@ -10,6 +10,7 @@ use bytes::Bytes;
 use stockade_types::{
     BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, BatchContent, Digest, LaneTip, MAX_BATCH_BODY_BYTES,
     MAX_INLINE_MESSAGE_BYTES, MIN_RECORD_CHARGE_BYTES, Message, Parameters, SecretKey, get_message_charge,
+    is_bug_planted,
 };
 
 /// Upper bound on the charge of the messages in one batch. It keeps batches of tiny messages small.
@@ -177,14 +178,17 @@ impl LaneWriter {
         self.seal_batch(0, BatchContent::Record(record))
     }
 
-    /// Like [`Self::seal_record`], in the bulk lane.
-    pub fn seal_bulk_record(&mut self, record: Bytes) -> Arc<Batch> {
-        self.seal_batch(1, BatchContent::Record(record))
+    pub fn seal_empty_batch(&mut self) -> Arc<Batch> {
+        self.seal_batch(0, BatchContent::Messages(Vec::new()))
     }
 
-    /// Continues the bulk lane from `final_tip`, under a new start id, so that the two forks are no proof.
-    pub fn rewind_bulk_lane(&mut self, final_tip: LaneTip) {
-        (self.tips[1], self.start_id) = (final_tip, self.start_id.wrapping_add(1).max(1));
+    /// Continues the main lane from `final_tip`, under a new start id, so that the two forks are no proof. The abandoned
+    /// batches must hold no message that this writer has admitted.
+    pub fn rewind_main_lane(&mut self, final_tip: LaneTip) {
+        self.tips[0] = final_tip;
+        if !is_bug_planted("rewound_lane_keeps_start_id") {
+            self.start_id = self.start_id.wrapping_add(1).max(1);
+        }
     }
 
     /// Drops the oldest large messages that wait for the window, if they expired before `block_time_ms`.

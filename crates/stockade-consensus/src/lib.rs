@@ -76,7 +76,7 @@ pub use scheduling::{Allocation, compute_allocation};
 pub use timing::Timing;
 pub use tuning::HISTORY_LAG_ROUND_TRIPS;
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};
-pub use voter::Voter;
+pub use voter::{RESERVED_HEIGHT_COUNT, RESERVED_SEQUENCE_COUNT, Voter};
 pub use votes::{Phase, Vote, VoteTable};
 
 /// Returns the `rank`-th largest of `values`, counting from 1, or `None` if there are fewer values.

@@ -8,8 +8,11 @@
 //!   valid, and it never decreases within an epoch. Any other certificate only raises the anchor, in memory.
 //! - A commit vote names `prepared`, if that is of the current view, or one of its ancestors.
 //! - Nothing is signed for a view below the current one, so a report covers every earlier commit vote.
+//! - Each prepare reserves the next heights of its view. A start may have forgotten a prepare at any of them, so it
+//!   *abstains* from prepares until a certificate or a final block is as high as the reservation, or the view ends.
 //!
-//! The caller must sync [`Voter::take_changed_state`] before it sends anything that was signed here.
+//! The caller must sync [`Voter::take_changed_state`] before it sends anything that was signed here, except a prepare
+//! that a synced state reserves. See `journal/signing-reservation.md`.
 
 use std::sync::Arc;
 
@@ -20,6 +23,12 @@ use stockade_types::{
 
 use crate::{BlockId, BlockStore, NewView, Phase, Report, ReportStatement, Vote};
 
+/// The heights that a prepare reserves. They cover the blocks until the next commit vote's sync, and a start abstains from
+/// at most as many.
+pub const RESERVED_HEIGHT_COUNT: u64 = 8;
+/// The sequences that a batch of the main lane reserves. A start fills as many with empty batches.
+pub const RESERVED_SEQUENCE_COUNT: u64 = 16;
+
 #[derive(Clone, Debug)]
 pub struct Voter {
     signing_id: Digest,
@@ -28,6 +37,9 @@ pub struct Voter {
     is_changed: bool,
     /// `None` until the view's start is verified.
     anchor: Option<BlockId>,
+    /// An earlier start may have sent unknown prepares of the current view up to this height.
+    forgotten_height: u64,
+    reserved_height_count: u64,
 }
 
 /// The anchor of a view in which no block was prepared before: any final block replaces it.
@@ -45,7 +57,26 @@ impl Voter {
             .max_by_key(|block| block.height)
             .map(BlockId::from)
             .or((state.view == 0).then_some(EPOCH_BASE));
-        Self { signing_id, key, state, is_changed: false, anchor }
+        let is_reserved = |last: BlockRef| last.view == state.view && last.height < state.reserved_height;
+        let forgotten_height =
+            if state.last_prepare.is_some_and(is_reserved) { state.reserved_height } else { 0 };
+        let reserved_height_count = RESERVED_HEIGHT_COUNT;
+        Self { signing_id, key, state, is_changed: false, anchor, forgotten_height, reserved_height_count }
+    }
+
+    /// Replaces [`RESERVED_HEIGHT_COUNT`], so that a model check reaches the end of a reservation.
+    pub fn with_reserved_height_count(self, reserved_height_count: u64) -> Self {
+        Self { reserved_height_count, ..self }
+    }
+
+    /// Returns the height up to which an earlier start may have sent unknown prepares of the current view.
+    pub fn get_forgotten_height(&self) -> u64 {
+        self.forgotten_height
+    }
+
+    /// Returns whether a prepare could still contradict one that an earlier start has sent.
+    pub fn is_abstaining(&self, final_block: BlockId) -> bool {
+        self.get_anchor(final_block).is_some_and(|anchor| anchor.height < self.forgotten_height)
     }
 
     pub fn get_state(&self) -> &SigningState {
@@ -88,7 +119,11 @@ impl Voter {
     pub fn record_lanes(&mut self, incarnation: u64, lane_tips: [LaneTip; 2]) {
         if self.state.incarnation.replace(incarnation) != Some(incarnation) {
             (self.state.rejoin_nonce, self.state.lane_tips) = (None, Vec::new());
+            self.state.reserved_sequence = 0;
         }
+        // A rewound lane lowers its tip, and its abandoned batches can still be ordered.
+        self.state.reserved_sequence =
+            self.state.reserved_sequence.max(lane_tips[0].sequence + RESERVED_SEQUENCE_COUNT);
         let highest_tip = self.state.lane_tips.iter().skip(1).copied().max_by_key(|tip| tip.sequence);
         let abandoned_tip =
             highest_tip.filter(|tip| *tip != lane_tips[1] && tip.sequence >= lane_tips[1].sequence);
@@ -104,6 +139,7 @@ impl Voter {
     /// Ends this disk's incarnation. It may vote again in the one that a rejoin request with `nonce` starts.
     pub fn record_rejoin(&mut self, nonce: Digest) {
         (self.state.incarnation, self.state.lane_tips) = (None, Vec::new());
+        self.state.reserved_sequence = 0;
         (self.state.rejoin_nonce, self.is_changed) = (Some(nonce), true);
     }
 
@@ -111,11 +147,17 @@ impl Voter {
     pub fn enter_epoch(&mut self, epoch: u64, signing_id: Digest) {
         self.signing_id = signing_id;
         if epoch > self.state.epoch {
-            let (incarnation, lane_tips) =
-                (self.state.incarnation, std::mem::take(&mut self.state.lane_tips));
-            let rejoin_nonce = self.state.rejoin_nonce;
-            self.state =
-                SigningState { incarnation, rejoin_nonce, epoch, lane_tips, ..SigningState::default() };
+            let SigningState { incarnation, rejoin_nonce, lane_tips, reserved_sequence, .. } =
+                std::mem::take(&mut self.state);
+            self.state = SigningState {
+                incarnation,
+                rejoin_nonce,
+                epoch,
+                lane_tips,
+                reserved_sequence,
+                ..SigningState::default()
+            };
+            self.forgotten_height = 0;
             (self.anchor, self.is_changed) = (Some(EPOCH_BASE), true);
         }
     }
@@ -133,6 +175,7 @@ impl Voter {
             view > self.state.view || (view < self.state.view && is_bug_planted("return_to_lower_view"));
         if is_higher {
             (self.state.view, self.anchor, self.is_changed) = (view, None, true);
+            self.forgotten_height = 0;
         }
         is_higher
     }
@@ -192,9 +235,14 @@ impl Voter {
         let is_higher = self
             .get_last_prepare_in_view()
             .is_none_or(|last| last.height < block.height || is_bug_planted("prepare_below_last_prepare"));
-        if !is_higher || !(extends_anchor || block == anchor) {
+        let is_unreserved =
+            block.height > self.forgotten_height || is_bug_planted("prepare_at_reserved_height");
+        let is_abstaining =
+            self.is_abstaining(final_block) && !is_bug_planted("prepare_above_forgotten_fork");
+        if !is_higher || !(extends_anchor || block == anchor) || !is_unreserved || is_abstaining {
             return None;
         }
+        self.state.reserved_height = block.height.saturating_add(self.reserved_height_count);
         (self.state.last_prepare, self.anchor, self.is_changed) =
             (Some(self.to_block_ref(block)), Some(block), true);
         self.repeat_last_prepare()

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use stockade_consensus::{
-    BlockId, BlockStore, NewView, Phase, ReportStatement, ViewChangeError, Vote, VoteTable, Voter,
+    BlockId, BlockStore, NewView, Phase, RESERVED_HEIGHT_COUNT, ReportStatement, ViewChangeError, Vote,
+    VoteTable, Voter,
 };
 use stockade_types::{
     BlockRef, CertificateError, Digest, PrepareCertificate, PrepareStatement, ReplicaId, Signature,
@@ -106,4 +107,55 @@ fn voter_does_not_prepare_a_certified_block_that_conflicts_with_its_own_prepare(
     voter.observe_certified_block(BLOCK);
     assert_eq!(voter.sign_anchor_prepare(), None);
     assert_eq!(voter.sign_prepare(BLOCK.into(), base.digest, base, &BlockStore::default()), None);
+}
+
+/// Returns a voter that starts after it has prepared [`BLOCK`], and the height that this prepare has reserved.
+fn restart_after_prepare(group: &TestGroup) -> (Voter, u64) {
+    let start_voter = |state| Voter::new(group.membership.signing_id, group.keys[3].clone(), state);
+    let (mut voter, base) =
+        (start_voter(SigningState::default()), BlockId { height: 0, digest: Digest::ZERO });
+    assert!(voter.sign_prepare(BLOCK.into(), base.digest, base, &BlockStore::default()).is_some());
+    (start_voter(voter.get_state().clone()), BLOCK.height + RESERVED_HEIGHT_COUNT)
+}
+
+/// The earlier start may have prepared another block at that height.
+#[test]
+fn restarted_voter_prepares_a_certified_block_only_above_its_reservation() {
+    let (mut voter, reserved_height) = restart_after_prepare(&TestGroup::new(4));
+    for height in 2..=reserved_height + 1 {
+        voter.observe_certified_block(BlockRef { height, ..BLOCK });
+        assert_eq!(voter.sign_anchor_prepare().is_some(), height > reserved_height, "height={height}");
+    }
+}
+
+/// The earlier start may have helped to certify a fork of that chain, so only a certificate makes the chain safe.
+#[test]
+fn restarted_voter_prepares_a_chain_across_its_reservation_only_after_a_certificate() {
+    let group = TestGroup::new(4);
+    let ((mut voter, reserved_height), mut blocks) = (restart_after_prepare(&group), BlockStore::default());
+    let mut chain = vec![BlockId::from(BLOCK)];
+    for height in 2..=reserved_height + 1 {
+        let header = stockade_types::BlockHeader {
+            format_version: stockade_types::RULES_VERSION,
+            group_id: group.membership.group_id,
+            epoch: 0,
+            view: 0,
+            height,
+            parent: chain.last().unwrap().digest,
+            timestamp_ms: height,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: None,
+        };
+        let (digest, signature) = (header.compute_digest(), Signature([0; 64]));
+        blocks
+            .insert_proposal(stockade_types::Proposal { view: 0, digest, header, signature }.into(), |_| {
+                true
+            });
+        chain.push(BlockId { height, digest });
+    }
+    let &[.., parent, block] = &chain[..] else { unreachable!("the chain has several blocks") };
+    assert_eq!(voter.sign_prepare(block, parent.digest, BLOCK.into(), &blocks), None);
+    voter.observe_certified_block(BlockRef { height: parent.height, digest: parent.digest, ..BLOCK });
+    assert!(voter.sign_prepare(block, parent.digest, BLOCK.into(), &blocks).is_some());
 }

@@ -1,14 +1,19 @@
 //! Holds back every signed statement until the state that covers it is synced.
 //!
-//! Invariant: the components that send own signatures take them only as [`Synced`] values, which only this module
-//! creates.
+//! Invariants:
+//! - The components that send own signatures take them only as [`Synced`] values, which only this module creates.
+//! - An action is released once its log position is durable. A prepare, a proposal or a batch of the main lane is
+//!   released earlier if the durable state reserves it. Under load only the commit vote thus waits for the disk, and its
+//!   sync renews the reservations.
+//! - The actions of one kind are released in their order, since a reservation also covers every earlier one.
+//!
 //! Memory: one sync is outstanding; the waiting actions are bounded by the pipeline and the lane windows.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
-use stockade_consensus::Signed;
+use stockade_consensus::{Phase, RESERVED_HEIGHT_COUNT, RESERVED_SEQUENCE_COUNT, Signed};
 use stockade_gossip::CodedBody;
-use stockade_types::{Batch, Digest, Instant};
+use stockade_types::{Batch, Digest, Instant, SigningState, is_bug_planted};
 
 #[derive(Debug)]
 pub(crate) enum Action {
@@ -22,6 +27,26 @@ pub(crate) enum Action {
     OwnBatch(Arc<Batch>),
     /// The nonce of a rejoin request.
     RejoinNonce(Digest),
+}
+
+impl Action {
+    fn is_reserved_by(&self, state: &SigningState) -> bool {
+        match self {
+            Self::Statement { statement: Signed::Proposal(signed, _), .. } => {
+                state.reserves_prepare(signed.proposal.to_block_ref())
+            }
+            Self::Statement { epoch, view, statement: Signed::Vote(vote), .. } => {
+                (vote.phase == Phase::Prepare || is_bug_planted("reservation_covers_commit"))
+                    && state.reserves_prepare(vote.to_block_ref(*epoch, *view))
+            }
+            Self::OwnBatch(batch) => {
+                (!batch.header.lane.is_bulk() || is_bug_planted("reservation_covers_bulk_lane"))
+                    && state.incarnation == Some(batch.header.incarnation)
+                    && batch.header.sequence <= state.reserved_sequence
+            }
+            Self::Statement { .. } | Self::RejoinNonce(_) => false,
+        }
+    }
 }
 
 /// A value whose covering state is durable.
@@ -48,43 +73,57 @@ type LogPosition = u64;
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     /// In the order of signing, each with the position that must be durable first.
-    actions: VecDeque<(LogPosition, Action)>,
+    actions: Vec<(LogPosition, Action)>,
     durable_position: LogPosition,
-    /// When the sync of the next position was requested, while it is outstanding.
-    requested_at: Option<Instant>,
+    /// The signing state at that position.
+    durable_state: SigningState,
+    /// When the sync of the next position was requested, and its signing state.
+    outstanding_sync: Option<(Instant, SigningState)>,
 }
 
 impl Outbox {
     /// Returns the position that covers everything appended and signed so far.
     fn get_end_position(&self) -> LogPosition {
-        self.durable_position + 1 + u64::from(self.requested_at.is_some())
+        self.durable_position + 1 + u64::from(self.outstanding_sync.is_some())
     }
 
     /// Holds `action` until everything appended and signed so far is durable.
     pub fn push_action(&mut self, action: Action) {
-        self.actions.push_back((self.get_end_position(), action));
+        self.actions.push((self.get_end_position(), action));
     }
 
-    /// Returns the token of the next sync, if an action waits for one and none is outstanding.
-    pub fn start_sync(&mut self, now: Instant) -> Option<u64> {
-        let is_due = self.actions.back().is_some_and(|(position, _)| *position > self.durable_position);
-        (is_due && self.requested_at.is_none()).then(|| {
-            self.requested_at = Some(now);
+    /// Returns whether more than half of a durable reservation is used, given the current `state`.
+    fn is_renewal_due(&self, state: &SigningState) -> bool {
+        state.reserved_height > self.durable_state.reserved_height + RESERVED_HEIGHT_COUNT / 2
+            || state.reserved_sequence > self.durable_state.reserved_sequence + RESERVED_SEQUENCE_COUNT / 2
+    }
+
+    /// Returns the token of a sync of `state`, if one is due and none is outstanding.
+    pub fn start_sync(&mut self, now: Instant, state: &SigningState) -> Option<u64> {
+        // Before the first sync, the reservations of `state` are those of an earlier start.
+        let is_due = !self.actions.is_empty() || (self.durable_position > 0 && self.is_renewal_due(state));
+        (is_due && self.outstanding_sync.is_none()).then(|| {
+            self.outstanding_sync = Some((now, state.clone()));
+            if is_bug_planted("unsynced_reservation") {
+                self.durable_state = state.clone();
+            }
             self.durable_position + 1
         })
     }
 
     /// Returns when the sync with `token` was requested, if it is the outstanding one.
     pub fn finish_sync(&mut self, token: u64) -> Option<Instant> {
-        let requested_at = self.requested_at.take_if(|_| token == self.durable_position + 1)?;
-        self.durable_position = token;
+        let (requested_at, state) = self.outstanding_sync.take_if(|_| token == self.durable_position + 1)?;
+        (self.durable_position, self.durable_state) = (token, state);
         Some(requested_at)
     }
 
-    /// Returns the next action whose position is durable.
-    pub fn poll_action(&mut self) -> Option<Synced<Action>> {
-        let durable_action = self.actions.pop_front_if(|(position, _)| *position <= self.durable_position);
-        durable_action.map(|(_, action)| Synced(action))
+    /// Returns the actions whose position is durable, or which the durable state reserves.
+    pub fn take_covered_actions(&mut self) -> Vec<Synced<Action>> {
+        let is_covered = |(position, action): &mut (LogPosition, Action)| {
+            *position <= self.durable_position || action.is_reserved_by(&self.durable_state)
+        };
+        self.actions.extract_if(.., is_covered).map(|(_, action)| Synced(action)).collect()
     }
 
     pub fn is_unsynced_proposal(&self, digest: Digest) -> bool {

@@ -59,13 +59,14 @@ impl Readiness {
             .map_or(*expiry, |remainder| (now + remainder).max(*expiry));
     }
 
-    /// `signed_sequence` is that of the own main lane, or `None` unless the replica is a voter.
+    /// `unsigned_sequence` is the lowest one of the own main lane that no start has signed, or `None` unless the replica is
+    /// a voter.
     pub fn update_barrier(
         &mut self,
         group: &Group,
         final_height: u64,
         group_height: u64,
-        signed_sequence: Option<u64>,
+        unsigned_sequence: Option<u64>,
     ) {
         let voters = group.peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
         let expiries = voters.iter().map(|voter| self.echo_expiries[voter.to_index()]);
@@ -84,8 +85,8 @@ impl Readiness {
         let is_behind = self.lag.get_duration(group.now.instant) > MAX_READY_LAG
             || group_height.saturating_sub(final_height) > get_max_ready_lag(group);
         let is_eligible = group.now.instant < self.quorum_until && !is_behind;
-        self.barrier_sequence = (signed_sequence.filter(|_| is_eligible)).map(|signed_sequence| {
-            self.barrier_sequence.filter(|_| !has_lapsed).unwrap_or(signed_sequence + 1)
+        self.barrier_sequence = (unsigned_sequence.filter(|_| is_eligible)).map(|unsigned_sequence| {
+            self.barrier_sequence.filter(|_| !has_lapsed).unwrap_or(unsigned_sequence)
         });
     }
 
@@ -105,8 +106,9 @@ impl Readiness {
         self.barrier_sequence
     }
 
-    pub fn record_progress(&mut self, final_sequence: u64, has_retained_history: bool) {
-        self.has_caught_up = has_retained_history
+    /// `is_complete` tells that the replica has the retained history, and does not abstain from prepares.
+    pub fn record_progress(&mut self, final_sequence: u64, is_complete: bool) {
+        self.has_caught_up = is_complete
             && self
                 .barrier_sequence
                 .is_some_and(|barrier| final_sequence >= barrier || is_bug_planted("ready_without_barrier"));

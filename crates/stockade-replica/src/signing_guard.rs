@@ -8,8 +8,9 @@
 //! two batches from being a proof.
 //! Nor need they hold the newest proposal. So the replica never proposes in a view that it may have led before the
 //! start. Other votes repeat an honest leader's digest, and so are no proof either.
+//! A reserved height or sequence counts as covered. The voter abstains from those heights, and the main lane is resumed.
 //! A new group's first view is granted by `q - 1` members, each to one start of its leader, so two starts never share it.
-//! A lost own batch ends only the lanes: the replica votes until the epoch that restarts them.
+//! A lost batch of the bulk lane ends only the lanes: the replica votes until the epoch that restarts them.
 //! These checks can miss a signature beside `f` hostile members, so a detected file copy rejoins; see [`FileCopy`].
 
 use stockade_consensus::{Orderer, select_largest};
@@ -26,6 +27,18 @@ use crate::{
     wire::{Control, NewestStatements},
 };
 
+/// Where a new voter continues its lanes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LaneStart {
+    pub incarnation: u64,
+    /// Distinguishes the batches of this start from those that the disk may have forgotten. It is never 0, which marks
+    /// the batches of release 0.1.
+    pub start_id: u32,
+    pub tips: [LaneTip; 2],
+    /// The lowest sequence of the main lane that no earlier start has sent. `None` at the start of an incarnation.
+    pub resumption_sequence: Option<u64>,
+}
+
 /// What the replica does next about its role.
 #[derive(Debug)]
 pub(crate) enum RoleStep {
@@ -34,10 +47,7 @@ pub(crate) enum RoleStep {
     Confirm(MemberSet, Control),
     /// The same as a voter.
     Query(MemberSet, Control),
-    Vote {
-        incarnation: u64,
-        tips: [LaneTip; 2],
-    },
+    Vote(LaneStart),
     Observe,
     DiscardState,
     /// Keeps the role and the signing state, and requests a rejoin with this nonce.
@@ -70,6 +80,8 @@ pub(crate) struct SigningGuard {
     /// The epoch that ordered it. Every later epoch began after the start.
     start_epoch: Option<u64>,
     gap_since: Option<Instant>,
+    /// See [`LaneStart::resumption_sequence`].
+    resumption_sequence: Option<u64>,
     /// No earlier process can have granted view 0 of epoch 0 from this disk.
     may_grant_first_view: bool,
     /// The start of that view's leader to which this replica has granted it.
@@ -94,6 +106,7 @@ impl SigningGuard {
             awaited_batch: None,
             start_epoch: None,
             gap_since: None,
+            resumption_sequence: None,
             file_copy: FileCopy::None,
         }
     }
@@ -121,12 +134,6 @@ impl SigningGuard {
         self.file_copy.accept_copy();
         *self = Self { file_copy: self.file_copy, ..Self::new(&self.nonce.0, None, false) };
         self.nonce
-    }
-
-    /// Returns what distinguishes the batches of this start from those that the disk may have forgotten.
-    /// It is never 0, which marks the batches of release 0.1.
-    pub fn get_start_id(&self) -> u32 {
-        u32::from_le_bytes(std::array::from_fn(|index| self.nonce.0[index])).max(1)
     }
 
     pub fn enter_epoch(&mut self) {
@@ -209,14 +216,15 @@ impl SigningGuard {
             block.epoch >= state.epoch.max(incarnation) && Some(block) > covered
         };
         let is_batch_uncovered = |batch: &BatchStatement| {
-            let tips = state.lane_tips.iter().filter(|tip| tip.lane == batch.lane);
-            let covered_sequence = tips.map(|tip| tip.sequence).max().unwrap_or(0);
+            let covered_sequence = state.get_covered_sequence(batch.lane);
             batch.incarnation >= incarnation
                 && (Some(batch.incarnation), batch.sequence) > (state.incarnation, covered_sequence)
         };
         let prepared = state.prepared.as_ref().map(|certificate| certificate.block);
         let uncovered_prepare = statements.prepare.filter(|(vote, signature)| {
-            is_uncovered(vote.block, state.last_prepare) && key.verify_statement(signing_id, vote, signature)
+            is_uncovered(vote.block, state.last_prepare)
+                && !state.reserves_prepare(vote.block)
+                && key.verify_statement(signing_id, vote, signature)
         });
         if group.role == Role::Voter {
             // Since the start, the replica has signed anything but a proposal in these views.
@@ -247,7 +255,10 @@ impl SigningGuard {
         let now = group.now.instant;
         let Some(member) = group.get_own_member() else { return RoleStep::Observe };
         let state = orderer.get_signing_state();
-        let Some(tips) = get_signed_tips(orderer, member) else {
+        let covered_sequence = state.get_covered_sequence(LaneId::main_of(group.id));
+        let max_forked_sequence =
+            if group.role == Role::Voter { self.resumption_sequence } else { Some(covered_sequence) };
+        let Some(tips) = get_signed_tips(orderer, member, max_forked_sequence) else {
             let is_rejoining = state.rejoin_nonce.is_some() && state.incarnation != Some(member.incarnation);
             // The original of a copy can use the stored nonce too.
             let is_nonce_shared = self.file_copy.is_unaccepted() && state.rejoin_nonce != Some(self.nonce);
@@ -292,7 +303,13 @@ impl SigningGuard {
                 self.unconfirmed_views
                     .get_or_insert_with(|| find_unconfirmed_views(group, orderer, is_resumed));
             }
-            return RoleStep::Vote { incarnation: member.incarnation, tips };
+            self.resumption_sequence = is_resumed.then_some(covered_sequence + 1);
+            return RoleStep::Vote(LaneStart {
+                incarnation: member.incarnation,
+                start_id: u32::from_le_bytes(std::array::from_fn(|index| self.nonce.0[index])).max(1),
+                tips,
+                resumption_sequence: self.resumption_sequence,
+            });
         }
         RoleStep::Confirm(unanswered, query)
     }
@@ -342,13 +359,21 @@ fn find_unconfirmed_views(group: &Group, orderer: &Orderer, is_resumed: bool) ->
 }
 
 /// Returns the newest signed tips of the own lanes in `member`'s incarnation, or `None` if they are unknown.
-fn get_signed_tips(orderer: &Orderer, member: &Member) -> Option<[LaneTip; 2]> {
+/// Up to `max_forked_sequence`, the main lane's final tip may be on any fork.
+fn get_signed_tips(
+    orderer: &Orderer,
+    member: &Member,
+    max_forked_sequence: Option<u64>,
+) -> Option<[LaneTip; 2]> {
     let state = orderer.get_signing_state();
     let final_tips = LaneId::both_of(member.replica).map(|lane| orderer.get_final_tip(lane));
     if state.incarnation == Some(member.incarnation) {
         let (&tips, abandoned_tips) = state.lane_tips.split_first_chunk()?;
         let is_abandoned = |final_tip: &LaneTip| {
-            abandoned_tips.iter().any(|tip| tip.lane == final_tip.lane && tip.sequence >= final_tip.sequence)
+            (!final_tip.lane.is_bulk() && Some(final_tip.sequence) <= max_forked_sequence)
+                || abandoned_tips
+                    .iter()
+                    .any(|tip| tip.lane == final_tip.lane && tip.sequence >= final_tip.sequence)
         };
         // A final batch that the state does not cover was signed by another copy of this disk.
         tips.iter()

@@ -65,6 +65,9 @@ enum Command {
         legacy_views: u8,
         #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=9))]
         pipeline_bound: u8,
+        /// The heights that a prepare reserves, which a power loss can make a member forget.
+        #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(0..=9))]
+        reserved_heights: u8,
         /// Removes one rule, to show the counterexample that it prevents.
         #[arg(long)]
         weaken: Option<AvailabilityWeakening>,
@@ -231,12 +234,20 @@ fn main() -> ExitCode {
                 check_model(Bounds { view_count: views, max_height: height }, weaken)
             });
         }
-        Command::AvailabilityCheck { tree, views, legacy_views, pipeline_bound, weaken } => {
+        Command::AvailabilityCheck {
+            tree,
+            views,
+            legacy_views,
+            pipeline_bound,
+            reserved_heights,
+            weaken,
+        } => {
             let bounds = AvailabilityBounds {
                 parents: tree.0,
                 view_count: views,
                 legacy_view_count: legacy_views,
                 pipeline_bound,
+                reserved_height_count: reserved_heights,
             };
             return print_model_report(|| check_availability_model(bounds, weaken));
         }

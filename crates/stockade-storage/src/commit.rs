@@ -7,8 +7,10 @@
 //! Invariant: recovery passes over a commit only on evidence that its sync never completed, namely a sector that
 //! still has its previous content. Every slot sector has its own checksum and sequence number for that purpose.
 
+use std::io::Read;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{SigningState, encode};
+use stockade_types::{SigningState, encode, is_bug_planted};
 
 use crate::{
     StorageError,
@@ -147,7 +149,8 @@ impl<'a> Slot<'a> {
             copies.iter().find(|sector| sector.sequence == sequence).map(|sector| sector.data)
         };
         let data = self.get_sectors(sequence).map(find_data).collect::<Option<Vec<_>>>()?.concat();
-        Commit::deserialize(&mut data.as_slice()).ok()
+        // Storage versions 1 and 2 end the signing state before its reservations, which are thus read as zero.
+        Commit::deserialize_reader(&mut data.as_slice().chain(&[0; 2 * size_of::<u64>()][..])).ok()
     }
 }
 
@@ -165,7 +168,9 @@ pub fn recover_commit(disk: &Disk, file: &AttachedFile, base: u64) -> Option<Com
     match slot.decode_commit(sequence) {
         Some(commit) if has_unwritten_records(disk, file, &commit) => {
             let Some(mut previous) = previous_commit else { return Some(commit) };
-            keep_last_prepare(&mut previous.signing_state, commit.signing_state.as_ref());
+            if !is_bug_planted("torn_sync_forgets_reservation") {
+                keep_last_prepare(&mut previous.signing_state, commit.signing_state.as_ref());
+            }
             Some(previous)
         }
         Some(commit) => Some(commit),
@@ -174,14 +179,20 @@ pub fn recover_commit(disk: &Disk, file: &AttachedFile, base: u64) -> Option<Com
 }
 
 /// Damage to a completed sync can look like unwritten records, and a second prepare for its height would then prove a fault of
-/// the replica. Unlike a certificate or a lane tip, a prepare promises no stored record, so `previous` can take it over.
+/// the replica. Unlike a certificate or a lane tip, a prepare or a reservation promises no stored record, so `previous` can
+/// take it over.
 fn keep_last_prepare(previous: &mut Option<SigningState>, torn: Option<&SigningState>) {
-    if let Some(state) = previous
-        && let Some(&SigningState { last_prepare: Some(block), rejoin_nonce, .. }) = torn
-        && (block.epoch, rejoin_nonce) == (state.epoch, state.rejoin_nonce)
-    {
+    let Some((state, torn)) = previous.as_mut().zip(torn) else { return };
+    if state.rejoin_nonce != torn.rejoin_nonce {
+        return;
+    }
+    if state.incarnation == torn.incarnation {
+        state.reserved_sequence = state.reserved_sequence.max(torn.reserved_sequence);
+    }
+    if let Some(block) = torn.last_prepare.filter(|block| block.epoch == state.epoch) {
         state.view = state.view.max(block.view);
-        state.last_prepare = state.last_prepare.max(Some(block));
+        (state.last_prepare, state.reserved_height) =
+            (state.last_prepare, state.reserved_height).max((Some(block), torn.reserved_height));
     }
 }
 

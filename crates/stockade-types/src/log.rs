@@ -10,7 +10,8 @@ use crate::{
     EpochProof, LaneId, LaneTip, MerkleTree, PrepareCertificate, Proposal, Record, ReplicaId,
 };
 
-/// Covers every statement that the replica has signed. It is synced before the statement is sent.
+/// Covers every statement that the replica has sent. It names the statement, or reserves its height or sequence, and is
+/// synced before the statement is sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SigningState {
     /// The incarnation in which this disk votes. `None` until the first signature; the default value is what
@@ -26,12 +27,28 @@ pub struct SigningState {
     pub prepared: Option<Arc<PrepareCertificate>>,
     /// The highest view of `epoch` for which a leave vote was signed.
     pub leave_view: Option<u64>,
-    /// The newest signed batch of each own lane that has one. A third entry is the highest batch of an abandoned fork of
-    /// the bulk lane, until the lane has a higher one.
+    /// The newest signed batch of each own lane that has one. A third entry, from storage version 2, is the highest batch
+    /// of an abandoned fork of the bulk lane, until the lane has a higher one.
     pub lane_tips: Vec<LaneTip>,
+    /// Prepares in the view of `last_prepare` may have been sent up to this height. It is 0 before storage version 3.
+    pub reserved_height: u64,
+    /// Batches of the main lane may have been sent up to this sequence. It is 0 before storage version 3.
+    pub reserved_sequence: u64,
 }
 
 impl SigningState {
+    /// Returns whether a start from this state assumes that it may have sent a prepare for `block`, which it has forgotten.
+    pub fn reserves_prepare(&self, block: BlockRef) -> bool {
+        self.last_prepare.is_some_and(|last| (last.epoch, last.view) == (block.epoch, block.view))
+            && block.height <= self.reserved_height
+    }
+
+    /// Returns the highest sequence of the own `lane` that may have been sent in `incarnation`.
+    pub fn get_covered_sequence(&self, lane: LaneId) -> u64 {
+        let signed = self.lane_tips.iter().filter(|tip| tip.lane == lane).map(|tip| tip.sequence);
+        signed.fold(if lane.is_bulk() { 0 } else { self.reserved_sequence }, u64::max)
+    }
+
     /// Returns a digest that changes when the disk signs a batch or gives up its incarnation, and not while it only
     /// follows the log or asks to rejoin.
     pub fn compute_progress_digest(&self) -> Digest {

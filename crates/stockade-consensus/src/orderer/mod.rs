@@ -2,7 +2,7 @@
 //!
 //! Inputs only record facts. [`Orderer::make_progress`] then derives every action from the current state, so a lost,
 //! repeated or reordered frame needs no special handling. Nothing that [`OrderEvent::Signed`] carries may leave the
-//! replica before the log and [`Orderer::take_changed_state`] are synced.
+//! replica before the log and [`Orderer::take_changed_state`] are synced, unless a synced state reserves it.
 
 mod finality;
 mod proposing;
@@ -197,8 +197,8 @@ impl Orderer {
 
     /// Restores what the log holds above the final block.
     ///
-    /// A stop can leave own proposals and batches in the log that the signing state does not cover. They were never sent,
-    /// and their heights and sequences are signed again, so they are skipped. Only a hash chain from the state shows
+    /// A stop can leave own proposals and batches in the log that the signing state does not cover. They may be unsent,
+    /// and their heights and sequences may be signed again, so they are skipped. Only a hash chain from the state shows
     /// coverage: a later signature outranks such a record without covering it.
     pub fn restore_unfinalized(
         &mut self,
@@ -329,6 +329,11 @@ impl Orderer {
     /// Returns whether the start of the current view is verified.
     pub fn has_anchor(&self) -> bool {
         self.get_anchor().is_some()
+    }
+
+    /// See [`Voter::is_abstaining`].
+    pub fn is_abstaining(&self) -> bool {
+        self.voter.is_abstaining(self.get_final_block())
     }
 
     fn get_anchor(&self) -> Option<BlockId> {

@@ -17,7 +17,7 @@ pub(crate) use self::{
     forwarding::LaneForwarder,
     sealing::LaneSealer,
 };
-use crate::{outbox::Synced, tuning::LEADER_LINK_TIMEOUT, wire::Gossip};
+use crate::{outbox::Synced, signing_guard::LaneStart, tuning::LEADER_LINK_TIMEOUT, wire::Gossip};
 
 #[derive(Debug, Default)]
 pub(crate) struct OwnLanes {
@@ -49,16 +49,9 @@ fn get_normal_wait(context: &Context, orderer: &Orderer) -> Duration {
 }
 
 impl OwnLanes {
-    /// Continues the lanes from their signed `tips`.
-    pub fn start_writing(
-        &mut self,
-        context: &Context,
-        key: SecretKey,
-        incarnation: u64,
-        start_id: u32,
-        tips: [LaneTip; 2],
-    ) {
-        self.sealer.start_writing(context, &mut self.forwarder, key, incarnation, start_id, tips);
+    /// Continues the lanes from their signed tips.
+    pub fn start_writing(&mut self, context: &Context, key: SecretKey, start: LaneStart) {
+        self.sealer.start_writing(context, &mut self.forwarder, key, start);
         self.start_view(context.now.instant);
     }
 

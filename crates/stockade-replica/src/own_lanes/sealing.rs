@@ -1,16 +1,23 @@
 //! Seals admitted messages and records into the signed batches of the replica's own lanes.
 //!
-//! Invariant: an admitted message is sealed in time for the leader's next block, or is reported as dropped.
+//! Invariants:
+//! - An admitted message is sealed in time for the leader's next block, or is reported as dropped.
+//! - An earlier start may have sent any batch of the main lane up to its reserved sequence, and a leader can order such a
+//!   batch at any time. So a start *resumes* that lane: it seals only empty batches until the next higher sequence is
+//!   final, and seals them again from each final tip that they do not extend. No message or record is thus on a fork.
+//!
 //! Memory: the bounds of the lane writer.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_consensus::{Context, LaneWriter, Orderer, SealedMessage, is_large_message};
-use stockade_types::{Batch, BatchKind, Digest, Instant, LaneId, LaneTip, Message, Proposal, SecretKey};
+use stockade_types::{
+    Batch, BatchKind, Digest, Instant, LaneId, LaneTip, Message, Proposal, SecretKey, is_bug_planted,
+};
 
 use super::{LaneForwarder, get_final_tips};
-use crate::{DropCause, Output, cadence::Cadence, outbox::Synced, tuning::*};
+use crate::{DropCause, Output, cadence::Cadence, outbox::Synced, signing_guard::LaneStart, tuning::*};
 
 /// A batch is normally final within about this many block intervals.
 const COMMIT_INTERVALS: u64 = 8;
@@ -19,8 +26,12 @@ const COMMIT_INTERVALS: u64 = 8;
 pub(crate) struct LaneSealer {
     /// `None` unless the replica is a voter.
     writer: Option<LaneWriter>,
-    /// The highest synced sequence of each lane.
+    /// The highest sequence of each lane that the outbox has released.
     synced_sequences: [u64; 2],
+    /// The sequence that ends the resumption of the main lane, until it is final.
+    resumption_sequence: Option<u64>,
+    /// The highest sequence of the main lane that any start may have signed, on any fork.
+    highest_sequence: u64,
     /// The own batches of the log, by digest, until the replica becomes a voter.
     recovered: BTreeMap<Digest, Arc<Batch>>,
     /// The charges of the empty batches since the main lane's last message or record.
@@ -50,19 +61,20 @@ impl LaneSealer {
         self.recovered.entry(batch.digest).or_insert(batch);
     }
 
-    /// Continues the lanes from their signed `tips`.
+    /// Continues the lanes from their signed tips.
     ///
-    /// A crash can leave a batch in the log that the signing state does not cover. It was never sent, and its sequence
-    /// is signed again, so only the ancestors of `tips` are sent.
+    /// A crash can leave a batch in the log that the signing state does not name. Its sequence is signed again, so only
+    /// the ancestors of the tips are sent.
     pub(super) fn start_writing(
         &mut self,
         context: &Context,
         forwarder: &mut LaneForwarder,
         key: SecretKey,
-        incarnation: u64,
-        start_id: u32,
-        tips: [LaneTip; 2],
+        start: LaneStart,
     ) {
+        let LaneStart { incarnation, start_id, tips, resumption_sequence } = start;
+        self.resumption_sequence = resumption_sequence.filter(|_| !is_bug_planted("lane_without_resumption"));
+        self.highest_sequence = resumption_sequence.map_or(tips[0].sequence, |sequence| sequence - 1);
         self.writer = Some(LaneWriter::new(context.membership.signing_id, key, incarnation, start_id, tips));
         self.trailing_empty_bytes = 0;
         self.synced_sequences = tips.map(|tip| tip.sequence);
@@ -103,6 +115,11 @@ impl LaneSealer {
         self.writer.as_ref().map(LaneWriter::get_tips)
     }
 
+    /// Returns the lowest sequence of the main lane whose batch can only be sealed from now on, if the replica is a voter.
+    pub fn get_unsigned_sequence(&self) -> Option<u64> {
+        self.writer.as_ref().map(|_| self.highest_sequence + 1)
+    }
+
     pub fn has_unsealed_messages(&self) -> bool {
         self.writer.as_ref().is_some_and(LaneWriter::has_pending_messages)
     }
@@ -129,7 +146,11 @@ impl LaneSealer {
 
     /// Returns whether the batch after a final tip is signed, but is lost or does not extend that tip.
     pub fn has_gap(&self, context: &Context, orderer: &Orderer, forwarder: &LaneForwarder) -> bool {
-        get_final_tips(context, orderer).into_iter().any(|tip| self.has_gap_after(forwarder, tip))
+        // The resumption closes a gap of the main lane.
+        let mut tips = get_final_tips(context, orderer).into_iter();
+        tips.any(|tip| {
+            (tip.lane.is_bulk() || self.resumption_sequence.is_none()) && self.has_gap_after(forwarder, tip)
+        })
     }
 
     fn has_gap_after(&self, forwarder: &LaneForwarder, tip: LaneTip) -> bool {
@@ -140,27 +161,43 @@ impl LaneSealer {
                 .is_none_or(|batch| batch.to_parent_tip() != tip)
     }
 
-    /// Abandons the unordered batches of the bulk lane if both lanes have a gap, because no member may have another lane
-    /// for the rejoin requests. Does so again if a block orders the abandoned fork past the end of the new one.
-    fn rewind_bulk_lane(
+    /// Continues the resumption from the final tip, and returns the empty batches that are due.
+    fn resume_main_lane(
         &mut self,
+        context: &Context,
         orderer: &Orderer,
         forwarder: &mut LaneForwarder,
-        [main_tip, bulk_tip]: [LaneTip; 2],
-    ) {
-        let has_both_gaps =
-            self.has_gap_after(forwarder, main_tip) && self.has_gap_after(forwarder, bulk_tip);
-        let Some(writer) = &mut self.writer else { return };
-        let signed_tip = writer.get_tips()[1];
-        if (has_both_gaps || (signed_tip != bulk_tip && signed_tip.sequence <= bulk_tip.sequence))
-            && orderer.get_signing_state().rejoin_nonce.is_some()
-            && orderer.get_proposed_tip(bulk_tip.lane) == bulk_tip
-            && self.synced_sequences[1] == signed_tip.sequence
-        {
-            writer.rewind_bulk_lane(bulk_tip);
-            forwarder.discard_batches(bulk_tip.lane);
-            self.synced_sequences[1] = bulk_tip.sequence;
+        has_quorum: bool,
+    ) -> Vec<Arc<Batch>> {
+        let [final_tip, _] = get_final_tips(context, orderer);
+        let (has_gap, mut batches) = (self.has_gap_after(forwarder, final_tip), Vec::new());
+        let Some((end_sequence, writer)) = self.resumption_sequence.zip(self.writer.as_mut()) else {
+            return batches;
+        };
+        let [signed_tip, _] = writer.get_tips();
+        if has_gap || (signed_tip != final_tip && signed_tip.sequence <= final_tip.sequence) {
+            // The outbox must not release a batch of the abandoned fork later. A higher tip is that of another process.
+            if self.synced_sequences[0] < signed_tip.sequence || final_tip.sequence > end_sequence {
+                return batches;
+            }
+            writer.rewind_main_lane(final_tip);
+            forwarder.discard_batches(final_tip.lane);
+            (self.synced_sequences[0], self.trailing_empty_bytes) = (final_tip.sequence, 0);
         }
+        self.resumption_sequence.take_if(|_| final_tip.sequence >= end_sequence);
+        // One batch per interval makes an idle leader propose the blocks that end the abstention.
+        while has_quorum
+            && writer.get_tips()[0].sequence < end_sequence
+            && writer.has_capacity_for_batch(final_tip, context.get_parameters())
+            && (!orderer.is_abstaining()
+                || context.poll_deadline(self.probed_at + context.get_block_interval()))
+        {
+            let batch = writer.seal_empty_batch();
+            self.trailing_empty_bytes += batch.charge_bytes;
+            self.probed_at = context.now.instant;
+            batches.push(batch);
+        }
+        batches
     }
 
     pub(super) fn queue_message(&mut self, context: &Context, orderer: &Orderer, message: Message) {
@@ -199,8 +236,7 @@ impl LaneSealer {
         mut poll_record: impl FnMut() -> Option<Bytes>,
     ) -> Vec<Arc<Batch>> {
         let (now, [main_tip, bulk_tip]) = (context.now.instant, get_final_tips(context, orderer));
-        self.rewind_bulk_lane(orderer, forwarder, [main_tip, bulk_tip]);
-        let has_main_gap = self.has_gap_after(forwarder, main_tip);
+        let mut batches = self.resume_main_lane(context, orderer, forwarder, barrier_sequence.is_some());
         let max_bulk_offset = match now < self.late_sealing_until {
             true => orderer.get_proposed_tip(bulk_tip.lane).offset + self.max_unproposed_bulk_bytes,
             false => u64::MAX,
@@ -210,17 +246,12 @@ impl LaneSealer {
             writer.drop_expired_messages(orderer.get_ledger().get_head().timestamp_ms);
             (writer.get_tips()[1].offset <= max_bulk_offset).then(|| writer.seal_fragments(bulk_tip))?
         };
-        let mut batches: Vec<_> = std::iter::from_fn(seal_fragments).flatten().collect();
-        // Only a record can end a gap, and every member's main lane may have one.
-        while has_main_gap
-            && writer.has_capacity_for_batch(bulk_tip, context.get_parameters())
-            && let Some(record) = poll_record()
-        {
-            batches.push(writer.seal_bulk_record(record));
-        }
+        batches.extend(std::iter::from_fn(seal_fragments).flatten());
         let is_group_active =
             self.delivered_at.is_some_and(|delivered_at| now - delivered_at < 2 * PROBE_INTERVAL);
-        while writer.has_capacity_for_batch(main_tip, context.get_parameters()) {
+        while self.resumption_sequence.is_none()
+            && writer.has_capacity_for_batch(main_tip, context.get_parameters())
+        {
             let sequence = writer.get_tips()[0].sequence + 1;
             let is_message_due = writer.has_pending_messages() && context.poll_deadline(self.seal_due_at);
             let is_probe_due = barrier_sequence.is_some_and(|barrier| {
@@ -229,7 +260,7 @@ impl LaneSealer {
                         && !writer.has_pending_messages()
                         && now >= self.probed_at + PROBE_INTERVAL)
             });
-            let batch = if let Some(record) = (!has_main_gap).then(&mut poll_record).flatten() {
+            let batch = if let Some(record) = poll_record() {
                 writer.seal_record(record)
             } else if writer.has_full_batch() || is_message_due || is_probe_due {
                 writer.seal_messages()
@@ -258,6 +289,7 @@ impl LaneSealer {
             self.probed_at = now;
             batches.push(batch);
         }
+        self.highest_sequence = self.highest_sequence.max(writer.get_tips()[0].sequence);
         batches
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stockade_consensus::is_large_message;
-use stockade_types::{LaneId, LogRecord, Message, Now};
+use stockade_types::{LaneId, LogRecord, Message, Now, is_bug_planted};
 
 use super::Replica;
 use crate::{
@@ -73,12 +73,14 @@ impl Replica {
             self.guard.record_sealed_batch(&self.orderer, batch.to_tip());
             self.read_barrier.record_sealed_batch(self.group.now.instant, batch.to_tip());
             self.outputs.push_back(Output::Append(LogRecord::Batch(batch.clone())));
-            // The leader may propose its own batch at once, because the proposal waits for the same sync or a later one.
-            self.collect_own_batch(batch.clone());
+            if is_bug_planted("proposal_with_unsynced_batch") {
+                self.collect_own_batch(batch.clone());
+            }
             self.outbox.push_action(Action::OwnBatch(batch));
         }
     }
 
+    /// A proposal can leave without a sync, so `batch` must be one that the outbox has released.
     pub(super) fn collect_own_batch(&mut self, batch: Arc<stockade_types::Batch>) {
         if self.get_leader() == self.group.id {
             let lane = batch.header.lane;

@@ -25,17 +25,11 @@ impl Replica {
                 RoleStep::Query(peers, query) => {
                     peers.iter().for_each(|peer| self.send_repeated(peer, &query))
                 }
-                RoleStep::Vote { incarnation, tips } => {
-                    tracing::debug!(incarnation, "became a voter");
+                RoleStep::Vote(start) => {
+                    tracing::debug!(start.incarnation, "became a voter");
                     self.group.role = Role::Voter;
-                    self.own_lanes.start_writing(
-                        &self.group.to_context(),
-                        self.group.key.clone(),
-                        incarnation,
-                        self.guard.get_start_id(),
-                        tips,
-                    );
-                    self.orderer.record_lanes(incarnation, tips);
+                    self.own_lanes.start_writing(&self.group.to_context(), self.group.key.clone(), start);
+                    self.orderer.record_lanes(start.incarnation, start.tips);
                     self.orderer.announce_view();
                     self.monitor.start_grace(self.group.now.instant);
                     self.collect_own_batches();
@@ -64,7 +58,7 @@ impl Replica {
             &self.group,
             self.orderer.get_final_height(),
             self.catch_up.get_group_height(),
-            self.own_lanes.sealer.get_signed_tips().map(|tips| tips[0].sequence),
+            self.own_lanes.sealer.get_unsigned_sequence(),
         );
     }
 

@@ -1,8 +1,9 @@
 //! The phases of a step, in their fixed order.
 //!
 //! 1. *Ingest*: [`crate::Protocol::handle_input`] and the submissions record facts.
-//! 2. *Decide*: the rules derive actions from the current state. Whatever they sign enters the [`crate::outbox`].
-//! 3. *Persist*: a sync is requested if an action waits for one.
+//! 2. *Decide*: the rules derive actions from the current state. Whatever they sign enters the [`crate::outbox`],
+//!    which releases it at once if a synced state reserves it.
+//! 3. *Persist*: a sync is requested if an action waits for one, or half of a reservation is used.
 //! 4. *Send*: the frames that are due leave, with the signatures that the outbox has released.
 
 use stockade_types::{LaneId, is_bug_planted};
@@ -22,6 +23,7 @@ impl Replica {
         }
         self.deliver_fetched_blocks();
         self.seal_batches();
+        self.release_actions();
         self.orderer.supply_anchor_batches(|lane, sequence| {
             if lane.get_owner() == self.group.id {
                 self.own_lanes.forwarder.get_batch(lane, sequence)
@@ -30,14 +32,20 @@ impl Replica {
             }
         });
         self.order_blocks();
+        // A released prepare can complete a certificate.
+        while self.release_actions() {
+            self.order_blocks();
+        }
         let final_sequence = self.orderer.get_final_tip(LaneId::main_of(self.group.id)).sequence;
-        self.readiness.record_progress(final_sequence, self.catch_up.has_retained_history());
+        let is_complete = self.catch_up.has_retained_history() && !self.orderer.is_abstaining();
+        self.readiness.record_progress(final_sequence, is_complete);
         self.request_artifacts();
         self.handle_order_events();
     }
 
     pub(super) fn persist_state(&mut self) {
-        if let Some(token) = self.outbox.start_sync(self.group.now.instant) {
+        if let Some(token) = self.outbox.start_sync(self.group.now.instant, self.orderer.get_signing_state())
+        {
             let signing_state =
                 self.orderer.take_changed_state().filter(|_| !is_bug_planted("unsaved_signing_state"));
             self.outputs.push_back(Output::Sync { token, signing_state });
@@ -51,9 +59,15 @@ impl Replica {
         let now = self.group.now.instant;
         let Some(requested_at) = self.outbox.finish_sync(token) else { return };
         self.group.timing.record_delay(now, now - requested_at);
-        while let Some(action) = self.outbox.poll_action() {
-            self.publish_action(action);
-        }
+        self.release_actions();
+    }
+
+    /// Publishes the actions that the durable state covers, and returns whether there was one.
+    fn release_actions(&mut self) -> bool {
+        let actions = self.outbox.take_covered_actions();
+        let has_actions = !actions.is_empty();
+        actions.into_iter().for_each(|action| self.publish_action(action));
+        has_actions
     }
 
     pub(super) fn send_frames(&mut self) {

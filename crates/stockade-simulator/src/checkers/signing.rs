@@ -1,7 +1,11 @@
 //! Reads the signed statements out of every frame that an honest host sends.
 //!
-//! Invariants: the synced signing state covers a statement when it is first sent; a key signs one digest per slot,
-//! also across crashes and lost disks; and a report covers the key's earlier commit votes and ends its old views.
+//! Invariants:
+//! - The synced signing state covers a statement when it is first sent. It names the statement, or reserves it if that is
+//!   a prepare or a batch of the main lane.
+//! - A key signs one digest per slot, also across crashes and lost disks. The exception is an empty batch of a main lane
+//!   under another start id, so a lane's forks are no proof, and at most one of them has content at a sequence.
+//! - A report covers the key's earlier commit votes and ends its old views.
 
 use std::collections::{HashMap, HashSet};
 
@@ -9,8 +13,8 @@ use bytes::Bytes;
 use stockade_consensus::{Phase, Report};
 use stockade_replica::wire::{Control, Frame, Status, list_batches};
 use stockade_types::{
-    Batch, BatchStatement, BlockRef, Digest, EpochChain, Join, LaneId, Proposal, PublicKey, Record,
-    SigningState,
+    Batch, BatchKind, BatchStatement, BlockRef, Digest, EpochChain, Join, LaneId, Proposal, PublicKey,
+    Record, SigningState,
 };
 
 use super::require;
@@ -19,8 +23,25 @@ use crate::{HostId, Invariant, Violation, driver::Host};
 /// What a key may sign only one digest for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Slot {
-    Vote { is_commit: bool, epoch: u64, view: u64, height: u64 },
-    Batch { lane: LaneId, incarnation: u64, sequence: u64 },
+    Vote {
+        is_commit: bool,
+        epoch: u64,
+        view: u64,
+        height: u64,
+    },
+    /// Only the main lane's slots have a start id.
+    Batch {
+        lane: LaneId,
+        incarnation: u64,
+        start_id: Option<u32>,
+        sequence: u64,
+    },
+    /// The batch of a main lane that has messages or a record.
+    Content {
+        lane: LaneId,
+        incarnation: u64,
+        sequence: u64,
+    },
 }
 
 /// What one key has sent.
@@ -29,11 +50,20 @@ struct Signer {
     digests: HashMap<Slot, Digest>,
     /// The batches that a synced signing state has covered, on any disk and in any incarnation.
     covered_batches: HashSet<Digest>,
+    /// By incarnation, the highest sequence that a synced signing state has reserved.
+    reserved_sequences: HashMap<u64, u64>,
     highest_commit: Option<BlockRef>,
     /// Epoch and view of the newest report.
     reported_view: (u64, u64),
     /// Most frames are sent to every peer in a row, and need to be checked only once.
     last_frame: Bytes,
+}
+
+impl Signer {
+    fn covers_batch(&self, incarnation: u64, lane: LaneId, sequence: u64, digest: Digest) -> bool {
+        self.covered_batches.contains(&digest)
+            || (!lane.is_bulk() && Some(&sequence) <= self.reserved_sequences.get(&incarnation))
+    }
 }
 
 #[derive(Default)]
@@ -64,6 +94,10 @@ impl SigningChecker {
             while host.disk.is_batch_synced(digest) && signer.covered_batches.insert(digest) {
                 digest = host.disk.get_batch(digest).map_or(digest, |batch| batch.header.parent);
             }
+        }
+        if let Some(incarnation) = synced.incarnation {
+            let reserved_sequence = signer.reserved_sequences.entry(incarnation).or_default();
+            *reserved_sequence = synced.reserved_sequence.max(*reserved_sequence);
         }
         let mut check = FrameCheck { host, epochs, signer, synced };
         check.check_frame(frame).map_err(|violation| Violation {
@@ -151,8 +185,11 @@ impl FrameCheck<'_> {
         }
         let prepared = self.synced.prepared.as_ref().map(|certificate| certificate.block);
         let covered = if is_commit { prepared } else { self.synced.last_prepare };
+        let is_reserved = !is_commit
+            && covered.is_some_and(|last| (last.epoch, last.view) == (epoch, view))
+            && height <= self.synced.reserved_height;
         require!(
-            epoch < self.synced.epoch || Some(block) <= covered,
+            epoch < self.synced.epoch || Some(block) <= covered || is_reserved,
             Signing,
             "sent an unsynced {phase:?} of {block:?}"
         );
@@ -194,10 +231,23 @@ impl FrameCheck<'_> {
         let leader =
             self.epochs.get_membership(block.epoch).map(|membership| membership.get_leader(block.view));
         if leader == Some(self.host.replica) && self.is_own_key(block.epoch) {
-            self.check_vote(Phase::Prepare, block)
-        } else {
-            Ok(())
+            self.check_vote(Phase::Prepare, block)?;
+            // A new block's body has the leader's own batches.
+            let is_new = proposal.header.view == block.view;
+            for tip in
+                proposal.header.cut.iter().filter(|tip| is_new && tip.lane.get_owner() == self.host.replica)
+            {
+                let member = self
+                    .epochs
+                    .get_membership(block.epoch)
+                    .and_then(|membership| membership.epoch.get_member(self.host.replica));
+                let is_covered = member.is_some_and(|member| {
+                    self.signer.covers_batch(member.incarnation, tip.lane, tip.sequence, tip.digest)
+                });
+                require!(is_covered, Signing, "proposed its unsynced {tip:?}");
+            }
         }
+        Ok(())
     }
 
     fn check_batch(&mut self, encoding: Bytes) -> Result<(), Violation> {
@@ -214,13 +264,22 @@ impl FrameCheck<'_> {
             || self.host.public_key.verify_statement(group_id, &statement, &batch.signature)
         {
             self.check_batch_statement(&statement)?;
+            if batch.header.kind != BatchKind::Messages || !batch.messages.is_empty() {
+                let BatchStatement { lane, incarnation, sequence, digest, .. } = statement;
+                self.record_statement(Slot::Content { lane, incarnation, sequence }, digest)?;
+            }
         }
         Ok(())
     }
 
     fn check_batch_statement(&mut self, statement: &BatchStatement) -> Result<(), Violation> {
-        let BatchStatement { lane, incarnation, sequence, digest, .. } = *statement;
-        require!(self.signer.covered_batches.contains(&digest), Signing, "sent the unsynced {statement:?}");
-        self.record_statement(Slot::Batch { lane, incarnation, sequence }, digest).map(drop)
+        let BatchStatement { lane, incarnation, start_id, sequence, digest } = *statement;
+        require!(
+            self.signer.covers_batch(incarnation, lane, sequence, digest),
+            Signing,
+            "sent the unsynced {statement:?}"
+        );
+        let start_id = (!lane.is_bulk()).then_some(start_id);
+        self.record_statement(Slot::Batch { lane, incarnation, start_id, sequence }, digest).map(drop)
     }
 }

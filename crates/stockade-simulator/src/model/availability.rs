@@ -4,6 +4,8 @@
 //! run in order. Blocks come from a fixed tree. A member holds only the bodies that the rules oblige it to hold.
 //! - Agreement: all blocks with a commit certificate lie on one chain.
 //! - Durability: each of them is held by two honest members when its certificate forms.
+//! - Accountability: no honest member signs two prepares for one height of a view, although a power loss makes it forget
+//!   those that were only reserved.
 //! - Liveness: at the start of each view, an honest leader can finalize a block while the Byzantine member is silent.
 
 use super::{
@@ -24,6 +26,8 @@ pub struct AvailabilityBounds {
     pub legacy_view_count: u8,
     /// A member prepares no new block that is higher than this above its final block.
     pub pipeline_bound: u8,
+    /// The heights that a prepare reserves. With 0, every prepare is synced before it is sent.
+    pub reserved_height_count: u8,
 }
 
 /// The removal of one rule that the voter's caller must follow. Each must produce a counterexample.
@@ -47,6 +51,8 @@ pub enum AvailabilityWeakening {
     NoCertificateTransfer,
     /// Batches cannot be fetched by digest, so a body must come whole from one member.
     WholeBodiesOnly,
+    /// A start ignores the heights that its signing state reserves.
+    IgnoreReservation,
 }
 
 use AvailabilityWeakening::*;
@@ -99,7 +105,11 @@ pub fn check_availability_model(
         && (0..).zip(&bounds.parents).all(|(index, &parent)| parent <= index);
     assert!(is_tree && bounds.view_count <= MAX_AVAILABILITY_VIEW_COUNT, "{bounds:?} is invalid");
     search_states(
-        AvailabilityModel { voters: VoterTable::new(&bounds.parents), bounds, weakening },
+        AvailabilityModel {
+            voters: VoterTable::new(&bounds.parents, bounds.reserved_height_count.into()),
+            bounds,
+            weakening,
+        },
         State::default(),
     )
 }
@@ -143,6 +153,7 @@ impl Model for AvailabilityModel {
         match action {
             Action::Input { member, input } => {
                 self.apply_input(&mut next.members[member], input, self.is_legacy(state));
+                self.check_prepares(&next.members[member])?;
                 self.form_certificates(&mut next)?;
             }
             Action::Finalize { member, block } => {
@@ -176,7 +187,8 @@ impl AvailabilityModel {
     fn list_inputs(&self, state: &State, member: &Member) -> Vec<VoterInput> {
         let (tree, voter, final_block) =
             (&self.voters.tree, self.voters.get_state(member.voter), member.final_block);
-        let mut inputs = vec![VoterInput::Restart];
+        let mut inputs = vec![VoterInput::Restart, VoterInput::LosePower];
+        inputs.extend(self.is_weakened(IgnoreReservation).then_some(VoterInput::ForgetReservation));
         let ranks = (0..state.view).flat_map(|view| {
             tree.list_blocks(state.prepared_blocks[usize::from(view)])
                 .map(move |block| tree.to_rank(view, block))
@@ -223,6 +235,18 @@ impl AvailabilityModel {
         }
         member.commit_votes |= unsafe_votes;
         member.bodies |= unsafe_votes;
+    }
+
+    fn check_prepares(&self, member: &Member) -> Result<(), String> {
+        let (tree, mut heights) = (&self.voters.tree, 0_u16);
+        for block in tree.list_blocks(member.prepare_votes) {
+            let height = tree.get_height(block);
+            if heights >> height & 1 == 1 {
+                return Err(format!("accountability: an honest member has two prepares at height {height}"));
+            }
+            heights |= 1 << height;
+        }
+        Ok(())
     }
 
     fn form_certificates(&self, state: &mut State) -> Result<(), String> {

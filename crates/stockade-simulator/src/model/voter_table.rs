@@ -103,9 +103,13 @@ pub(super) enum VoterInput {
     ObserveCertificate(BlockIndex),
     /// A certificate of the current view that the caller treats as available.
     RecordCertificate(BlockIndex),
+    /// Restarts from the durable state, like `Restart` after a sync.
+    LosePower,
     Restart,
     /// Restarts without `prepared`.
     ForgetPrepared,
+    /// Restarts from the durable state without `reserved_height`.
+    ForgetReservation,
 }
 
 /// Everything that determines the voter's further behavior, and the commit votes that it would sign now.
@@ -117,40 +121,55 @@ pub(super) struct VoterState {
     /// In the current view; 0 if there is none.
     pub last_prepare: BlockIndex,
     pub commit_votes: BlockSet,
+    forgotten_height: u8,
+    /// The last prepare of the durable state, if it is of the current view.
+    durable_prepare: BlockIndex,
 }
 
 pub(super) struct VoterTable {
     pub tree: BlockTree,
     key: SecretKey,
-    voters: Vec<(Voter, VoterState)>,
+    reserved_height_count: u64,
+    /// Each with its durable state.
+    voters: Vec<(Voter, SigningState, VoterState)>,
     ids: HashMap<VoterState, VoterId>,
     transitions: HashMap<(VoterId, VoterInput), VoterId>,
 }
 
 impl VoterTable {
     /// The initial voter has the id 0.
-    pub fn new(parents: &[BlockIndex]) -> Self {
+    pub fn new(parents: &[BlockIndex], reserved_height_count: u64) -> Self {
         let key = SecretKey::from_seed([1; 32]);
         let (tree, voter) =
             (BlockTree::new(parents, &key), Voter::new(Digest::ZERO, key.clone(), SigningState::default()));
-        let mut table =
-            Self { tree, key, voters: Vec::new(), ids: HashMap::new(), transitions: HashMap::new() };
-        table.insert_voter(voter);
+        let mut table = Self {
+            tree,
+            key,
+            reserved_height_count,
+            voters: Vec::new(),
+            ids: HashMap::new(),
+            transitions: HashMap::new(),
+        };
+        table.insert_voter(voter.with_reserved_height_count(reserved_height_count), SigningState::default());
         table
     }
 
     pub fn get_state(&self, id: VoterId) -> VoterState {
-        self.voters[id as usize].1
+        self.voters[id as usize].2
     }
 
     pub fn apply_input(&mut self, id: VoterId, input: VoterInput) -> VoterId {
         if let Some(&next_id) = self.transitions.get(&(id, input)) {
             return next_id;
         }
-        let ((mut voter, VoterState { view, .. }), tree) = (self.voters[id as usize].clone(), &self.tree);
+        let ((mut voter, durable_state, VoterState { view, .. }), tree) =
+            (self.voters[id as usize].clone(), &self.tree);
         let create_certificate =
             |block| tree.create_certificate(tree.to_rank(view, block)).expect("block is not the base");
-        let restart_voter = |state| Voter::new(Digest::ZERO, self.key.clone(), state);
+        let restart_voter = |state| {
+            Voter::new(Digest::ZERO, self.key.clone(), state)
+                .with_reserved_height_count(self.reserved_height_count)
+        };
         match input {
             VoterInput::EnterNextView => _ = voter.enter_view(u64::from(view) + 1),
             VoterInput::StartView(rank) => {
@@ -174,17 +193,27 @@ impl VoterTable {
             VoterInput::RecordCertificate(block) => {
                 voter.observe_prepare_certificate(create_certificate(block))
             }
+            VoterInput::LosePower => voter = restart_voter(durable_state.clone()),
             VoterInput::Restart => voter = restart_voter(voter.get_state().clone()),
+            VoterInput::ForgetReservation => {
+                voter = restart_voter(SigningState { reserved_height: 0, ..durable_state.clone() })
+            }
             VoterInput::ForgetPrepared => {
                 voter = restart_voter(SigningState { prepared: None, ..voter.get_state().clone() })
             }
         }
-        let next_id = self.insert_voter(voter);
+        // Like the outbox, the model syncs the state unless its only change is a prepare that the durable one reserves.
+        let state = voter.get_state();
+        let is_reserved = state.last_prepare.is_some_and(|block| durable_state.reserves_prepare(block))
+            && (state.view, &state.prepared) == (durable_state.view, &durable_state.prepared)
+            && input != VoterInput::Restart;
+        let durable_state = if is_reserved { durable_state } else { state.clone() };
+        let next_id = self.insert_voter(voter, durable_state);
         self.transitions.insert((id, input), next_id);
         next_id
     }
 
-    fn insert_voter(&mut self, voter: Voter) -> VoterId {
+    fn insert_voter(&mut self, voter: Voter, durable_state: SigningState) -> VoterId {
         let tree = &self.tree;
         let prepared = voter.get_state().prepared.as_ref().map(|certificate| certificate.block);
         let is_committed = |&block: &BlockIndex| {
@@ -198,9 +227,12 @@ impl VoterTable {
             anchor: voter.get_anchor(tree.ids[0]).map(|anchor| tree.find_index(anchor)),
             last_prepare: voter.get_last_prepare_in_view().map_or(0, |block| tree.find_index(block.into())),
             commit_votes: tree.list_blocks(BlockSet::MAX).filter(is_committed).map(|block| 1 << block).sum(),
+            forgotten_height: voter.get_forgotten_height() as u8,
+            durable_prepare: (durable_state.last_prepare.filter(|block| block.view == voter.get_view()))
+                .map_or(0, |block| tree.find_index(block.into())),
         };
         *self.ids.entry(state).or_insert_with(|| {
-            self.voters.push((voter, state));
+            self.voters.push((voter, durable_state, state));
             self.voters.len() as VoterId - 1
         })
     }

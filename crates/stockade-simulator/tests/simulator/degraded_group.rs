@@ -113,6 +113,7 @@ fn restarted_members_are_ready_only_with_a_message_that_one_member_acknowledged(
 }
 
 /// A voter that starts within a burst does not know the recent load, and with `f` silent every block needs its vote.
+/// It abstains from the heights that it has reserved, so the group continues in the next view.
 #[test]
 fn restarted_voter_accepts_the_blocks_of_a_burst() -> TestResult {
     let mut config = create_idle_config(4);
@@ -124,7 +125,9 @@ fn restarted_voter_accepts_the_blocks_of_a_burst() -> TestResult {
         simulation.apply_fault(fault)?;
     }
     save_message(&mut simulation, 2)?;
-    assert_eq!(get_highest_view(&simulation), 0);
+    let views: std::collections::BTreeSet<_> =
+        simulation.get_blocks().iter().map(|block| block.header.view).collect();
+    assert_eq!((views.len(), views.last().copied()), (2, Some(get_highest_view(&simulation))));
     Ok(())
 }
 

@@ -33,7 +33,13 @@ fn weakened_rules_have_counterexamples() {
 
 /// Two forks, and an upgrade after the first view.
 fn create_upgrade_bounds() -> AvailabilityBounds {
-    AvailabilityBounds { parents: vec![0, 0, 1], view_count: 2, legacy_view_count: 1, pipeline_bound: 1 }
+    AvailabilityBounds {
+        parents: vec![0, 0, 1],
+        view_count: 2,
+        legacy_view_count: 1,
+        pipeline_bound: 1,
+        reserved_height_count: 0,
+    }
 }
 
 #[test]
@@ -41,10 +47,31 @@ fn voter_keeps_agreement_durability_and_liveness() {
     assert_eq!(check_availability_model(create_upgrade_bounds(), None).counterexample, None);
 }
 
+/// Two forks at a height that the prepare of the first block reserves.
+fn create_reservation_bounds() -> AvailabilityBounds {
+    let parents = vec![0, 1, 1];
+    AvailabilityBounds {
+        parents,
+        view_count: 1,
+        legacy_view_count: 0,
+        pipeline_bound: 3,
+        reserved_height_count: 1,
+    }
+}
+
+#[test]
+fn voter_keeps_agreement_and_signs_no_proof_although_it_forgets_reserved_prepares() {
+    assert_eq!(check_availability_model(create_reservation_bounds(), None).counterexample, None);
+}
+
 #[test]
 fn weakened_availability_rules_have_counterexamples() {
     for &weakening in AvailabilityWeakening::value_variants() {
-        let report = check_availability_model(create_upgrade_bounds(), Some(weakening));
+        let bounds = match weakening {
+            AvailabilityWeakening::IgnoreReservation => create_reservation_bounds(),
+            _ => create_upgrade_bounds(),
+        };
+        let report = check_availability_model(bounds, Some(weakening));
         assert!(report.counterexample.is_some(), "{weakening:?}");
     }
 }

@@ -185,9 +185,9 @@ fn restarted_replica_is_ready_only_with_the_messages_saved_before_its_start() ->
     Ok(())
 }
 
-/// Only the leader holds the body, and every member has prepared the header.
+/// Only the leader holds the body, no disk need have it, and every member has prepared the header.
 #[test]
-fn leader_serves_its_proposed_body_after_a_restart_of_the_whole_group() -> TestResult {
+fn group_continues_after_a_power_loss_that_leaves_a_prepared_header_without_its_body() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     let frames = FrameLog::install(&mut simulation, |_, _, frame| {
         !matches!(frame, Frame::Symbol(_) | Frame::Response { .. })
@@ -202,8 +202,7 @@ fn leader_serves_its_proposed_body_after_a_restart_of_the_whole_group() -> TestR
     cycle_power(&mut simulation, 0..4)?;
     simulation.set_frame_filter(|_| true);
     wait_for_index(&mut simulation, request_index)?;
-    assert!(simulation.get_blocks().iter().any(|block| Some(&block.header) == find_header().as_ref()));
-    assert_eq!(simulation.get_status(1).unwrap().view, 0);
+    assert_eq!((get_epoch_number(&simulation), get_highest_view(&simulation) > 0), (0, true));
     Ok(())
 }
 
@@ -300,10 +299,12 @@ fn own_proposal_that_a_later_one_outranks_is_not_served_after_a_restart() -> Tes
     simulation.run_until(TIMEOUT, |_| find_header().is_some())?;
     simulation.apply_fault(Fault::Crash(0))?;
     let sent = find_header().unwrap();
+    let sent_proposal = LeaderBlock::new(simulation.get_key(0), 0, sent.clone(), &[]).signed.proposal;
     let unsent = BlockHeader { timestamp_ms: sent.timestamp_ms - 1, ..sent.clone() };
     let proposal = LeaderBlock::new(simulation.get_key(0), 0, unsent.clone(), &[]).signed.proposal;
-    let state = simulation.get_disk(0).signing_state.clone().unwrap();
-    simulation.write_disk(0, vec![LogRecord::Proposal(proposal)], state);
+    let mut state = simulation.get_disk(0).signing_state.clone().unwrap();
+    state.last_prepare = Some(sent_proposal.to_block_ref());
+    simulation.write_disk(0, vec![LogRecord::Proposal(proposal), LogRecord::Proposal(sent_proposal)], state);
     simulation.apply_fault(Fault::Restart(0))?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().peers[2].is_connected)?;
     simulation.run_for(Duration::from_millis(100))?;
@@ -362,16 +363,24 @@ fn check_lost_batches(damaged_hosts: &[usize], lane_count: usize) -> TestResult 
     }
     simulation.verify_recovery()?;
     for &host in damaged_hosts {
+        simulation.run_until(TIMEOUT, |simulation| {
+            lane_count == 1 || simulation.get_disk(host).signing_state.as_ref().unwrap().incarnation > Some(0)
+        })?;
         save_message(&mut simulation, host)?;
         let state = simulation.get_disk(host).signing_state.as_ref().unwrap();
-        assert!(state.incarnation > Some(0) && state.rejoin_nonce.is_none(), "{state:?}");
+        // Only the bulk lane needs a new incarnation.
+        assert!(
+            (state.incarnation > Some(0)) == (lane_count == 2) && state.rejoin_nonce.is_none(),
+            "{state:?}"
+        );
     }
     Ok(())
 }
 
 #[test]
 fn members_that_lost_an_unordered_batch_vote_until_their_lanes_restart() -> TestResult {
-    check_lost_batches(&[2, 3], 1)
+    check_lost_batches(&[2, 3], 1)?;
+    check_lost_batches(&[2, 3], 2)
 }
 
 #[test]
@@ -384,9 +393,9 @@ fn lanes_restart_although_every_lane_lost_an_unordered_batch() {
     check_lost_batches(&[0, 1, 2, 3], 2).unwrap();
 }
 
-/// Every lane loses eight batches. The other members hold the last, which the rewound lanes do not reach.
+/// Every lane loses eight batches. The other members hold the last.
 #[test]
-fn members_keep_their_votes_in_a_restart_after_rewinding_their_bulk_lanes() -> TestResult {
+fn members_keep_their_votes_in_a_restart_after_rewinding_their_main_lanes() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     (0..4).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
     let get_state = |simulation: &Simulation, host| simulation.get_disk(host).signing_state.clone().unwrap();
@@ -404,7 +413,7 @@ fn members_keep_their_votes_in_a_restart_after_rewinding_their_bulk_lanes() -> T
     }
     (0..4).try_for_each(|host| simulation.apply_fault(Fault::Restart(host)))?;
     simulation.run_until(Duration::from_secs(30), |simulation| {
-        (0..4).filter(|&host| get_state(simulation, host).lane_tips.len() == 3).count() >= 2
+        (0..4).filter(|&host| get_state(simulation, host).rejoin_nonce.is_some()).count() >= 2
     })?;
     assert_eq!(get_epoch_number(&simulation), 0);
     cycle_power(&mut simulation, 0..4)?;
@@ -431,14 +440,14 @@ fn member_keeps_its_vote_if_the_abandoned_fork_of_its_bulk_lane_is_final() -> Te
     save_message(&mut simulation, 2).map(drop)
 }
 
-/// Only host 6 has the proposals that the copy lacks, and it is unreachable when the leader starts.
+/// Only host 6 has the proposals beyond the reservation of the copy, and it is unreachable when the leader starts.
 fn restart_leader_on_an_old_copy() -> Result<Simulation, stockade_simulator::Violation> {
     let mut simulation = start_steady_group(create_idle_config(7))?;
     let frames = FrameLog::install(&mut simulation, |sender, receiver, _| {
         [(0, 6), (6, 0)].contains(&(sender, receiver))
     });
     simulation.apply_fault(Fault::BackUpDisk(0))?;
-    let copied_height = simulation.get_status(0).unwrap().height;
+    let copied_height = simulation.get_disk(0).signing_state.as_ref().unwrap().reserved_height;
     simulation.run_until(TIMEOUT, |_| {
         frames.has_frame(|_, frame| {
             get_proposal(frame).is_some_and(|proposal| proposal.header.height > copied_height)

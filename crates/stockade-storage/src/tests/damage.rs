@@ -123,22 +123,39 @@ fn distinguishes_a_torn_last_sync_from_a_damaged_one() {
     );
 }
 
-/// Syncs a prepare and a commit vote for a block of view 1000. A power loss then drops the completion marker, and
-/// erases one synced sector. Returns that block and the recovered signing state.
-fn recover_votes_after_erased_sector() -> (BlockRef, SigningState) {
+/// Syncs `old_state`, and then records with `new_state`. A power loss then drops the completion marker, and erases one
+/// synced sector. Returns the recovered signing state.
+fn recover_after_erased_sector(old_state: SigningState, new_state: SigningState) -> SigningState {
     let (history, directory) = (History::generate(3, 8), create_directory());
     let config = StorageConfig { segment_bytes: 256 << 10, ..create_config(directory.path(), &history) };
     let fixture = Fixture::open(&config).unwrap();
-    fixture.sync_state(Some(create_state(500))).unwrap();
+    fixture.sync_state(Some(old_state)).unwrap();
     history.records.iter().for_each(|record| fixture.writer.append(record.clone()));
-    let block = create_state(1000).prepared.unwrap().block;
-    fixture.sync_state(Some(SigningState { last_prepare: Some(block), ..create_state(1000) })).unwrap();
+    fixture.sync_state(Some(new_state)).unwrap();
     drop(fixture);
     mutate_file(&get_newest_segment(&config), |content| {
         let marker_offset = get_written_length(content) - COMPLETION_MARKER.len();
         content[marker_offset - SECTOR_BYTES..].fill(0);
     });
-    (block, Fixture::open(&config).unwrap().recovered.signing_state.unwrap())
+    Fixture::open(&config).unwrap().recovered.signing_state.unwrap()
+}
+
+/// Returns a block of view 1000, and the state that is recovered after the sync of a prepare and a commit vote for it.
+fn recover_votes_after_erased_sector() -> (BlockRef, SigningState) {
+    let block = create_state(1000).prepared.unwrap().block;
+    let new_state = SigningState { last_prepare: Some(block), ..create_state(1000) };
+    (block, recover_after_erased_sector(create_state(500), new_state))
+}
+
+/// Only the reservations change, so the records and the slot share one `fdatasync`, and recovery passes over that commit.
+#[test]
+fn keeps_the_reservations_if_a_power_loss_erases_a_synced_sector() {
+    let old_state = SigningState {
+        last_prepare: create_state(500).prepared.map(|prepared| prepared.block),
+        ..create_state(500)
+    };
+    let new_state = SigningState { reserved_height: 2000, reserved_sequence: 3000, ..old_state.clone() };
+    assert_eq!(recover_after_erased_sector(old_state, new_state.clone()), new_state);
 }
 
 #[test]
@@ -272,8 +289,8 @@ fn keeps_running_if_the_segment_of_the_first_retained_block_is_deleted() {
     let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
     let (_, _, mut appender) = recover_log(&blocks, &config).unwrap();
     fs::remove_file(blocks.segments.get_path(blocks.segments.find_segment(50).unwrap())).unwrap();
-    appender.prune_below(50, false).unwrap();
-    appender.prune_below(110, false).unwrap();
+    appender.prune_below(50, false).unwrap().delete_files(&blocks).unwrap();
+    appender.prune_below(110, false).unwrap().delete_files(&blocks).unwrap();
     assert_eq!(blocks.get_extent().get_head_start().height, 110);
 }
 
