@@ -8,7 +8,10 @@
 //! meanwhile, and recovery of the signing state never depends on them.
 //! Memory: one write buffer, the gaps, and the records of one round of the writer.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{
+    ops::ControlFlow,
+    sync::{Arc, mpsc},
+};
 
 use stockade_types::{HeightRanges, encode};
 
@@ -17,6 +20,7 @@ use crate::{
     active_segment::ActiveSegment,
     block_store::{BlockStore, StoredBlock, UnpublishedBlock},
     commit::COMMIT_AREA_BYTES,
+    deletion::Deletion,
     gaps::{Gaps, RangeStart},
     height_index::HeightEntry,
     record::{Location, RecordKind},
@@ -70,6 +74,8 @@ pub struct EarlierLog {
     /// Segments can still have the pruned records of the heights below it.
     pruned_height: u64,
     unpublished_blocks: Vec<UnpublishedBlock>,
+    /// Disconnected once the deletion that has emptied this log is complete.
+    emptying_completion: Option<mpsc::Receiver<()>>,
 }
 
 impl EarlierLog {
@@ -77,7 +83,15 @@ impl EarlierLog {
     pub fn new(blocks: Arc<BlockStore>, segment_bytes: u64) -> Self {
         blocks.earlier_segments.set_end_position(FIRST_EARLIER_POSITION);
         let gaps = Gaps::from_start(RangeStart::UNBOUNDED);
-        Self { blocks, segment_bytes, active: None, gaps, pruned_height: 0, unpublished_blocks: Vec::new() }
+        Self {
+            blocks,
+            segment_bytes,
+            active: None,
+            gaps,
+            pruned_height: 0,
+            unpublished_blocks: Vec::new(),
+            emptying_completion: None,
+        }
     }
 
     /// Scans from the newest segment with an intact manifest, and adds to `suspects` the heights for
@@ -183,6 +197,8 @@ impl EarlierLog {
     /// Starts a segment for heights below `end_height`, with space for `record_bytes`.
     fn switch_segment(&mut self, end_height: u64, record_bytes: u64) -> Result<(), StorageError> {
         self.sync_records()?;
+        // A new log's manifest says nothing about the records of the previous log.
+        self.emptying_completion.take().into_iter().flatten().for_each(drop);
         let segments = &self.blocks.earlier_segments;
         let segment = Segment { base: segments.get_end_position(), previous_height: end_height };
         let manifest = encode(&(&self.gaps, self.pruned_height, &*segments.rewrites.lock()));
@@ -267,20 +283,20 @@ impl EarlierLog {
         self.switch_segment(1, 0)
     }
 
-    /// Deletes the segments that have no held height. The newest one has the manifest, so it is deleted last.
-    pub fn delete_unused_segments(&mut self) -> Result<(), StorageError> {
+    /// Returns the deletion of the segments that have no held height. The newest one has the manifest, so it stays while
+    /// any height is held.
+    pub fn remove_unused_segments(&mut self) -> Deletion {
         let (segments, lowest) = (&self.blocks.earlier_segments, self.gaps.find_range_start(1));
-        let Some(newest) = segments.get_newest_segment() else { return Ok(()) };
-        if segments
-            .delete_segments(|segment| segment != newest && segment.previous_height <= lowest.height)?
-            > 0
-        {
-            segments.measure_deleted_bytes();
-        }
+        let mut deletion = Deletion::default();
+        let Some(newest) = segments.get_newest_segment() else { return deletion };
+        deletion.earlier_paths =
+            segments.remove_segments(|segment| segment != newest && segment.previous_height <= lowest.height);
         if lowest == RangeStart::UNBOUNDED {
             (self.active, self.pruned_height) = (None, 0);
-            segments.delete_last_segment()?;
+            let (sender, receiver) = mpsc::channel();
+            (deletion.completion, self.emptying_completion) = (Some(sender), Some(receiver));
+            deletion.last_earlier_path = segments.remove_segments(|segment| segment == newest).pop();
         }
-        Ok(())
+        deletion
     }
 }

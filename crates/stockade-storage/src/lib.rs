@@ -28,6 +28,7 @@ mod block_store;
 mod commit;
 mod config;
 mod copy;
+mod deletion;
 mod detached_proofs;
 mod disk;
 mod earlier_log;
@@ -128,6 +129,7 @@ struct Shared {
     blocks: Arc<BlockStore>,
     ids: IdIndex,
     space: SpaceMonitor,
+    queue: writer::Queue,
     /// See [`Reader::set_result_bytes`].
     result_bytes: AtomicU64,
     on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
@@ -140,7 +142,15 @@ impl Shared {
         on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
     ) -> Result<Self, StorageError> {
         let (ids, space) = (IdIndex::open(blocks.clone())?, SpaceMonitor::new(&config));
-        Ok(Self { config, blocks, ids, space, result_bytes: AtomicU64::new(0), on_event })
+        Ok(Self {
+            config,
+            blocks,
+            ids,
+            space,
+            queue: Default::default(),
+            result_bytes: AtomicU64::new(0),
+            on_event,
+        })
     }
 
     fn get_used_bytes(&self) -> u64 {

@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use stockade_types::{Checkpoint, EpochProof, LogRecord, is_bug_planted};
 
-use crate::{StorageError, appender::Appender, gaps::RangeStart, record::RecordKind};
+use crate::{StorageError, appender::Appender, deletion::Deletion, gaps::RangeStart, record::RecordKind};
 
 impl Appender {
-    /// See [`crate::Writer::prune_below`].
-    pub fn prune_below(&mut self, height: u64, is_space_low: bool) -> Result<(), StorageError> {
+    /// See [`crate::Writer::prune_below`]. The caller executes the result.
+    pub fn prune_below(&mut self, height: u64, is_space_low: bool) -> Result<Deletion, StorageError> {
         self.flush_items()?;
         let extent = self.blocks.get_extent();
         let newest_checkpoint =
@@ -31,7 +31,7 @@ impl Appender {
             None => 0,
         };
         self.publish_gaps();
-        self.earlier_log.delete_unused_segments()?;
+        let deletion = self.earlier_log.remove_unused_segments();
         let (old_lowest, new_extent) = (extent.get_lowest_start(), self.blocks.get_extent());
         self.blocks.findings.retain_heights(&new_extent.get_held_ranges());
         let lowest = new_extent.get_lowest_start();
@@ -42,7 +42,7 @@ impl Appender {
             let kept_count = if is_space_low { 0 } else { self.pruned_summary_count };
             self.blocks.summaries.discard_summaries_below(lowest.height.saturating_sub(kept_count));
         }
-        self.blocks.segments.delete_oldest_segments(segment_count)
+        Ok(Deletion { main_paths: self.blocks.segments.remove_oldest_segments(segment_count), ..deletion })
     }
 
     /// Returns the lowest start of a block from `height` on, up to the head's range, unless its index entry is lost.
@@ -151,6 +151,9 @@ impl Appender {
             (extent.final_height, extent.message_count) = (start.height - 1, start.index);
             (extent.stored_height, extent.gaps) = (self.manifest.stored_height, gaps);
         });
-        if is_bug_planted("restore_deletes_blocks") { self.prune_below(start.height, false) } else { Ok(()) }
+        if is_bug_planted("restore_deletes_blocks") {
+            self.prune_below(start.height, false)?.delete_files(&self.blocks)?;
+        }
+        Ok(())
     }
 }

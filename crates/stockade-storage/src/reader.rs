@@ -17,6 +17,7 @@ use stockade_types::{
 use crate::{
     DiskUsage, IdLookup, ReadError, Shared, StorageError,
     block_store::{BlockStore, StoredBlock},
+    writer::MAX_DEFERRAL,
 };
 
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
@@ -138,7 +139,15 @@ impl Reader {
 
     /// Returns whether the final height reached `height` within `timeout`.
     pub fn wait_for_height(&self, height: u64, timeout: Duration) -> bool {
-        self.shared.blocks.wait_for_height(height, timeout)
+        self.get_final_height() >= height
+            || self.shared.queue.run_without_deferral(|| self.shared.blocks.wait_for_height(height, timeout))
+    }
+
+    /// A peer requests a block as soon as the replica states its height, when its record can still wait for a sync.
+    fn wait_for_appended_block(&self, height: u64) {
+        if height <= self.shared.queue.get_appended_height() {
+            self.wait_for_height(height, MAX_DEFERRAL);
+        }
     }
 
     pub fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
@@ -245,10 +254,12 @@ impl HistoryReader for Reader {
     }
 
     fn read_proof(&self, height: u64) -> Option<stockade_types::BlockProof> {
+        self.wait_for_appended_block(height);
         self.read_block_proof(height).ok()
     }
 
     fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
+        self.wait_for_appended_block(height);
         self.read_block(height).ok()
     }
 

@@ -156,34 +156,21 @@ impl Segments {
         self.table.lock().segments.partition_point(|segment| segment.base <= position).saturating_sub(1)
     }
 
-    pub fn delete_oldest_segments(&self, segment_count: usize) -> Result<(), StorageError> {
+    /// Like [`Self::remove_segments`], for the first `segment_count` segments.
+    pub fn remove_oldest_segments(&self, segment_count: usize) -> Vec<PathBuf> {
         let first_kept = self.table.lock().segments.get(segment_count).copied();
-        self.delete_segments(|segment| first_kept.is_none_or(|first_kept| segment < first_kept)).map(drop)
+        self.remove_segments(|segment| first_kept.is_none_or(|first_kept| segment < first_kept))
     }
 
-    /// Deletes the segments for which `is_unused` holds, and returns their number.
-    pub fn delete_segments(&self, is_unused: impl Fn(Segment) -> bool) -> Result<usize, StorageError> {
+    /// Removes the segments for which `is_unused` holds from the table, and returns their files for the caller to delete.
+    pub fn remove_segments(&self, is_unused: impl Fn(Segment) -> bool) -> Vec<PathBuf> {
         let mut table = self.table.lock();
         table.open_files.retain(|&(segment, _)| !is_unused(segment));
-        let deleted_segments: Vec<_> = table.segments.extract_if(.., |segment| is_unused(*segment)).collect();
-        drop(table);
-        for path in deleted_segments.iter().map(|&segment| self.get_path(segment)) {
-            match fs::remove_file(&path).add_context("delete", &path) {
-                Err(error) if error.is_not_found() => {}
-                result => result?,
-            }
-        }
-        Ok(deleted_segments.len())
-    }
-
-    /// Deletes the only segment durably, and after the earlier deletions, so that no crash restores an older manifest.
-    pub fn delete_last_segment(&self) -> Result<(), StorageError> {
-        let Some(segment) = self.get_newest_segment() else { return Ok(()) };
-        let sync_directory =
-            || self.disk.retry_while_exhausted(|| disk::sync_parent_directory(&self.get_path(segment)));
-        sync_directory()?;
-        self.delete_segments(|other| other == segment)?;
-        sync_directory()
+        table
+            .segments
+            .extract_if(.., |segment| is_unused(*segment))
+            .map(|segment| self.get_path(segment))
+            .collect()
     }
 
     pub fn open_segment(&self, segment: Segment) -> Result<Arc<AttachedFile>, StorageError> {

@@ -1,8 +1,8 @@
 //! The write queue and the thread that drains it.
 //!
 //! Invariant: commands take effect in order, and nothing is written or reported as synced after a failure.
-//! Rationale: batches and proposals wait in the queue for the next sync or final block, so the thread wakes up and
-//! writes about once per sync.
+//! Rationale: records wait in the queue for the next sync, so under load the thread wakes up and writes once per block.
+//! A final block waits only while no reader needs it, and for at most [`MAX_DEFERRAL`].
 //! Memory: [`MAX_QUEUED_BYTES`].
 
 use std::{
@@ -18,6 +18,7 @@ use crate::{
     Shared, StorageError, StorageEvent,
     active_segment::WRITE_BUFFER_BYTES,
     appender::Appender,
+    deletion::{Deletion, start_deletion_thread},
     detached_proofs::estimate_proof_bytes,
     disk::AttachedFile,
     maintenance::{Maintenance, spawn_thread},
@@ -32,16 +33,29 @@ pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 const SPACE_CHECK_BYTES: u64 = 8 << 20;
 /// A final block is synced after this time even if no sync is requested, because a backup ends at the last sync.
 const MAX_UNSYNCED_DURATION: Duration = Duration::from_secs(1);
+/// After a sync, the thread wakes up by itself within this time, which exceeds the usual block intervals.
+pub(crate) const MAX_DEFERRAL: Duration = Duration::from_millis(100);
 /// Charged for each command, and covers a header or a certificate.
 const COMMAND_BYTES: usize = 256;
 
 enum Command {
     Append(LogRecord),
-    Sync { token: u64, signing_state: Option<SigningState> },
+    Sync {
+        token: u64,
+        signing_state: Option<SigningState>,
+    },
     Store(Vec<HistoryItem>),
     Flush(Box<dyn FnOnce() + Send>),
-    Prune { height: u64 },
-    Install { checkpoint: Arc<Checkpoint>, epoch_proofs: Vec<Arc<EpochProof>>, first_index: u64 },
+    Prune {
+        height: u64,
+    },
+    /// Drops the sender once the files of all earlier prunings are deleted.
+    AwaitDeletions(mpsc::Sender<()>),
+    Install {
+        checkpoint: Arc<Checkpoint>,
+        epoch_proofs: Vec<Arc<EpochProof>>,
+        first_index: u64,
+    },
     Fail(StorageError),
 }
 
@@ -72,7 +86,11 @@ impl Command {
                     checkpoint.state.len()
                 }
                 Self::Store(items) => items.iter().map(estimate_item_bytes).sum(),
-                Self::Sync { .. } | Self::Flush(_) | Self::Prune { .. } | Self::Fail(_) => 0,
+                Self::Sync { .. }
+                | Self::Flush(_)
+                | Self::Prune { .. }
+                | Self::AwaitDeletions(_)
+                | Self::Fail(_) => 0,
             }
     }
 }
@@ -86,10 +104,16 @@ struct QueueState {
     is_due: bool,
     /// Set on a failure and on drop.
     is_closed: bool,
+    /// Whether the thread will wake up within [`MAX_DEFERRAL`].
+    is_wake_up_scheduled: bool,
+    /// The height of the newest final block that was queued.
+    appended_height: u64,
+    /// The readers that wait for a final block.
+    waiting_reader_count: usize,
 }
 
 #[derive(Default)]
-struct Queue {
+pub(crate) struct Queue {
     state: Mutex<QueueState>,
     commands_due: Condvar,
     commands_finished: Condvar,
@@ -98,12 +122,19 @@ struct Queue {
 impl Queue {
     fn push_command(&self, command: Command) {
         let size_bytes = command.estimate_bytes();
-        let can_wait = matches!(command, Command::Append(LogRecord::Batch(_) | LogRecord::Proposal(_)));
         let mut state = self.state.lock();
         self.commands_finished.wait_while(&mut state, |state| state.queued_bytes > MAX_QUEUED_BYTES);
         if state.is_closed {
             return;
         }
+        let can_wait = match &command {
+            Command::Append(LogRecord::Batch(_) | LogRecord::Proposal(_)) => true,
+            Command::Append(LogRecord::Final(block)) => {
+                state.appended_height = block.header.height;
+                state.is_wake_up_scheduled && state.waiting_reader_count == 0
+            }
+            _ => false,
+        };
         state.commands.push(command);
         state.queued_bytes += size_bytes;
         if !state.is_due && (!can_wait || state.queued_bytes >= WRITE_BUFFER_BYTES) {
@@ -112,13 +143,38 @@ impl Queue {
             self.commands_due.notify_one();
         }
     }
+
+    pub fn get_appended_height(&self) -> u64 {
+        self.state.lock().appended_height
+    }
+
+    /// Runs `wait`, during which no final block waits for a sync.
+    pub fn run_without_deferral<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let mut state = self.state.lock();
+        state.waiting_reader_count += 1;
+        if state.commands.iter().any(|command| matches!(command, Command::Append(LogRecord::Final(_)))) {
+            state.is_due = true;
+            self.commands_due.notify_one();
+        }
+        drop(state);
+        let result = wait();
+        self.state.lock().waiting_reader_count -= 1;
+        result
+    }
+
+    /// Ends the queue after a failure, and drops its commands.
+    fn discard_commands(&self) {
+        let mut state = self.state.lock();
+        (state.commands, state.queued_bytes, state.is_closed) = (Vec::new(), 0, true);
+        self.commands_finished.notify_all();
+    }
 }
 
 /// Dropping the writer syncs the queued records, stops the threads and unlocks the directory.
 pub struct Writer {
-    queue: Arc<Queue>,
-    thread: Option<JoinHandle<()>>,
-    disk: Arc<crate::disk::Disk>,
+    shared: Arc<Shared>,
+    /// The writer's thread, and then the one that deletes its pruned files.
+    threads: Vec<JoinHandle<()>>,
     _maintenance: Maintenance,
     _lock: Arc<AttachedFile>,
 }
@@ -129,25 +185,21 @@ impl Writer {
         appender: Appender,
         lock: AttachedFile,
     ) -> Result<Self, StorageError> {
-        let queue = Arc::new(Queue::default());
         let lock = Arc::new(lock);
-        let (checked_lock, failure_queue) = (lock.clone(), queue.clone());
+        let (checked_lock, failed_shared) = (lock.clone(), shared.clone());
+        let report_failure = move |error| failed_shared.queue.push_command(Command::Fail(error));
+        let (deletions, deletion_thread) = start_deletion_thread(&shared, report_failure.clone())?;
         // Each sync checks its own segment. This check also stops a replica that is idle, or whose lock is gone.
-        let maintenance = Maintenance::start(&shared, move || {
-            checked_lock
-                .check_path()
-                .unwrap_or_else(|error| failure_queue.push_command(Command::Fail(error)));
-        })?;
-        let (thread_queue, disk) = (queue.clone(), shared.blocks.disk.clone());
-        disk.waits_for_resources.store(true, Ordering::Relaxed);
+        let maintenance =
+            Maintenance::start(&shared, move || checked_lock.check_path().unwrap_or_else(&report_failure))?;
+        shared.blocks.disk.waits_for_resources.store(true, Ordering::Relaxed);
         let thread = spawn_thread("storage-writer", &shared, move |shared| {
-            if let Err(error) = drain_queue(&thread_queue, shared, appender) {
-                *thread_queue.state.lock() = QueueState { is_closed: true, ..QueueState::default() };
-                thread_queue.commands_finished.notify_all();
+            if let Err(error) = drain_queue(shared, appender, &deletions) {
+                shared.queue.discard_commands();
                 (shared.on_event)(StorageEvent::Failed(error));
             }
         })?;
-        Ok(Self { queue, thread: Some(thread), disk, _maintenance: maintenance, _lock: lock })
+        Ok(Self { shared, threads: vec![thread, deletion_thread], _maintenance: maintenance, _lock: lock })
     }
 
     /// Queues `record`. A final block becomes readable without a sync; see [`crate::Reader::wait_for_height`].
@@ -156,23 +208,23 @@ impl Writer {
     /// belongs to the previous `prepared` or to an own lane, or was appended within the last 80 MiB before that sync.
     /// Appending a recently stored batch again costs no write.
     pub fn append(&self, record: LogRecord) {
-        self.queue.push_command(Command::Append(record));
+        self.shared.queue.push_command(Command::Append(record));
     }
 
     /// Makes all earlier appends and `signing_state` durable, then reports [`StorageEvent::Synced`]. `None` keeps
     /// the stored signing state.
     pub fn sync(&self, token: u64, signing_state: Option<SigningState>) {
-        self.queue.push_command(Command::Sync { token, signing_state });
+        self.shared.queue.push_command(Command::Sync { token, signing_state });
     }
 
     /// Makes a write that lacks space or a file descriptor fail instead of wait, as an offline command requires.
     pub fn disable_retries(&self) {
-        self.disk.waits_for_resources.store(false, Ordering::Relaxed);
+        self.shared.blocks.disk.waits_for_resources.store(false, Ordering::Relaxed);
     }
 
     /// Returns the size of the records that are not yet written.
     pub fn get_queued_bytes(&self) -> usize {
-        self.queue.state.lock().queued_bytes
+        self.shared.queue.state.lock().queued_bytes
     }
 
     /// Merges verified `items` with the intact local items. They may belong to any heights up to the stored one, whether
@@ -181,27 +233,28 @@ impl Writer {
     /// A complete block becomes readable without delay. One that lacks a batch becomes readable within a second, and is
     /// listed as damaged. At 1,024 gaps, a record is ignored unless it extends a held range.
     pub fn store_items(&self, items: Vec<HistoryItem>) {
-        self.queue.push_command(Command::Store(items));
+        self.shared.queue.push_command(Command::Store(items));
     }
 
     /// Calls `on_stored` on the writer's thread once all earlier commands are durable and readable. It must not block, and
     /// is dropped without a call after a failure.
     pub fn notify_when_stored(&self, on_stored: impl FnOnce() + Send + 'static) {
-        self.queue.push_command(Command::Flush(Box::new(on_stored)));
+        self.shared.queue.push_command(Command::Flush(Box::new(on_stored)));
     }
 
-    /// Blocks until all earlier commands are durable and readable. Returns `false` after [`StorageEvent::Failed`].
+    /// Blocks until all earlier commands are durable and readable, and the pruned files are deleted. Returns `false` after [`StorageEvent::Failed`].
     pub fn flush_items(&self) -> bool {
         let (sender, receiver) = mpsc::channel();
+        self.shared.queue.push_command(Command::AwaitDeletions(sender.clone()));
         self.notify_when_stored(move || _ = sender.send(()));
-        receiver.recv().is_ok()
+        receiver.iter().count() > 0
     }
 
     /// Deletes the segments that only blocks below `height` need. The newest block, the newest checkpoint's replay
     /// range, unordered batches and the epoch proofs are kept. Nothing changes unless a whole segment is freed. After a
-    /// restore, the blocks below its gap can be pruned at once.
+    /// restore, the blocks below its gap can be pruned at once. No sync waits for the deletion of the files.
     pub fn prune_below(&self, height: u64) {
-        self.queue.push_command(Command::Prune { height });
+        self.shared.queue.push_command(Command::Prune { height });
     }
 
     /// Continues the log from a verified snapshot. If `checkpoint.replay_from_height` is beyond the next height,
@@ -214,33 +267,41 @@ impl Writer {
         epoch_proofs: Vec<Arc<EpochProof>>,
         first_index: u64,
     ) {
-        self.queue.push_command(Command::Install { checkpoint, epoch_proofs, first_index });
+        self.shared.queue.push_command(Command::Install { checkpoint, epoch_proofs, first_index });
     }
 }
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        self.disk.waits_for_resources.store(false, Ordering::Relaxed);
-        self.queue.state.lock().is_closed = true;
-        self.queue.commands_due.notify_one();
-        self.thread.take().map(JoinHandle::join);
+        self.shared.blocks.disk.waits_for_resources.store(false, Ordering::Relaxed);
+        self.shared.queue.state.lock().is_closed = true;
+        self.shared.queue.commands_due.notify_one();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 
-fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result<(), StorageError> {
-    let mut commands = Vec::new();
+fn drain_queue(
+    shared: &Shared,
+    mut appender: Appender,
+    deletions: &mpsc::Sender<Deletion>,
+) -> Result<(), StorageError> {
+    let (queue, mut commands, mut deferral_deadline) = (&shared.queue, Vec::new(), None);
     let mut space_check_position = appender.get_written_position() + SPACE_CHECK_BYTES;
     let mut cache_window = CacheWindow::new(appender.get_written_position());
     let (mut sync_deadline, mut flush_deadline): (Option<Instant>, _) = (None, None);
+    let mut taken_height = 0;
     loop {
         let mut state = queue.state.lock();
         let is_idle = |state: &mut QueueState| !state.is_due && !state.is_closed;
-        match sync_deadline.into_iter().chain(flush_deadline).min() {
+        state.is_wake_up_scheduled = deferral_deadline.is_some();
+        // A final block that was deferred during the last round has no later wake-up otherwise.
+        state.is_due |= deferral_deadline.is_none() && state.appended_height != taken_height;
+        match sync_deadline.into_iter().chain(flush_deadline).chain(deferral_deadline.take()).min() {
             Some(deadline) => _ = queue.commands_due.wait_while_until(&mut state, is_idle, deadline),
             None => queue.commands_due.wait_while(&mut state, is_idle),
         }
         std::mem::swap(&mut commands, &mut state.commands);
-        state.is_due = false;
+        (state.is_due, taken_height) = (false, state.appended_height);
         let (taken_bytes, is_closed) = (state.queued_bytes, state.is_closed);
         drop(state);
 
@@ -253,7 +314,7 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
                     appender.append_record(record)?
                 }
                 Command::Sync { token, signing_state } => {
-                    sync_deadline = None;
+                    (sync_deadline, deferral_deadline) = (None, Some(Instant::now() + MAX_DEFERRAL));
                     appender.sync_records(signing_state)?;
                     (shared.on_event)(StorageEvent::Synced { token });
                     appender.zero_fill_ahead()?;
@@ -267,7 +328,11 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
                     on_stored();
                 }
                 Command::Prune { height } => {
-                    appender.prune_below(height, shared.space.get_usage().is_space_low)?
+                    // The thread has reported its failure if it has ended.
+                    _ = deletions.send(appender.prune_below(height, shared.space.get_usage().is_space_low)?)
+                }
+                Command::AwaitDeletions(sender) => {
+                    _ = deletions.send(Deletion { completion: Some(sender), ..Deletion::default() })
                 }
                 Command::Fail(error) => return Err(error),
                 Command::Install { checkpoint, epoch_proofs, first_index } => {

@@ -101,11 +101,13 @@ fn prunes_prepended_blocks_without_the_main_log() {
     );
     fixture.writer.prune_below(101);
     fixture.sync_state(None).unwrap();
+    assert!(fixture.writer.flush_items());
     assert_eq!((fixture.reader.get_lowest_height(), count_segments()), (101, 0));
     prepend_blocks(&fixture, &history, 90).unwrap();
     fixture.catch_up(&history);
     fixture.writer.prune_below(180);
     fixture.sync_state(None).unwrap();
+    assert!(fixture.writer.flush_items());
     assert_eq!((fixture.reader.get_first_height(), count_segments()), (180, 0));
     fixture.check_all_reads(&history);
 }

@@ -2,6 +2,7 @@
 
 mod copy;
 mod crash;
+mod critical_path;
 mod damage;
 mod earlier_log;
 mod environment;
@@ -31,6 +32,8 @@ pub enum Operation {
     Sync,
     /// Eviction from the page cache.
     Evict,
+    /// Of a pruned segment.
+    Delete,
 }
 
 type FaultHook = Arc<dyn Fn(Operation, &Path) -> io::Result<()> + Send + Sync>;

@@ -120,9 +120,13 @@ fn postpones_pruning_while_the_read_of_an_unordered_batch_fails() {
     let segment_path = list_paths(&directory.path().join("log")).remove(1);
     let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
     let (_, _, mut appender) = recover_log(&blocks, &config).unwrap();
-    run_with_failing_reads(move |path, _| path == segment_path, || appender.prune_below(110, false)).unwrap();
+    run_with_failing_reads(
+        move |path, _| path == segment_path,
+        || appender.prune_below(110, false)?.delete_files(&blocks),
+    )
+    .unwrap();
     assert_eq!(blocks.get_extent().get_head_start().height, 1);
-    appender.prune_below(110, false).unwrap();
+    appender.prune_below(110, false).unwrap().delete_files(&blocks).unwrap();
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!(fixture.reader.get_first_height(), 110);
     for batch in history.get_pending_batches(history.records.len(), 120) {

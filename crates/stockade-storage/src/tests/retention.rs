@@ -53,6 +53,7 @@ fn prunes_segments_but_keeps_epoch_proofs_and_unordered_batches() {
             let oldest_segment = list_paths(&directory.path().join("log")).remove(0);
             fixture.writer.prune_below(first_height);
             fixture.sync_state(None).unwrap();
+            assert!(fixture.writer.flush_items());
             assert!(!oldest_segment.exists());
             fixture.check_all_reads(&history);
             drop(fixture);
@@ -300,12 +301,12 @@ fn keeps_the_newest_pruned_summaries_until_space_is_low() {
     let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
     let (_, _, mut appender) = recover_log(&blocks, &config).unwrap();
     appender.pruned_summary_count = 100;
-    appender.prune_below(250, false).unwrap();
+    appender.prune_below(250, false).unwrap().delete_files(&blocks).unwrap();
     let first_height = blocks.get_extent().get_lowest_start().height;
     let list_heights = || -> HeightRanges {
         (1..=300).filter(|&height| blocks.summaries.read_unverified_summary(height).is_some()).collect()
     };
     assert_eq!((first_height, list_heights()), (250, (150..=300).into()));
-    appender.prune_below(250, true).unwrap();
+    appender.prune_below(250, true).unwrap().delete_files(&blocks).unwrap();
     assert_eq!(list_heights(), (250..=300).into());
 }
