@@ -11,7 +11,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [The coded data path](coded-data-path.md) | |
 | [Serving members that the leader starves](recoded-slices.md) | |
 | [Fetching from holders that may withhold](fetching.md) | |
-| [Batches of a replica that restarts from a stale disk](stale-disk-batches.md) | |
+| [One sync on a message's path](signing-reservation.md) | |
+| [Batches of a replica that restarts from a stale disk](stale-disk-batches.md) | Continued by [signing-reservation](signing-reservation.md) |
 | [Fewer tuning constants in dissemination](tuning-constants.md) | |
 | [Prior art: gossip and accountability](prior-art.md) | |
 | [The data path: lanes, adverts and attested summaries](data-path.md) | Its dissemination is superseded by [coded-data-path](coded-data-path.md) |

@@ -19,3 +19,5 @@ so it covers both forks. If the old fork is ordered first, the member rewinds ag
 
 **Tests.** `lanes_restart_although_every_member_lost_an_unordered_batch`, `lanes_restart_although_every_lane_lost_an_unordered_batch`. For the attempt's two failures:
 `members_keep_their_votes_in_a_restart_after_rewinding_their_bulk_lanes`, `member_keeps_its_vote_if_the_abandoned_fork_of_its_bulk_lane_is_final`.
+
+**Superseded.** A start now closes a gap of its main lane without a rejoin; see [signing-reservation](../signing-reservation.md).

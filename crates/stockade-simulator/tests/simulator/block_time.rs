@@ -111,10 +111,13 @@ fn start_group_with_lead(config: Config) -> Result<Simulation, Violation> {
 #[test]
 fn keeps_the_leader_and_loses_a_large_lead_under_load() -> TestResult {
     let mut simulation = start_group_with_lead(create_wide_area_config(4))?;
+    // The measured lead falls until the next block, which takes up to a second in an idle group.
+    let block_count = simulation.get_blocks().len();
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() > block_count)?;
     let (initial_lead_ms, view) = (get_lead_ms(&simulation), get_highest_view(&simulation));
     let latency = run_load(&mut simulation, &[1, 2], 16, 250)?;
     assert!(latency < Duration::from_secs(1), "the highest latency is {latency:?}");
-    assert!(get_lead_ms(&simulation) < initial_lead_ms - 400, "the lead is {} ms", get_lead_ms(&simulation));
+    assert!(get_lead_ms(&simulation) < initial_lead_ms - 700, "the lead is {} ms", get_lead_ms(&simulation));
     assert_eq!(get_highest_view(&simulation), view);
     Ok(())
 }

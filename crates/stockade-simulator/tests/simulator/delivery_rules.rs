@@ -242,8 +242,11 @@ fn members_relay_a_large_chain_one_after_another() -> TestResult {
     let (mut simulation, frames) = start_omitting_group()?;
     let chain = seal_overdue_chain(&mut simulation, OWNER, &[30_000, 30_000]);
     (1..OWNER).for_each(|host| simulation.inject_frame(OWNER, host, create_overdue_frame(&chain).encode()));
-    simulation.run_for(Duration::from_millis(120))?;
-    assert_eq!(list_relays(&frames).len(), 1);
+    // The turns are 112 ms apart, and a relay leaves with the first tick of its turn.
+    for relay_count in 1..=3 {
+        simulation.run_for(Duration::from_millis(110))?;
+        assert_eq!(list_relays(&frames).len(), relay_count);
+    }
     Ok(())
 }
 

@@ -82,7 +82,6 @@ fn burst_of_large_messages_leaves_a_queue_of_a_few_seconds() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "the large message is not saved within 10 s")]
 fn saves_a_large_message_within_10_seconds_after_the_sync_latency_has_risen() {
     let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
     offer_load(&mut simulation, 0..4, (1, 100), 3).unwrap();
