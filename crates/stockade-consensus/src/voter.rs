@@ -64,9 +64,9 @@ impl Voter {
         Self { signing_id, key, state, is_changed: false, anchor, forgotten_height, reserved_height_count }
     }
 
-    /// Replaces [`RESERVED_HEIGHT_COUNT`], so that a model check reaches the end of a reservation.
-    pub fn with_reserved_height_count(self, reserved_height_count: u64) -> Self {
-        Self { reserved_height_count, ..self }
+    /// Replaces [`RESERVED_HEIGHT_COUNT`] for the next prepares.
+    pub fn set_reserved_height_count(&mut self, reserved_height_count: u64) {
+        self.reserved_height_count = reserved_height_count;
     }
 
     /// Returns the height up to which an earlier start may have sent unknown prepares of the current view.

@@ -19,8 +19,10 @@ pub(crate) fn get_tolerance(interval: Duration) -> Duration {
 
 #[derive(Debug, Default)]
 pub(crate) struct Cadence {
-    /// Covers two syncs and the jitter of the path. Zero until a proposal has arrived.
+    /// Covers the jitter of the path and of both event loops. Zero until a proposal has arrived.
     margin: Duration,
+    /// The aligned batches that have reached their blocks since one has missed its own.
+    hit_count: u32,
     /// The sequence of each aligned batch, and when the proposal that names it should arrive.
     expectations: VecDeque<(u64, Instant)>,
     timestamp_ms: u64,
@@ -53,11 +55,14 @@ impl Cadence {
                 // The batch missed several blocks. It was lost, and no margin would have helped.
                 self.expectations.clear();
             } else if lateness_us > max_margin.as_micros() as i128 {
-                self.margin = (self.margin + step).min(max_margin);
+                (self.margin, self.hit_count) = ((self.margin + step).min(max_margin), 0);
                 // The batches in flight were sealed with the old margin.
                 self.expectations.clear();
             } else {
-                self.margin = self.margin.saturating_sub(step / BATCHES_PER_MISS).max(step);
+                // The decrements add up to `step * (hit_count / BATCHES_PER_MISS)^2`.
+                self.hit_count = (self.hit_count + 1).min(MARGIN_STEPS * BATCHES_PER_MISS);
+                let decrement = step * 2 * self.hit_count / BATCHES_PER_MISS.pow(2);
+                self.margin = self.margin.saturating_sub(decrement).max(step);
             }
         }
     }
@@ -151,6 +156,22 @@ mod tests {
             cadence.margin.as_millis()
         };
         assert_eq!([1, 2, 12].map(measure_margin), [12, 10, 10]);
+    }
+
+    /// A constant decrement with the same rate of misses needs 2,800 blocks, or two minutes.
+    #[test]
+    fn margin_keeps_a_step_for_200_batches_and_loses_its_maximum_within_800() {
+        let mut cadence = Cadence { margin: INTERVAL - get_tolerance(INTERVAL), ..Cadence::default() };
+        let margins_ms = [0..200, 200..800].map(|indexes| {
+            for index in indexes {
+                let now = Instant((1_050 + 40 * index) * 1_000);
+                cadence.observe_proposal(now, 1_000 + 40 * index, ROUND_TRIP, INTERVAL);
+                cadence.observe_proposed_sequence(index, INTERVAL);
+                cadence.expect_proposal(now, index + 1, ROUND_TRIP);
+            }
+            cadence.margin.as_millis()
+        });
+        assert_eq!(margins_ms, [28, 2]);
     }
 
     /// A batch must leave one one-way delay before the timestamp, which is a multiple of the interval.

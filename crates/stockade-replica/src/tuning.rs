@@ -24,7 +24,8 @@ pub(crate) const CADENCE_INTERVALS: u32 = 3;
 /// drifting clocks. Following a leader that delays its proposals would make the batches miss their blocks as well.
 pub(crate) const OFFSET_RISE_US: i128 = 50;
 /// A batch that misses its block makes the next ones leave this fraction of the interval earlier. The others undo
-/// that so slowly that one in [`BATCHES_PER_MISS`] misses, which is beyond p99.
+/// that so slowly that one in [`BATCHES_PER_MISS`] misses, which is beyond p99. They do so ever faster while none misses,
+/// so that a short disturbance does not delay the messages of the next minutes.
 pub(crate) const MARGIN_STEPS: u32 = 20;
 pub(crate) const BATCHES_PER_MISS: u32 = 200;
 

@@ -150,7 +150,7 @@ impl VoterTable {
             ids: HashMap::new(),
             transitions: HashMap::new(),
         };
-        table.insert_voter(voter.with_reserved_height_count(reserved_height_count), SigningState::default());
+        table.insert_voter(voter, SigningState::default());
         table
     }
 
@@ -166,10 +166,7 @@ impl VoterTable {
             (self.voters[id as usize].clone(), &self.tree);
         let create_certificate =
             |block| tree.create_certificate(tree.to_rank(view, block)).expect("block is not the base");
-        let restart_voter = |state| {
-            Voter::new(Digest::ZERO, self.key.clone(), state)
-                .with_reserved_height_count(self.reserved_height_count)
-        };
+        let restart_voter = |state| Voter::new(Digest::ZERO, self.key.clone(), state);
         match input {
             VoterInput::EnterNextView => _ = voter.enter_view(u64::from(view) + 1),
             VoterInput::StartView(rank) => {
@@ -213,7 +210,8 @@ impl VoterTable {
         next_id
     }
 
-    fn insert_voter(&mut self, voter: Voter, durable_state: SigningState) -> VoterId {
+    fn insert_voter(&mut self, mut voter: Voter, durable_state: SigningState) -> VoterId {
+        voter.set_reserved_height_count(self.reserved_height_count);
         let tree = &self.tree;
         let prepared = voter.get_state().prepared.as_ref().map(|certificate| certificate.block);
         let is_committed = |&block: &BlockIndex| {
