@@ -22,6 +22,9 @@ The `Outbox` releases a statement at once if the durable state reserves it, and 
 both reservations. If more than half of one is used without such a sync, the replica requests one, and nothing waits for it. The first prepare of a view
 or epoch, bulk batches, commit votes, leave votes, reports and rejoin nonces are never reserved.
 
+A sync that takes over 500 ms suspends the reservations. The first version lacked that rule: a member with a stalled disk kept preparing for eight idle blocks, so
+`drain` counted it as a spare vote and allowed a stop that would have halted the group.
+
 A start must assume that it has sent, and forgotten, anything within the reservations.
 
 ## The argument for prepares

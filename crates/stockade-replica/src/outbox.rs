@@ -9,11 +9,15 @@
 //!
 //! Memory: one sync is outstanding; the waiting actions are bounded by the pipeline and the lane windows.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use stockade_consensus::{Phase, RESERVED_HEIGHT_COUNT, RESERVED_SEQUENCE_COUNT, Signed};
 use stockade_gossip::CodedBody;
 use stockade_types::{Batch, Digest, Instant, SigningState, is_bug_planted};
+
+/// A longer sync suspends the reservations. The prepares of a member that cannot commit would make the others count it as
+/// a spare vote.
+const SYNC_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(crate) enum Action {
@@ -119,9 +123,11 @@ impl Outbox {
     }
 
     /// Returns the actions whose position is durable, or which the durable state reserves.
-    pub fn take_covered_actions(&mut self) -> Vec<Synced<Action>> {
+    pub fn take_covered_actions(&mut self, now: Instant) -> Vec<Synced<Action>> {
+        let is_stalled = (self.outstanding_sync.as_ref())
+            .is_some_and(|(requested_at, _)| now - *requested_at > SYNC_STALL_TIMEOUT);
         let is_covered = |(position, action): &mut (LogPosition, Action)| {
-            *position <= self.durable_position || action.is_reserved_by(&self.durable_state)
+            *position <= self.durable_position || (!is_stalled && action.is_reserved_by(&self.durable_state))
         };
         self.actions.extract_if(.., is_covered).map(|(_, action)| Synced(action)).collect()
     }

@@ -64,7 +64,7 @@ impl Replica {
 
     /// Publishes the actions that the durable state covers, and returns whether there was one.
     fn release_actions(&mut self) -> bool {
-        let actions = self.outbox.take_covered_actions();
+        let actions = self.outbox.take_covered_actions(self.group.now.instant);
         let has_actions = !actions.is_empty();
         actions.into_iter().for_each(|action| self.publish_action(action));
         has_actions
