@@ -64,7 +64,7 @@ impl Voter {
         Self { signing_id, key, state, is_changed: false, anchor, forgotten_height, reserved_height_count }
     }
 
-    /// Replaces [`RESERVED_HEIGHT_COUNT`] for the next prepares.
+    /// Replaces [`RESERVED_HEIGHT_COUNT`] for the next prepares, so that a model check reaches the end of a reservation.
     pub fn set_reserved_height_count(&mut self, reserved_height_count: u64) {
         self.reserved_height_count = reserved_height_count;
     }

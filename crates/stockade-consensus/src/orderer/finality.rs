@@ -130,7 +130,7 @@ impl Orderer {
 
     /// Starts the epoch of `membership`, after its predecessor's closing block or a snapshot.
     pub fn enter_epoch(&mut self, membership: &Membership) {
-        self.start_voting_epoch(membership);
+        self.voter.enter_epoch(membership.epoch.number, membership.signing_id);
         (self.blocks, self.votes) = (BlockStore::default(), VoteTable::default());
         self.bodies.enter_epoch(self.get_final_height());
         self.pipeline = Pipeline::new(&self.ledger);

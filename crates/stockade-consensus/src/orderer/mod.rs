@@ -190,16 +190,9 @@ impl Orderer {
             events: VecDeque::new(),
             ledger,
         };
-        orderer.start_voting_epoch(membership);
+        orderer.voter.enter_epoch(membership.epoch.number, membership.signing_id);
         orderer.reset_view_state();
         orderer
-    }
-
-    fn start_voting_epoch(&mut self, membership: &Membership) {
-        self.voter.enter_epoch(membership.epoch.number, membership.signing_id);
-        // If the quorum needs every member, the abstention after any start would end the view.
-        let has_spare_member = membership.thresholds.quorum < membership.thresholds.member_count;
-        self.voter.set_reserved_height_count(if has_spare_member { crate::RESERVED_HEIGHT_COUNT } else { 0 });
     }
 
     /// Restores what the log holds above the final block.

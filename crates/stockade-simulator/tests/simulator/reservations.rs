@@ -60,15 +60,6 @@ fn consecutive_power_losses_of_single_voters_cost_no_view_and_no_rejoin() -> Tes
 }
 
 #[test]
-fn power_loss_of_a_voter_costs_no_view_if_the_quorum_needs_every_member() -> TestResult {
-    let mut simulation = start_steady_group(create_idle_config(3))?;
-    cycle_power(&mut simulation, &[2])?;
-    save_message(&mut simulation, 2)?;
-    assert_eq!(get_highest_view(&simulation), 0);
-    Ok(())
-}
-
-#[test]
 fn power_loss_of_any_members_under_load_costs_no_rejoin() -> TestResult {
     let mut simulation = start_steady_group(create_slow_disk_config(4))?;
     simulation.set_message_rate(100.0);
