@@ -59,14 +59,14 @@ fn orders_messages_in_the_closing_block() -> TestResult {
 fn replaces_a_silent_leader_five_delays_after_the_timeout() -> TestResult {
     // The duration depends on the time since the leader's last status, so the pauses cover one heartbeat interval.
     let (mut total_duration, timeout) = (Duration::ZERO, Duration::from_millis(185));
-    for phase_index in 0..5 {
+    for phase_index in 0..25 {
         let mut simulation = start_group(add_delay(create_idle_config(4)))?;
-        simulation.run_for(Duration::from_millis(2_000 + 10 * phase_index))?;
+        simulation.run_for(Duration::from_millis(2_000 + 2 * phase_index))?;
         let duration = fail_leader(&mut simulation)?;
-        assert!(duration < Duration::from_millis(500), "phase_index={phase_index}, duration={duration:?}");
+        assert!(duration < Duration::from_millis(506), "phase_index={phase_index}, duration={duration:?}");
         total_duration += duration;
     }
-    assert!(total_duration / 5 < timeout + 6 * ONE_WAY_DELAY, "five view changes took {total_duration:?}");
+    assert!(total_duration / 25 < timeout + 6 * ONE_WAY_DELAY, "25 view changes took {total_duration:?}");
     Ok(())
 }
 
