@@ -62,6 +62,7 @@ mod queue_delay;
 mod read_barrier;
 mod read_lease;
 mod read_plan;
+mod read_quorum;
 mod readiness;
 mod recoding;
 mod refusal;

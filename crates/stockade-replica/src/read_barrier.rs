@@ -1,10 +1,10 @@
 //! Tells the driver when the delivered log holds every block that was certified anywhere at the time of a request.
 //!
-//! Invariant: a request passes only with the delivery of an own batch that was sealed after it. No block can order
+//! Invariant: a batch passes a request only if it is an own batch that was sealed after it. No block can order
 //! that batch before its signature exists, so every block certified before the request is an ancestor. No clock
 //! and no claim of a peer is involved.
-//! Bound: requests share the batches that are sealed anyway. Otherwise they add one empty batch per block interval,
-//! and none while `MAX_UNORDERED_BARRIERS` are unordered.
+//! Bound: requests share the batches that are sealed anyway. In an idle log [`crate::read_quorum`] passes them.
+//! Otherwise they add one empty batch per block interval, and none while `MAX_UNORDERED_BARRIERS` are unordered.
 //! Memory: at most one entry per unordered batch of the own main lane.
 
 use std::{collections::VecDeque, time::Duration};
@@ -33,6 +33,17 @@ impl ReadBarrier {
 
     fn needs_batch(&self) -> bool {
         self.requested_token > self.unordered.back().map_or(self.passed_token, |&(_, token)| token)
+    }
+
+    /// Returns the newest token, if no batch serves it.
+    pub fn get_unserved_token(&self) -> Option<u64> {
+        self.needs_batch().then_some(self.requested_token)
+    }
+
+    /// Records that a quorum has passed `token`, which was unserved.
+    pub fn record_quorum(&mut self, token: u64) {
+        self.passed_token = token;
+        self.unordered.clear();
     }
 
     /// Discards the batches that will never be delivered, after a state sync or a new incarnation. Their requests

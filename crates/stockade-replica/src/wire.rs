@@ -95,6 +95,15 @@ pub enum Control {
     CatchUp(CatchUpFrame),
     /// The certificate of the block that closed the sender's previous epoch.
     Closing(Arc<Certificate>),
+    /// Asks a member of that epoch for the highest height that it has voted for, on behalf of a read barrier.
+    HeightQuery {
+        nonce: u64,
+        epoch_digest: Digest,
+    },
+    HeightAnswer {
+        nonce: u64,
+        voted_height: u64,
+    },
 }
 
 #[cfg(test)]

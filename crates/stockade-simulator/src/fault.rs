@@ -190,7 +190,10 @@ impl Simulation {
             Fault::ReportDamage(host) => self.fail_newest_reads(host),
             Fault::Disk { host, fault } => self.apply_disk_fault(host, fault),
             Fault::SetDraining { host, is_draining } => self.push_input(host, Input::Drain(is_draining)),
-            Fault::RequestBarrier { host, token } => self.push_input(host, Input::ReadBarrier { token }),
+            Fault::RequestBarrier { host, token } => {
+                self.checkers.barriers.record_request(host, token);
+                self.push_input(host, Input::ReadBarrier { token })
+            }
             Fault::SetSpaceLow { host, is_low } => self.push_input(host, Input::SpaceLow(is_low)),
             Fault::SetClockOffset { host, offset_ms } => self.hosts[host].clock_offset_ms = offset_ms,
             Fault::Partition(side) => {

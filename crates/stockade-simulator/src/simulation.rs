@@ -207,6 +207,11 @@ impl Simulation {
         self.frame_filter = Some(Box::new(filter));
     }
 
+    /// Returns the newest read barrier that has passed at `host`, or 0.
+    pub fn get_passed_token(&self, host: HostId) -> u64 {
+        self.checkers.barriers.passed_tokens.get(&host).copied().unwrap_or(0)
+    }
+
     /// Makes `receiver` read `frame` on its link to `sender` at once. `sender` no longer counts as honest.
     pub fn inject_frame(&mut self, sender: HostId, receiver: HostId, frame: Bytes) {
         self.mark_hostile(sender);

@@ -72,6 +72,7 @@ impl Replica {
             self.proposal_latencies.record_sealed_batch(&batch);
             self.guard.record_sealed_batch(&self.orderer, batch.to_tip());
             self.read_barrier.record_sealed_batch(self.group.now.instant, batch.to_tip());
+            self.read_quorum.record_sealed_batch(batch.to_tip(), self.readiness.get_barrier_sequence());
             self.outputs.push_back(Output::Append(LogRecord::Batch(batch.clone())));
             if is_bug_planted("proposal_with_unsynced_batch") {
                 self.collect_own_batch(batch.clone());

@@ -84,6 +84,7 @@ impl Replica {
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),
+            read_quorum: crate::read_quorum::ReadQuorum::new(&seed),
             read_lease: Default::default(),
             vote_monitor: VoteMonitor::new(),
             forecast: Default::default(),
@@ -233,9 +234,7 @@ impl Replica {
         }
         self.append_due_checkpoint(&block, parent_timestamp_ms);
         self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
-        if let Some(token) = self.read_barrier.record_delivery(&block.batches) {
-            self.outputs.push_back(Output::ReadBarrier { token, height: block.header.height });
-        }
+        self.pass_read_barriers(&block);
     }
 
     fn append_due_checkpoint(&mut self, block: &FinalBlock, parent_timestamp_ms: u64) {

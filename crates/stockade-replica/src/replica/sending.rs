@@ -42,6 +42,9 @@ impl Replica {
             self.join_sender.record_synced_nonce(nonce);
         }
         let Action::Statement { epoch, view, statement, coded_body } = &*action else { return };
+        if let Signed::Vote(vote) = statement {
+            self.read_quorum.record_vote(vote.height);
+        }
         if self.group.role != Role::Voter
             || !self.orderer.publish_statement(self.group.id, (*epoch, *view), statement)
         {

@@ -2,6 +2,7 @@
 
 mod accountability;
 mod agreement;
+mod barriers;
 mod delivery;
 mod durability;
 mod retention;
@@ -70,6 +71,7 @@ pub(crate) use require;
 
 pub(crate) struct Checkers {
     pub history: agreement::History,
+    pub barriers: barriers::BarrierChecker,
     pub delivery: delivery::DeliveryChecker,
     pub accountability: accountability::AccountabilityChecker,
     pub retention: retention::RetentionChecker,
@@ -84,6 +86,7 @@ impl Checkers {
     pub fn new(epochs: EpochChain) -> Self {
         Self {
             history: agreement::History::new(epochs),
+            barriers: Default::default(),
             delivery: Default::default(),
             accountability: Default::default(),
             retention: Default::default(),
@@ -117,6 +120,7 @@ impl Checkers {
             }
             _ => {}
         }
+        self.barriers.check_output(host, output)?;
         self.accountability.check_output(hosts, host, &self.history.epochs, output)
     }
 }

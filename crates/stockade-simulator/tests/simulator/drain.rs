@@ -91,7 +91,6 @@ fn read_barriers_cause_few_blocks_while_space_is_low() -> Result<(), Violation> 
 }
 
 #[test]
-#[should_panic(expected = "blocks in 10 s of an idle log")]
 fn read_barriers_cause_few_blocks_in_an_idle_log() {
     let mut simulation = start_group(create_wide_area_config(MEMBER_COUNT)).unwrap();
     let height = get_final_header(&simulation).height;
