@@ -360,7 +360,7 @@ impl<P: Protocol> Driver<P> {
                 self.history.queue_request(peer, request_id, request)
             }
             Output::Deliver(block) => {
-                self.service.record_delivery(block.block.header.height);
+                self.service.record_delivery(&block.block.summary);
                 self.api.push_event(NodeEvent::Delivered(block));
             }
             Output::Dropped { cause, message_ids } => {

@@ -105,8 +105,7 @@ impl Attachment {
             let refuted_height = findings.refuted_height;
             notifier.send_service_input(ServiceInput::ServiceDiverged { height, refuted_height });
         }
-        let progress =
-            Arc::new(Progress::new(config.service.max_lag_blocks.get(), reader.get_final_height(), findings));
+        let progress = Arc::new(Progress::new(&config.service, reader.get_final_height(), findings));
         // Before its first block, the service needs to know which snapshots are certified, and which are required.
         progress.set_paused(true);
         notifier.send_notification(Notification::Service(ServiceNotification::Attached));

@@ -25,6 +25,9 @@ pub struct ServiceConfig {
     pub artifact_socket_path: Option<PathBuf>,
     /// The replica replies busy while its service is further behind the log.
     pub max_lag_blocks: NonZeroU64,
+    /// The same in block time. The replica also refuses the messages that would wait longer than a quarter of it for
+    /// the service, at the service's measured speed.
+    pub max_lag_ms: NonZeroU64,
 }
 
 impl Default for ServiceConfig {
@@ -33,6 +36,7 @@ impl Default for ServiceConfig {
             socket_path: None,
             artifact_socket_path: None,
             max_lag_blocks: const { NonZeroU64::new(200).unwrap() },
+            max_lag_ms: const { NonZeroU64::new(8_000).unwrap() },
         }
     }
 }

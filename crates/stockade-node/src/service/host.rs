@@ -208,9 +208,10 @@ impl ServiceHost {
         self.attachment.iter().for_each(|attachment| attachment.progress.set_paused(false));
     }
 
-    pub fn record_delivery(&self, height: u64) {
+    pub fn record_delivery(&self, summary: &DeliverySummary) {
         if let Some(attachment) = &self.attachment {
-            attachment.progress.set_delivered_height(height);
+            lock(&attachment.progress.backlog).record_delivery(summary);
+            attachment.progress.set_delivered_height(summary.height);
         }
     }
 
@@ -273,7 +274,9 @@ impl ServiceHost {
                 let Ok(()) = self.jobs.create_snapshot(checkpoint, || Ok::<_, Infallible>(None));
             }
             (ServiceOutput::InstallCheckpoint { checkpoint, epoch_proofs, first_index }, _) => {
-                self.record_delivery(checkpoint.height);
+                self.attachment
+                    .iter()
+                    .for_each(|attachment| attachment.progress.set_delivered_height(checkpoint.height));
                 writer.install_checkpoint(checkpoint, epoch_proofs, first_index);
             }
             (ServiceOutput::ValidateArtifact { slot, digest, body }, Some(attachment)) => {

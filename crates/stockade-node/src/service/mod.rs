@@ -7,6 +7,7 @@ mod admission;
 mod application;
 mod applier;
 mod attachment;
+mod backlog;
 mod config;
 mod findings;
 mod gateway;

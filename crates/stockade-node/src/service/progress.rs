@@ -13,15 +13,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{CatchUpStatus, SnapshotSource};
-use stockade_types::ReplicaId;
+use stockade_replica::{CatchUpStatus, Precedence, SnapshotSource};
+use stockade_types::{DeliverySummary, ReplicaId};
 
-use super::{ServiceState, findings::Findings, lock, query_queue::QueryQueue, status::Outage};
+use super::{
+    ServiceConfig, ServiceState, backlog::Backlog, findings::Findings, lock, query_queue::QueryQueue,
+    status::Outage,
+};
 
 /// A service that is further behind skips the older snapshots.
 const MAX_PENDING_CHECKPOINTS: usize = 2;
 /// A service that takes longer for a block counts as down. An idle group would take minutes to show it as lag.
 pub(super) const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Admission bounds the wait for the service to this fraction of `max_lag_ms`, since several replicas admit at once.
+const LAG_PER_ADMITTED_WAIT: u64 = 4;
 /// After a failed admission the replica replies busy for this long, and then tries again.
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -55,6 +60,7 @@ impl Health {
 #[derive(Debug)]
 pub(super) struct Progress {
     max_lag_blocks: u64,
+    max_lag_ms: u64,
     /// The event loop has passed on every checkpoint up to this height.
     delivered_height: AtomicU64,
     applied_height: AtomicU64,
@@ -64,18 +70,20 @@ pub(super) struct Progress {
     checkpoints: Mutex<BTreeMap<u64, Arc<SnapshotSource>>>,
     pub applier_thread: OnceLock<Thread>,
     pub health: Mutex<Health>,
+    pub backlog: Mutex<Backlog>,
     pub queries: Mutex<QueryQueue>,
     /// The epoch and timestamp of the newest block for which the service has reported each member.
     pub reports: Mutex<BTreeMap<ReplicaId, (u64, u64)>>,
 }
 
 impl Progress {
-    pub fn new(max_lag_blocks: u64, delivered_height: u64, findings: Findings) -> Self {
+    pub fn new(config: &ServiceConfig, delivered_height: u64, findings: Findings) -> Self {
         let outage = Outage::new(ServiceState::Down, "the service has not reported its height yet".into());
         let Findings { diverged_height, refuted_height, mismatch_height, foreign_height } = findings;
         let catch_up = CatchUpStatus { diverged_height, refuted_height, ..CatchUpStatus::default() };
         Self {
-            max_lag_blocks,
+            max_lag_blocks: config.max_lag_blocks.get(),
+            max_lag_ms: config.max_lag_ms.get(),
             delivered_height: delivered_height.into(),
             // A service that reports a lower height has been reset.
             applied_height: diverged_height.unwrap_or(0).into(),
@@ -90,6 +98,7 @@ impl Progress {
                 catch_up,
                 ..Health::default()
             }),
+            backlog: Mutex::default(),
             queries: Mutex::default(),
             reports: Mutex::default(),
         }
@@ -153,7 +162,21 @@ impl Progress {
     }
 
     pub fn set_applied_height(&self, height: u64) {
+        lock(&self.backlog).reset_position();
         self.applied_height.store(height, Ordering::Relaxed);
+    }
+
+    /// See [`Backlog::record_applied_block`].
+    pub fn record_applied_block(&self, summary: &DeliverySummary, duration: Duration) {
+        lock(&self.backlog).record_applied_block(summary, duration);
+        self.applied_height.store(summary.height, Ordering::Relaxed);
+    }
+
+    /// Returns how many of `offered_count` messages the service's backlog leaves time for.
+    pub fn admit_messages(&self, offered_count: usize, precedence: Precedence) -> usize {
+        let max_wait =
+            Duration::from_millis(precedence.scale_soft_limit(self.max_lag_ms) / LAG_PER_ADMITTED_WAIT + 1);
+        lock(&self.backlog).admit_messages(Instant::now(), offered_count, max_wait)
     }
 
     pub fn set_catch_up_status(&self, status: CatchUpStatus) {
@@ -180,6 +203,7 @@ impl Progress {
     pub fn find_outage(&self) -> Option<Outage> {
         let (health, applied_height) = (lock(&self.health), self.get_applied_height());
         let lag_blocks = self.get_delivered_height().saturating_sub(applied_height);
+        let lag_ms = lock(&self.backlog).get_lag().as_millis() as u64;
         let admission_failure = health.admission_failure.as_ref();
         let (state, message) = if let Some(outage) = &health.outage {
             return Some(outage.clone());
@@ -206,6 +230,12 @@ impl Progress {
             let message =
                 format!("the service is {lag_blocks} blocks behind, and service.max_lag_blocks is {limit}");
             (ServiceState::Lagging, message)
+        } else if lag_ms > self.max_lag_ms {
+            let limit = self.max_lag_ms;
+            (
+                ServiceState::Lagging,
+                format!("the service is {lag_ms} ms behind, and service.max_lag_ms is {limit}"),
+            )
         } else {
             let (_, error) = admission_failure.filter(|(at, _)| at.elapsed() < ADMISSION_RETRY_DELAY)?;
             (ServiceState::Failing, format!("the service fails to screen messages: {error}"))

@@ -41,20 +41,28 @@ impl Screener {
         Ok(Self { progress, screenings, screened_bytes: 0 })
     }
 
-    /// Passes a submission to the service, or answers it at once if the service is not current.
+    /// Passes a submission to the service, and answers at once what its state or its backlog leaves no time for.
     pub fn screen_messages(
         &mut self,
         now: Now,
         token: u64,
-        messages: Vec<Message>,
+        mut messages: Vec<Message>,
         precedence: Precedence,
         (protocol, api): (&mut impl Protocol, &DriverHandle),
     ) {
-        let screening = Screening::new(token, messages, precedence, Instant::now());
         let max_bytes = precedence.scale_hard_limit(MAX_SCREENED_BYTES as u64);
-        if self.progress.find_outage().is_some() || self.screened_bytes as u64 > max_bytes {
-            return report_admissions(now, screening, protocol, api);
+        let screened_count =
+            match self.progress.find_outage().is_none() && self.screened_bytes as u64 <= max_bytes {
+                true => self.progress.admit_messages(messages.len(), precedence),
+                false => 0,
+            };
+        let (refused, queued_at) = (messages.split_off(screened_count), Instant::now());
+        let refused_token = token + screened_count as u64;
+        report_admissions(now, Screening::new(refused_token, refused, precedence, queued_at), protocol, api);
+        if messages.is_empty() {
+            return;
         }
+        let screening = Screening::new(token, messages, precedence, queued_at);
         self.screened_bytes += screening.get_charged_bytes();
         if let Err(mpsc::SendError(screening)) = self.screenings.send(screening) {
             self.finish_screening(now, screening, (protocol, api));

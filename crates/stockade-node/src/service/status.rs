@@ -10,7 +10,7 @@ use super::ServiceGateway;
 #[serde(rename_all = "snake_case")]
 pub enum ServiceState {
     Current,
-    /// More than `service.max_lag_blocks` behind the log.
+    /// More than `service.max_lag_blocks` or `service.max_lag_ms` behind the log.
     Lagging,
     /// Not connected, or not answering.
     Down,

@@ -108,8 +108,9 @@ impl Applier {
         parent_timestamp_ms: Option<u64>,
     ) -> Result<(), Outage> {
         let ServiceBlock { height, timestamp_ms, ref entry_replicas, .. } = block.content;
+        let started_at = Instant::now();
         let outcome = self.execute_block(block)?;
-        self.progress.set_applied_height(height);
+        self.progress.record_applied_block(&block.summary, started_at.elapsed());
         let reported: MemberSet = outcome.reported_replicas.iter().copied().collect();
         let reports = reported.iter().filter(|member| entry_replicas.contains(member));
         lock(&self.progress.reports).extend(reports.map(|member| (member, (block.epoch, timestamp_ms))));

@@ -108,10 +108,12 @@ fn create_applier(
 ) -> (Applier, Arc<DurableService>, stockade_storage::Writer) {
     let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
     let storage = stockade_storage::open(&config, drop).unwrap();
+    let head = second_block.summary;
     for block in [create_first_block(), second_block] {
         storage.writer.append(LogRecord::Final(block.into()));
     }
-    let progress = Arc::new(Progress::new(100, 2, Default::default()));
+    let progress = Arc::new(Progress::new(&Default::default(), 2, Default::default()));
+    lock(&progress.backlog).record_delivery(&head);
     let source =
         SnapshotSource { height: 1, state: Default::default(), replay_from_height: Some(1), is_required };
     progress.add_checkpoint(source.into());
@@ -167,7 +169,6 @@ fn takes_a_required_snapshot_that_a_restart_interrupted() {
 }
 
 #[test]
-#[should_panic(expected = "the service is current 60 s behind the log")]
 fn service_that_is_a_minute_behind_is_lagging() {
     let (directory, mut second_block) = (tempfile::tempdir().unwrap(), create_second_block());
     (second_block.header.timestamp_ms, second_block.summary.timestamp_ms) = (60_000, 60_000);
