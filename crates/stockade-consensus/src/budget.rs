@@ -20,12 +20,6 @@ pub(crate) fn get_min_budget_rate(parameters: &Parameters) -> u64 {
     capacity.min(capacity.max(Parameters::default().capacity_bytes_per_s) / BUDGET_FACTOR)
 }
 
-/// Returns the bytes per second that the waiting lanes share at least, even while the capacity's backlog drains.
-pub(crate) fn get_min_spare_rate(parameters: &Parameters) -> u64 {
-    (get_min_budget_rate(parameters) / (2 * BUDGET_FACTOR))
-        .min(get_min_budget_rate(&Parameters::default()) / MIN_SPARE_DIVISOR)
-}
-
 /// What one block may carry.
 #[derive(Debug)]
 pub(crate) struct Allowance {

@@ -64,6 +64,12 @@ impl Context<'_> {
         self.peers.select_members(|peer| peer.is_responsive(self.now.instant))
     }
 
+    /// Returns the number of entries of the leader order that may lead.
+    pub(crate) fn count_eligible_leaders(&self) -> usize {
+        let entries = self.membership.epoch.leader_order.iter();
+        entries.filter(|&&entry| !self.ineligible_members.contains(entry)).count()
+    }
+
     pub(crate) fn is_member_draining(&self, member: ReplicaId) -> bool {
         if member == self.id { self.is_draining } else { self.peers[member].position.is_draining }
     }

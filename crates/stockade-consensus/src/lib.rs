@@ -26,7 +26,6 @@ mod block_rules;
 mod block_store;
 mod body_store;
 mod budget;
-mod bulk_wait;
 mod congestion;
 mod context;
 mod cut;
@@ -39,7 +38,6 @@ mod leader;
 mod ledger;
 #[cfg(test)]
 mod load_control_tests;
-mod monitor;
 mod orderer;
 mod pace;
 mod peers;
@@ -58,23 +56,23 @@ pub use block_rules::{
 pub(crate) use block_rules::{get_pipeline_limit, get_voter_pipeline_limit};
 pub use block_store::{BlockId, BlockStore, MAX_STORED_BLOCKS, PathError, RETAINED_FINAL_BLOCKS};
 pub use body_store::BatchRange;
-pub use bulk_wait::BulkWait;
 pub use context::Context;
 pub use group_clock::GroupClock;
 pub use id_map::DEDUPLICATION_ENTRY_BYTES;
 pub use lane_limit::LIMITED_BYTES_PER_S;
 pub use lane_writer::{LaneWriter, MAX_PENDING_LARGE_BYTES, SealedMessage, is_large_message};
-pub use leader::Timeliness;
+pub use leader::{
+    Cause, LaneWait, LeaderMonitor, ReplicaObservation, Suspicion, Timeliness, ViewObservation,
+};
 pub use ledger::{Ledger, LedgerHead, LedgerState, PEAK_DEDUPLICATION_ENTRY_BYTES};
-pub use monitor::{Cause, LaneObservation, LeaderMonitor, Suspicion};
 pub use orderer::{
     BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE,
 };
 pub use pace::Pace;
-pub use peers::{Peer, PeerState, Peers, SuspicionKind};
+pub use peers::{Peer, PeerState, Peers};
 pub use scheduling::{Allocation, compute_allocation};
 pub use timing::Timing;
-pub use tuning::HISTORY_LAG_ROUND_TRIPS;
+pub use tuning::{ECHO_TIMEOUT, HISTORY_LAG_ROUND_TRIPS};
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};
 pub use voter::{RESERVED_HEIGHT_COUNT, RESERVED_SEQUENCE_COUNT, Voter};
 pub use votes::{Phase, Vote, VoteTable};

@@ -12,20 +12,6 @@ use stockade_types::{
 
 use crate::{select_largest, tuning::*};
 
-/// What a suspicion rests on, which decides how other members count it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum SuspicionKind {
-    /// The suspicions of other members.
-    #[default]
-    Indirect,
-    /// A silence that is about to reach the timeout. It counts only for a member whose own timeout has passed.
-    Early,
-    /// The time that the leader's blocks take to reach the sender. No member joins it.
-    SlowCommits,
-    /// The leader's own behavior toward the sender. All members may join.
-    Accusation,
-}
-
 /// A replica's position and its opinion of the leader. Each status replaces the previous one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeerState {
@@ -58,7 +44,9 @@ pub struct PeerState {
     /// The sender suspects the leader of every view below this one. Retractable.
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub suspected_until: u64,
-    pub suspicion_kind: SuspicionKind,
+    /// The suspicion rests on a silence that is about to reach the timeout. It counts only for a member whose own timeout
+    /// has passed.
+    pub is_suspicion_early: bool,
     /// The round trip within which the sender reaches a quorum of responsive members.
     pub quorum_round_trip_ms: u16,
     /// The same for members whose votes arrive in time for its certificates.
@@ -86,10 +74,10 @@ pub struct Peer {
     pub unlimited_round_trip: Option<Duration>,
     /// The transport's newest measurement, without any limit. The peer can inflate it, so no timeout may follow it.
     pub measured_round_trip: Duration,
-    /// The lowest round trip since this replica started.
-    pub lowest_round_trip: Duration,
     /// The round trip of the newest status, including both hosts' queues.
     pub status_round_trip: Duration,
+    /// When that status arrived.
+    pub echoed_at: Option<Instant>,
     pub position: PeerState,
     pub heard_at: Option<Instant>,
     /// When the peer's last symbol arrived.
@@ -110,8 +98,8 @@ impl Default for Peer {
             base_round_trip: MAX_ROUND_TRIP,
             unlimited_round_trip: None,
             measured_round_trip: Duration::ZERO,
-            lowest_round_trip: MAX_ROUND_TRIP,
             status_round_trip: Duration::ZERO,
+            echoed_at: None,
             position: PeerState::default(),
             heard_at: None,
             symbol_received_at: None,
@@ -151,6 +139,20 @@ impl Peer {
         self.is_linked && self.heard_at.is_some_and(|heard_at| now - heard_at < timeout)
     }
 
+    /// Returns whether statuses currently pass in both directions. A status has an echo only within [`ECHO_TIMEOUT`] of
+    /// one that its sender received.
+    pub(crate) fn is_echoing(&self, now: Instant) -> bool {
+        self.is_linked && self.echoed_at.is_some_and(|echoed_at| now - echoed_at < ECHO_TIMEOUT)
+    }
+
+    /// Returns whether the peer has not voted for `height`, and states no reason that the leader could have caused.
+    pub(crate) fn is_abstaining(&self, height: u64) -> bool {
+        let PeerState { is_voter, is_late, is_starved, requested_pace_ms, .. } = self.position;
+        // A host that is short of CPU does not state that it is starved.
+        let has_reason = is_late || is_starved || requested_pace_ms > 0;
+        !is_voter || (!has_reason && self.prepare_height.max(self.commit_height) < height)
+    }
+
     pub fn is_responsive(&self, now: Instant) -> bool {
         self.is_heard_within(now, RESPONSIVE_TIMEOUT)
     }
@@ -188,7 +190,6 @@ impl Peers {
         let peer = &mut self[member];
         peer.measured_round_trip = round_trip;
         (peer.round_trip, peer.base_round_trip) = (round_trip.min(limit), base_round_trip.min(limit));
-        peer.lowest_round_trip = peer.lowest_round_trip.min(peer.round_trip);
     }
 
     pub fn select_members(&self, predicate: impl Fn(&Peer) -> bool) -> MemberSet {

@@ -1,17 +1,14 @@
 //! The measurements from which a replica derives its timeouts.
 //!
 //! Invariant: `f` members cannot raise an estimate above the largest value of an honest member, except
-//! [`Timing::voter_round_trip`], which they can raise by [`PROGRESS_TIMEOUT`].
-//! Memory: the blocks that became final within [`ARRIVAL_MARGIN`].
+//! [`Timing::pacing_round_trip`], on which no timeout rests.
+//! Memory: the blocks that became final within a round trip and [`ECHO_TIMEOUT`].
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, MemberSet, Parameters, Thresholds};
 
-use crate::{
-    Context, Peer, PeerState, Peers, budget::get_min_budget_rate, get_max_payload_bytes, select_largest,
-    tuning::*,
-};
+use crate::{Context, Peer, PeerState, Peers, get_max_payload_bytes, select_largest, tuning::*};
 
 /// The highest recent value, which halves when none reaches it for [`PEAK_LIFETIME`].
 #[derive(Debug, Default)]
@@ -31,10 +28,10 @@ impl Peak {
     }
 }
 
+/// No member knows the others' bandwidth, so a load counts as heavy once it would queue on a link of this rate.
+const SLOW_LINK_BYTES_PER_S: u64 = 5_300_000;
+
 /// The queue that the recent blocks would build on a slow link.
-///
-/// Rationale: no member knows the others' bandwidth, and a correct leader finds it only by exceeding it. So a leader is
-/// allowed the delay that its load causes on a link that carries half of the least budget at the default capacity.
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
     drained_at: Instant,
@@ -44,8 +41,7 @@ pub(crate) struct LoadMeter {
 impl LoadMeter {
     pub fn record_bytes(&mut self, context: &Context, size_bytes: u64) {
         let (now, interval) = (context.now.instant, context.get_block_interval());
-        let bytes_per_s = (get_min_budget_rate(&Parameters::default()) / 2)
-            .min(context.get_parameters().capacity_bytes_per_s);
+        let bytes_per_s = SLOW_LINK_BYTES_PER_S.min(context.get_parameters().capacity_bytes_per_s);
         let backlog =
             (self.drained_at - now) + Duration::from_secs_f64(size_bytes as f64 / bytes_per_s as f64);
         let backlog = backlog.min(interval + PROGRESS_TIMEOUT);
@@ -63,20 +59,31 @@ impl LoadMeter {
 pub struct Timing {
     /// The round trip, without queueing, within which a member reaches a quorum of responsive members.
     pub round_trip: Duration,
-    /// The same for members whose votes and slices arrive in time. It is higher when nearby members withhold theirs.
-    pub voter_round_trip: Duration,
-    /// The same without a limit. It only keeps the leader from taking distant voters for slow hosts.
+    /// The recent peak of the time within which a quorum of voters echoes a status, including the queues of both hosts
+    /// and the sync of the voter, and at least `round_trip` and `min_echo_time`. The deadlines of the leader rest on it.
+    pub echo_time: Duration,
+    /// The longest round trip between members, if the operator has stated it.
+    pub min_echo_time: Duration,
+    /// The round trip to a quorum of members whose votes and slices arrive in time. It is higher when nearby members
+    /// withhold theirs, and keeps the leader from taking distant voters for slow hosts.
     pub pacing_round_trip: Duration,
     /// The recent peak of a host's own delays: syncs, unread input, late wake-ups, and queues that all its links share.
     pub processing_delay: Duration,
+    /// The mean duration of the last few syncs of this host.
+    pub sync_duration: Duration,
     /// The time that frames queue on links.
     pub queue_delay: Duration,
     pub pace: crate::Pace,
     own_round_trip: Duration,
+    own_echo_time: Peak,
     own_voter_round_trip: Peak,
     own_processing_delay: Peak,
     group_processing_delay: Duration,
+    /// The blocks that were certified within [`ARRIVAL_MARGIN`], and those for which correct members' votes may be on their way.
     final_blocks: VecDeque<(Instant, u64)>,
+    recent_blocks: VecDeque<(Instant, u64)>,
+    /// The height below `recent_blocks`.
+    voted_height: u64,
 }
 
 fn to_ms(duration: Duration) -> u16 {
@@ -95,9 +102,15 @@ impl Timing {
         self.processing_delay = self.own_processing_delay.value.max(self.group_processing_delay);
     }
 
+    pub fn record_sync(&mut self, now: Instant, duration: Duration) {
+        self.sync_duration = (3 * self.sync_duration + duration.min(MAX_TIMEOUT)) / 4;
+        self.record_delay(now, duration);
+    }
+
     /// Records a block that became final through this replica's own certificate.
     pub fn record_certified_block(&mut self, now: Instant, height: u64) {
         self.final_blocks.push_back((now, height));
+        self.recent_blocks.push_back((now, height));
     }
 
     /// Records the relays whose slices restored a body. Distant ones are needed when nearby members withhold theirs.
@@ -131,7 +144,6 @@ impl Timing {
             get_group_value(|peer| Duration::from_millis(peer.position.voter_round_trip_ms.into()))
                 .max(self.own_voter_round_trip.value)
                 .max(self.round_trip);
-        self.voter_round_trip = self.pacing_round_trip.min(self.round_trip + PROGRESS_TIMEOUT);
         self.group_processing_delay =
             get_group_value(|peer| Duration::from_millis(peer.position.processing_delay_ms.into()));
         self.queue_delay = get_group_value(|peer| peer.round_trip.saturating_sub(peer.base_round_trip));
@@ -142,6 +154,26 @@ impl Timing {
             now,
             select_largest(link_delays, thresholds.one_honest).map_or(Duration::ZERO, |delay| delay.0),
         );
+    }
+
+    /// Call it after [`Self::update_estimates`]. `is_starved` is this replica's own state.
+    pub fn update_echo_time(&mut self, now: Instant, peers: &Peers, quorum: usize, is_starved: bool) {
+        let vote_timeout = self.round_trip + ECHO_TIMEOUT;
+        while let Some((_, height)) = self.recent_blocks.pop_front_if(|block| now - block.0 >= vote_timeout) {
+            self.voted_height = height;
+        }
+        // A starved replica gets the others' votes before their blocks, and so cannot tell who votes.
+        let voted_height = if is_starved { 0 } else { self.voted_height };
+        let voters = peers.iter().filter(|peer| peer.is_echoing(now) && !peer.is_abstaining(voted_height));
+        // A vote also waits for its sync, which a status does not.
+        let echo_times = voters.map(|peer| {
+            Reverse(peer.status_round_trip + Duration::from_millis(peer.position.processing_delay_ms.into()))
+        });
+        if let Some(Reverse(echo_time)) = select_largest(echo_times, quorum - 1) {
+            // A longer time is a pause of this host.
+            self.own_echo_time.record_value(now, echo_time.min(self.round_trip + MAX_ROUND_TRIP));
+        }
+        self.echo_time = self.own_echo_time.value.max(self.round_trip).max(self.min_echo_time);
     }
 
     /// Returns a position with this replica's own measurements.
@@ -166,19 +198,9 @@ pub(crate) fn get_transfer_time(body_bytes: u64, parameters: &Parameters) -> Dur
     )
 }
 
-/// Returns the longest round trip that a leader is allowed where members reach their quorum within `round_trip`.
-pub(crate) fn get_max_leader_round_trip(round_trip: Duration) -> Duration {
-    round_trip + round_trip / LEADER_DISTANCE_DIVISOR
-}
-
-/// Returns the longest round trip of a link that a timeout allows for, since a hostile peer can inflate its own.
-pub(crate) fn get_max_link_round_trip(context: &Context) -> Duration {
-    context.timing.round_trip + context.timing.voter_round_trip + INITIAL_ROUND_TRIP
-}
-
-/// Returns the time after a proposal within which every honest slice arrives. By the triangle inequality that is the
-/// round trip to the farthest relay.
+/// Returns the time after a proposal within which the slices of a quorum arrive. By the triangle inequality that is the
+/// round trip to their farthest relay. The echo time limits it, since a hostile peer can inflate its own round trip.
 pub(crate) fn get_slice_timeout(context: &Context) -> Duration {
     let responsive = context.peers.iter().filter(|peer| peer.is_responsive(context.now.instant));
-    responsive.map(|peer| peer.round_trip).max().unwrap_or_default().min(get_max_link_round_trip(context))
+    responsive.map(|peer| peer.round_trip).max().unwrap_or_default().min(context.timing.echo_time)
 }

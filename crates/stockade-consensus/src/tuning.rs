@@ -68,6 +68,8 @@ pub(crate) const MAX_PACE: Duration = from_ms(140);
 
 /// A peer that has sent no status for this long does not count as responsive.
 pub(crate) const RESPONSIVE_TIMEOUT: Duration = from_ms(400);
+/// The longest time between two heartbeats of a link that works, with their jitter.
+pub const ECHO_TIMEOUT: Duration = from_ms(200);
 /// Assumed until the transport has measured the link.
 pub(crate) const INITIAL_ROUND_TRIP: Duration = from_ms(100);
 /// A larger measurement is treated as this value unless `f + 1` links have one, so that a peer cannot inflate timeouts.
@@ -85,36 +87,12 @@ pub(crate) const MAX_RECENT_BATCHES: usize = 16;
 
 /// The leader's silence ends its view, so it is heard this often, or at the hosts' pace if that is slower.
 pub(crate) const MIN_LEADER_HEARTBEAT: Duration = from_ms(50);
-/// Three of those heartbeats, and their jitter. It grows with the heartbeat.
-pub(crate) const SILENCE_TIMEOUT: Duration = from_ms(170);
-/// Added to twice the allowed time to delivery. It is also the most that a leader's load excuses per hop.
+/// Added to twice the deadline of a batch.
 pub(crate) const PROGRESS_TIMEOUT: Duration = from_ms(500);
 /// Covers fetching the largest chain that is not final from one holder.
 pub(crate) const MAX_TIMEOUT: Duration = from_ms(30_000);
-/// The sum of the multiplied timeouts of `f` hostile leaders: half of the promised recovery time.
-pub(crate) const MAX_BACKOFF_TOTAL: Duration = from_ms(15_000);
-/// No suspicion is raised for this long after a start, while the group's links come up.
-pub(crate) const STARTUP_GRACE: Duration = from_ms(1_000);
-/// An accusation counts once it has lasted this long.
-pub(crate) const JOIN_DELAY: Duration = from_ms(2_000);
-/// The accumulated excess delays at which the leader is suspected.
-pub(crate) const TURNAROUND_LIMIT: Duration = from_ms(300);
-pub(crate) const DELIVERY_LIMIT: Duration = from_ms(1_500);
-/// A full link loses symbols, and their repair takes up to this multiple of the queueing that statuses measure.
-pub(crate) const LOAD_DELAY_PER_HOST_DELAY: u32 = 4;
-/// The leader sees its blocks a one-way delay earlier, so it stretches its interval up to this many times as much.
-pub(crate) const LEADER_STRETCH_FACTOR: u32 = 3;
-/// A leader may be this fraction farther from the quorum than the members are, which is half of the delay that is tolerated.
-pub(crate) const LEADER_DISTANCE_DIVISOR: u32 = 4;
-
-// Leader selection.
-
-/// The time over which excess delays, accusations and starvation are forgotten. A leader that fails this soon after its
-/// predecessor fails for the same reason: collusion, or a slow group.
+/// The time over which starvation and timeouts are forgotten. A leader that fails this soon after its predecessor fails
+/// for the same reason: collusion, or a slow group.
 pub(crate) const FAILURE_MEMORY: Duration = from_ms(30_000);
-/// A leader that was replaced is skipped as a candidate for this long.
-pub(crate) const AVOID_DURATION: Duration = from_ms(300_000);
-/// The slack once `f + 1` leaders have failed. Each further one doubles it.
-pub(crate) const BASE_SLACK: Duration = from_ms(100);
 
 const _: () = assert!(2 * MAX_PIPELINE_DEPTH as u64 <= MAX_HEIGHT_AHEAD);

@@ -33,6 +33,8 @@ pub(crate) struct Readiness {
     /// The final height, and when it last changed.
     progress: (u64, Instant),
     has_caught_up: bool,
+    /// Whether it has caught up at any time since it last had no quorum or was no voter.
+    has_been_ready: bool,
     lag: OwnLag,
 }
 
@@ -46,6 +48,7 @@ impl Readiness {
             barrier_sequence: None,
             progress: (0, never),
             has_caught_up: false,
+            has_been_ready: false,
             lag: OwnLag::default(),
         }
     }
@@ -75,6 +78,8 @@ impl Readiness {
         let round_trip = select_largest(round_trips, group.membership.thresholds.one_honest);
         self.round_trip = group.timing.round_trip.max(round_trip.unwrap_or_default());
         let mut has_lapsed = group.now.instant >= self.quorum_until;
+        self.has_been_ready =
+            (self.has_been_ready || self.has_caught_up) && !has_lapsed && unsigned_sequence.is_some();
         if final_height != self.progress.0 {
             has_lapsed |= self.is_stalled(group.now.instant);
             self.progress = (final_height, group.now.instant);
@@ -94,6 +99,10 @@ impl Readiness {
     /// that is longer by a round trip.
     pub fn may_be_skipped(&self, now: Instant) -> bool {
         self.lag.get_duration(now) > MAX_LIVE_LAG / 2
+    }
+
+    pub fn has_been_ready(&self) -> bool {
+        self.has_been_ready
     }
 
     /// Returns whether no block was delivered for [`MAX_DELIVERY_GAP`]. A quorum can be responsive and unable to vote.

@@ -1,7 +1,7 @@
 //! The encoding of a [`Status`], which shares its packets with a slice and is sent to every peer twice per block.
 //!
 //! ```text
-//! flags u16 | suspicion_kind << 6 | vote count u8 | position | stamp_ms u32 | forwarded_count u16 | optional fields | votes
+//! flags u16 | vote count u8 | position | stamp_ms u32 | forwarded_count u16 | optional fields | votes
 //! vote: (height - position.height as zigzag) << 2 | has_summary << 1 | is_commit | digest | summary | signature
 //! ```
 //!
@@ -11,14 +11,10 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_consensus::{PeerState, Phase, SuspicionKind, Vote};
+use stockade_consensus::{PeerState, Phase, Vote};
 use stockade_types::{RecoveryId, read_varint, write_varint};
 
 use crate::wire::Status;
-
-const VOTE_COUNT_BITS: u32 = 6;
-const SUSPICION_KINDS: [SuspicionKind; 4] =
-    [SuspicionKind::Indirect, SuspicionKind::Early, SuspicionKind::SlowCommits, SuspicionKind::Accusation];
 
 fn write_flags<const N: usize>(flags: [bool; N], writer: &mut impl Write) -> io::Result<()> {
     const { assert!(N <= u16::BITS as usize) };
@@ -71,6 +67,7 @@ impl BorshSerialize for Status {
                 position.is_starved,
                 position.is_limiting,
                 position.is_late,
+                position.is_suspicion_early,
                 position.has_service_outage,
                 position.last_recovery.is_some(),
                 echo_ms.is_some(),
@@ -79,8 +76,8 @@ impl BorshSerialize for Status {
             ],
             writer,
         )?;
-        let votes = &votes[..votes.len().min((1 << VOTE_COUNT_BITS) - 1)];
-        ((position.suspicion_kind as u8) << VOTE_COUNT_BITS | votes.len() as u8).serialize(writer)?;
+        let votes = &votes[..votes.len().min(u8::MAX.into())];
+        (votes.len() as u8).serialize(writer)?;
         let PeerState { epoch, view, height, clock_ms, next_view, suspected_until, .. } = *position;
         let round_trips_ms = [position.quorum_round_trip_ms, position.voter_round_trip_ms].map(u64::from);
         ([epoch, view, height, clock_ms, next_view, suspected_until].iter().chain(&round_trips_ms))
@@ -107,13 +104,14 @@ impl BorshDeserialize for Status {
             is_starved,
             is_limiting,
             is_late,
+            is_suspicion_early,
             has_service_outage,
             has_recovery,
             has_echo,
             has_acknowledgement,
             has_batch,
         ] = read_flags(reader)?;
-        let kind_and_count = u8::deserialize_reader(reader)?;
+        let vote_count = u8::deserialize_reader(reader)?;
         let position = PeerState {
             is_voter,
             is_draining,
@@ -122,8 +120,8 @@ impl BorshDeserialize for Status {
             is_starved,
             is_limiting,
             is_late,
+            is_suspicion_early,
             has_service_outage,
-            suspicion_kind: SUSPICION_KINDS[usize::from(kind_and_count >> VOTE_COUNT_BITS)],
             epoch: read_varint(reader)?,
             view: read_varint(reader)?,
             height: read_varint(reader)?,
@@ -151,9 +149,7 @@ impl BorshDeserialize for Status {
                 false => None,
             },
             batch: read_optional(has_batch, reader)?,
-            votes: (0..kind_and_count % (1 << VOTE_COUNT_BITS))
-                .map(|_| read_vote(position.height, reader))
-                .collect::<Result<_, _>>()?,
+            votes: (0..vote_count).map(|_| read_vote(position.height, reader)).collect::<Result<_, _>>()?,
         })
     }
 }

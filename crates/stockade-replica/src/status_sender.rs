@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_consensus::{Context, PeerState, Phase, VOTES_PER_PHASE, Vote};
+use stockade_consensus::{Context, ECHO_TIMEOUT, PeerState, Phase, VOTES_PER_PHASE, Vote};
 use stockade_types::{Batch, BatchStatement, Channel, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
 use crate::{
@@ -147,7 +147,15 @@ impl StatusSender {
     ) -> bool {
         let (now, position) = (context.now.instant, content.position);
         let PeerState {
-            epoch, view, is_voter, is_draining, next_view, suspected_until, suspicion_kind, ..
+            epoch,
+            view,
+            is_voter,
+            is_draining,
+            next_view,
+            suspected_until,
+            is_suspicion_early,
+            is_late,
+            ..
         } = position;
         let opinion = PeerState {
             epoch,
@@ -156,7 +164,8 @@ impl StatusSender {
             is_draining,
             next_view,
             suspected_until,
-            suspicion_kind,
+            is_suspicion_early,
+            is_late,
             ..PeerState::default()
         };
         if self.opinion.replace(opinion) != Some(opinion) {
@@ -201,7 +210,7 @@ impl StatusSender {
                 stamp_ms: to_stamp(now),
                 echo_ms: link
                     .received
-                    .filter(|_| content.may_echo)
+                    .filter(|_| content.may_echo && context.peers[peer].is_heard_within(now, ECHO_TIMEOUT))
                     .map(|(_, offset_ms)| to_stamp(now).wrapping_add(offset_ms)),
                 forwarded_count: content.forwarded_count,
                 acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),

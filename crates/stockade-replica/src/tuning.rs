@@ -62,8 +62,6 @@ pub(crate) const MAX_BULK_BURST: Duration = from_ms(5_000);
 pub(crate) const LATE_SEALING_DURATION: Duration = MAX_BULK_BURST;
 /// Large messages are refused once the leader is silent for this long, which outlasts a normal view change.
 pub(crate) const LEADER_LINK_TIMEOUT: Duration = from_ms(1_000);
-/// A large message counts as omitted once it has waited this long without the excuse of contention.
-pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
 
 /// The replica is ready while a quorum has echoed a status that it sent within this time and a round trip.
 pub(crate) const QUORUM_TIMEOUT: Duration = from_ms(2_000);

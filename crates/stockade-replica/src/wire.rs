@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub use stockade_consensus::{
-    BatchRange, BlockArtifact, BlockBody, PeerState, SignedProposal, SuspicionKind,
-};
+pub use stockade_consensus::{BatchRange, BlockArtifact, BlockBody, PeerState, SignedProposal};
 use stockade_consensus::{NewView, Report, VOTES_PER_PHASE, Vote};
 pub use stockade_gossip::MalformedFrame;
 use stockade_sync::{CatchUpFrame, CatchUpRequest};

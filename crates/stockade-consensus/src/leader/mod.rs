@@ -1,5 +1,373 @@
-//! Judges the leader by the outcome for this replica's own batches.
+//! Decides whether to suspect the leader, by the outcome for the members' own batches. Suspicion is retractable and
+//! affects only liveness.
+//!
+//! | Part | Question |
+//! |---|---|
+//! | [`failure_detector`] | Has the leader stopped? |
+//! | [`inclusion`], with [`entitlement`] | Do the own batches become final by their deadline? |
+//! | [`timeliness`] | Have they missed it for so long that this member is late? |
+//! | [`view_timeout`] | How much slack have failed leaders earned their successor? |
+//! | [`next_view`] | Who should follow? |
+//!
+//! Invariants:
+//! - `f` members cannot get a leader replaced.
+//! - A leader either serves `f + 1` honest members in time, or all honest members suspect it. Any fault that a member
+//!   keeps seeing makes that member late, and all members suspect the leader of `f + 1` late ones.
+//!
+//! Memory: that of the parts.
 
+mod cause;
+mod entitlement;
+mod failure_detector;
+mod inclusion;
+mod next_view;
+mod observation;
 mod timeliness;
+mod view_timeout;
 
-pub use self::timeliness::Timeliness;
+use std::time::Duration;
+
+use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, ReplicaId};
+
+pub use self::{
+    cause::{Cause, Suspicion},
+    inclusion::LaneWait,
+    observation::{ReplicaObservation, ViewObservation},
+    timeliness::Timeliness,
+};
+use self::{
+    failure_detector::{FailureDetector, SILENCE_TIMEOUT, get_last_heard_time, get_silence_timeout},
+    inclusion::{Deadlines, InclusionMonitor, InclusionReport, Timers},
+    next_view::{LeaderHistory, find_handover_view, select_next_view},
+    timeliness::{Delay, LatenessMeter},
+    view_timeout::{Expiry, ViewTimeout},
+};
+use crate::{Context, tuning::*};
+
+/// No suspicion is raised for this long after a start, while the group's links come up.
+const STARTUP_GRACE: Duration = Duration::from_secs(1);
+/// The sum of the multiplied timeouts of `f` hostile leaders: half of the promised recovery time.
+const MAX_BACKOFF_TOTAL: Duration = Duration::from_secs(15);
+
+/// What is forgotten when the leader changes.
+#[derive(Debug)]
+struct ViewState {
+    detector: FailureDetector,
+    meter: LatenessMeter,
+    expiry: Expiry,
+    suspicion: Suspicion,
+    timeliness: Timeliness,
+    lane_wait: LaneWait,
+}
+
+impl ViewState {
+    fn new(now: Instant) -> Self {
+        Self {
+            detector: FailureDetector::start_view(now),
+            meter: LatenessMeter::default(),
+            expiry: Expiry::None,
+            suspicion: Suspicion::default(),
+            timeliness: Timeliness::Timely,
+            lane_wait: LaneWait::None,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct LeaderMonitor {
+    view: ViewState,
+    inclusion: InclusionMonitor,
+    timeouts: ViewTimeout,
+    history: LeaderHistory,
+    view_change_cause: Option<Cause>,
+    grace_until: Instant,
+    /// When the cause may change, if that should not wait for the next tick.
+    review_at: Option<Instant>,
+    watched_at: Instant,
+}
+
+impl LeaderMonitor {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            view: ViewState::new(now),
+            inclusion: InclusionMonitor::default(),
+            timeouts: ViewTimeout::default(),
+            history: LeaderHistory::default(),
+            view_change_cause: None,
+            grace_until: now,
+            review_at: None,
+            watched_at: now,
+        }
+    }
+
+    pub fn get_suspicion(&self) -> Suspicion {
+        self.view.suspicion
+    }
+
+    pub fn get_timeliness(&self) -> Timeliness {
+        self.view.timeliness
+    }
+
+    pub fn get_lane_wait(&self) -> LaneWait {
+        self.view.lane_wait
+    }
+
+    /// Returns what the previous leader was suspected of when its view ended.
+    pub fn get_view_change_cause(&self) -> Option<Cause> {
+        self.view_change_cause
+    }
+
+    /// Returns when [`Self::watch_leader`] is due before the next tick.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.review_at
+    }
+
+    /// Call it when the replica becomes a voter. The batches of an earlier incarnation never become final.
+    pub fn start_voting(&mut self, now: Instant) {
+        self.grace_until = now + STARTUP_GRACE;
+        self.inclusion = InclusionMonitor::default();
+    }
+
+    /// Call it at the start of each view and epoch.
+    pub fn start_view(&mut self, context: &Context) {
+        self.view = ViewState::new(context.now.instant);
+        self.inclusion.start_view(context.now.instant, context.timing.echo_time);
+    }
+
+    /// Records that `view` has ended. Call it before [`Self::start_view`].
+    pub fn record_view_end(&mut self, context: &Context, view: u64) {
+        let leader = context.membership.get_leader(view);
+        self.timeouts.record_view_end(context, leader, self.view.expiry);
+        self.history.record_replaced_leader(context.now.instant, leader);
+        self.view_change_cause = self.view.suspicion.cause;
+    }
+
+    /// Only a commit certificate counts as progress.
+    pub fn record_progress(&mut self, now: Instant) {
+        let duration = self.view.detector.record_progress(now);
+        if self.view.suspicion.cause.is_none() {
+            self.history.record_service(duration.min(IDLE_BLOCK_INTERVAL));
+        }
+        self.timeouts.record_progress(now);
+    }
+
+    /// Records the sending of the own main lane's batch that ends at `offset`.
+    pub fn record_sent_batch(&mut self, now: Instant, offset: u64) {
+        self.inclusion.record_sent_batch(now, offset);
+    }
+
+    /// Records the own main lane's final offset, after each final block and after a snapshot.
+    pub fn record_final_offset(&mut self, now: Instant, offset: u64) {
+        self.inclusion.record_final_offset(now, offset);
+    }
+
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        self.history.reset_member(member);
+    }
+
+    /// Updates the suspicion and the timeliness. Call it on each tick, at [`Self::get_deadline`] and after a proven fault.
+    pub fn watch_leader(&mut self, context: &Context, view: &ViewObservation, replica: &ReplicaObservation) {
+        let (now, leader) = (context.now.instant, context.membership.get_leader(view.view));
+        self.timeouts.decay_slack(context);
+        self.history.expire_entries(now, self.timeouts.has_proved_slack(context));
+        self.review_at = None;
+        // A leader has no timeout for itself, but it notices a pause that exceeds the others' timeout.
+        let pause = now - std::mem::replace(&mut self.watched_at, now);
+        if leader == context.id && pause + MIN_LEADER_HEARTBEAT > SILENCE_TIMEOUT {
+            self.view.expiry = self.view.expiry.max(Expiry::Timeout);
+        }
+        let timers = self.select_timers(context, replica);
+        let report = self.time_batches(context, timers, view);
+        let is_connected = now >= self.grace_until && has_active_quorum(context);
+        let own_cause = if is_connected && replica.is_current {
+            self.find_own_cause(context, view, replica, &report)
+        } else {
+            self.view.detector.restart_timers(now);
+            None
+        };
+        let fault_delay = own_cause.filter(|_| timers == Timers::Running).map(to_delay).unwrap_or_default();
+        match timers {
+            Timers::Interrupted => self.view.meter.record_outage(),
+            _ => self.view.meter.record_delay(now, report.delay.max(fault_delay)),
+        }
+        let one_honest = context.membership.thresholds.one_honest;
+        let has_timely_peers = count_peers(context, view.view, false) >= one_honest;
+        self.view.timeliness = self.view.meter.get_timeliness(now, has_timely_peers);
+        let late_count = count_peers(context, view.view, true) + usize::from(self.view.timeliness.is_late());
+        let cause = own_cause
+            .or((is_connected && late_count >= one_honest).then_some(Cause::LateMembers))
+            .or_else(|| {
+                let lead = context.timing.round_trip.min(SILENCE_TIMEOUT) / 2;
+                (is_connected && replica.is_current && self.check_silence(context, leader, lead))
+                    .then_some(Cause::AlmostSilent)
+            });
+        if cause != self.view.suspicion.cause {
+            tracing::debug!(view.view, ?cause, ?report, "suspicion changed");
+        }
+        let expiry = cause.map(|cause| self.classify_cause(context, leader, cause));
+        self.view.expiry = self.view.expiry.max(expiry.unwrap_or_default());
+        self.view.suspicion = Suspicion {
+            cause,
+            until_view: cause.map_or(0, |cause| select_next_view(context, view, &self.history, cause)),
+            is_proved: replica.proven_faulty.contains(leader),
+        };
+    }
+
+    fn select_timers(&self, context: &Context, replica: &ReplicaObservation) -> Timers {
+        let echoing = context.peers.select_members(|peer| peer.is_echoing(context.now.instant));
+        if !replica.has_been_ready || context.limited_members.contains(context.id) {
+            Timers::Stopped
+        } else if echoing.len() + 1 < context.membership.thresholds.quorum {
+            Timers::Interrupted
+        } else if !self.view.detector.has_view_progress() {
+            Timers::ViewStart
+        } else {
+            Timers::Running
+        }
+    }
+
+    fn time_batches(&mut self, context: &Context, timers: Timers, view: &ViewObservation) -> InclusionReport {
+        let base = Deadlines::compute(context);
+        let deadlines = Deadlines {
+            finality: base.finality + self.timeouts.deadline_slack.get_duration(context),
+            ..base
+        };
+        let report = self.inclusion.update_timers(context.now.instant, timers, deadlines, view);
+        if self.view.detector.has_view_progress() {
+            let heard_at = get_last_heard_time(context, context.membership.get_leader(view.view));
+            let silence = heard_at.map_or(Duration::ZERO, |heard_at| context.now.instant - heard_at);
+            let excess = report.finality_age.saturating_sub(base.finality);
+            self.timeouts.deadline_slack.record_use(excess);
+            self.timeouts.timeout_slack.record_use(
+                (silence.saturating_sub(get_silence_timeout(context)))
+                    .max(report.proposal_age.saturating_sub(base.proposal))
+                    .max(excess / 2),
+            );
+        }
+        self.view.lane_wait = report.lane_wait;
+        report
+    }
+
+    /// Returns whether the leader was not heard for the silence timeout less `lead`, and else notes when to check again.
+    fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
+        let timeout = get_silence_timeout(context) + self.timeouts.timeout_slack.get_duration(context);
+        let timeout = self.timeouts.scale_timeout(context, timeout, MAX_TIMEOUT) - lead;
+        let due_at = get_last_heard_time(context, leader).map(|heard_at| heard_at + timeout);
+        let due_at = due_at.filter(|&due_at| due_at > context.now.instant);
+        self.review_at = due_at.or(self.review_at);
+        due_at.is_none()
+    }
+
+    fn find_own_cause(
+        &mut self,
+        context: &Context,
+        view: &ViewObservation,
+        replica: &ReplicaObservation,
+        report: &InclusionReport,
+    ) -> Option<Cause> {
+        let (now, leader) = (context.now.instant, context.membership.get_leader(view.view));
+        self.view.detector.record_work(now, view.has_unfinalized_blocks, context.pending_epoch.is_some());
+        let deadlines = Deadlines::compute(context);
+        let slack = self.timeouts.timeout_slack.get_duration(context);
+        let slack = slack.max(self.timeouts.deadline_slack.get_duration(context));
+        let max_backoff = get_max_backoff(context, view);
+        // It covers a view change or a commit, and a repair of the body.
+        let progress_timeout = self.timeouts.scale_timeout(
+            context,
+            PROGRESS_TIMEOUT + 2 * (deadlines.finality + 2 * slack),
+            max_backoff,
+        );
+        let proposal_timeout = self.timeouts.scale_timeout(context, deadlines.proposal + slack, max_backoff);
+        let omission_timeout = match report.is_contended {
+            true => progress_timeout + get_round_duration(context, view),
+            false => deadlines.proposal + slack,
+        };
+        // Only a proposal shows an omission, so a pause of the leader is none.
+        let is_relay_omitted = (replica.relayed_at.zip(view.proposed_at))
+            .is_some_and(|(relayed_at, proposed_at)| proposed_at - relayed_at > omission_timeout);
+        let grounds = [
+            (Cause::Silent, self.check_silence(context, leader, Duration::ZERO)),
+            (Cause::Ineligible, self.history.select_ineligible_members(context).contains(leader)),
+            (Cause::Draining, find_handover_view(context, view, &self.history).is_some()),
+            (Cause::InvalidBlock, view.has_invalid_block),
+            (Cause::UnproposedBatch, !view.is_pipeline_full && report.proposal_age > proposal_timeout),
+            (Cause::NoProgress, self.view.detector.is_progress_overdue(now, progress_timeout)),
+            (Cause::OmittedLane, is_relay_omitted || report.is_large_message_omitted),
+            (Cause::UnclosedEpoch, self.view.detector.is_closing_overdue(now, progress_timeout)),
+            (Cause::StaleTimestamp, view.has_stale_timestamp),
+        ];
+        grounds.into_iter().find_map(|(cause, applies)| applies.then_some(cause))
+    }
+
+    fn classify_cause(&self, context: &Context, leader: ReplicaId, cause: Cause) -> Expiry {
+        let is_voting = context.peers[leader].is_linked && context.peers[leader].position.is_voter;
+        match cause {
+            Cause::AlmostSilent | Cause::Silent if is_voting => Expiry::Timeout,
+            Cause::UnproposedBatch if self.view.detector.has_view_progress() => Expiry::Deadline,
+            Cause::LateMembers if self.view.meter.confirms_lateness(context.now.instant) => Expiry::Deadline,
+            Cause::UnproposedBatch | Cause::NoProgress | Cause::OmittedLane | Cause::UnclosedEpoch => {
+                Expiry::Timeout
+            }
+            Cause::AlmostSilent
+            | Cause::Silent
+            | Cause::Ineligible
+            | Cause::Draining
+            | Cause::InvalidBlock
+            | Cause::StaleTimestamp
+            | Cause::LateMembers => Expiry::None,
+        }
+    }
+}
+
+/// Returns how a fault of the leader counts toward the lateness of the replica that sees it.
+fn to_delay(cause: Cause) -> Delay {
+    match cause {
+        Cause::Silent | Cause::OmittedLane => Delay::BeyondRetry,
+        Cause::InvalidBlock | Cause::NoProgress | Cause::UnclosedEpoch | Cause::StaleTimestamp => {
+            Delay::Overdue
+        }
+        // These harm no client, or the timers of the batches count them.
+        Cause::AlmostSilent
+        | Cause::Ineligible
+        | Cause::Draining
+        | Cause::UnproposedBatch
+        | Cause::LateMembers => Delay::WithinDeadline,
+    }
+}
+
+/// Returns whether the replica is a voter that hears a quorum. Otherwise its timeouts say nothing about the leader.
+fn has_active_quorum(context: &Context) -> bool {
+    // Symbols count, since the leader can make its relays' heartbeats queue behind them.
+    let active_members = context.peers.select_members(|peer| {
+        let is_recent = |active_at: Instant| context.now.instant - active_at < RESPONSIVE_TIMEOUT;
+        peer.is_linked && peer.get_last_activity().is_some_and(is_recent)
+    });
+    context.is_voter && active_members.len() + 1 >= context.membership.thresholds.quorum
+}
+
+/// Returns the number of responsive voters of `view` whose stated lateness equals `is_late`.
+fn count_peers(context: &Context, view: u64, is_late: bool) -> usize {
+    let expected = (context.membership.epoch.number, view, true, is_late);
+    let peers = context.peers.iter().filter(|peer| peer.is_responsive(context.now.instant));
+    let positions = peers.map(|peer| &peer.position);
+    positions.filter(|state| (state.epoch, state.view, state.is_voter, state.is_late) == expected).count()
+}
+
+/// Returns the limit of a multiplied timeout: a leader's part of [`MAX_BACKOFF_TOTAL`], or the time to fetch the blocks
+/// that are not final from one slow holder, if that is longer.
+fn get_max_backoff(context: &Context, view: &ViewObservation) -> Duration {
+    let parameters = context.get_parameters();
+    let bytes_per_s = parameters.provisioned_bytes_per_s.min(parameters.capacity_bytes_per_s) / 8;
+    get_transfer_duration(view.unfinalized_bytes, bytes_per_s)
+        .max(MAX_BACKOFF_TOTAL / context.membership.thresholds.max_faulty.max(1) as u32)
+}
+
+/// Returns the time within which competing lanes each get a turn of one batch, at half of the limit.
+fn get_round_duration(context: &Context, view: &ViewObservation) -> Duration {
+    let round_bytes = context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES;
+    get_transfer_duration(round_bytes as u64, view.limit_bytes_per_s / 2)
+}
+
+fn get_transfer_duration(size_bytes: u64, bytes_per_s: u64) -> Duration {
+    Duration::from_millis(size_bytes.saturating_mul(1_000) / bytes_per_s.max(1)).min(MAX_TIMEOUT)
+}

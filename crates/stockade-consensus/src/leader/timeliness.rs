@@ -1,6 +1,28 @@
-//! Whether clients should prefer another entry replica.
+//! Sums the time in which the replica is served late, and derives from that what it tells members and clients.
+//!
+//! Invariant: a member that is not late has been overdue for at most [`LATENESS_LIMIT`] plus one part in
+//! [`TIME_PER_FORGIVEN_TIME`] of any period of the view, which p99 excuses.
+//! Memory: constant.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stockade_types::Instant;
+
+use crate::tuning::ECHO_TIMEOUT;
+
+/// With 200 ms, hosts that pause 3% of the time let `f` liars replace seven honest leaders in three minutes.
+const LATENESS_LIMIT: Duration = Duration::from_millis(400);
+const TIME_PER_FORGIVEN_TIME: u32 = 300;
+/// A longer time between two updates is a pause of this host.
+const MAX_METER_STEP: Duration = Duration::from_millis(50);
+/// A leader that changes its victims reaches `f + 1` late members within this time.
+const LATE_DURATION: Duration = Duration::from_secs(300);
+/// A replica refuses once a retry would have been faster for [`LATENESS_LIMIT`] beyond this fraction of the time. A client
+/// that knows no other entry gets nothing from a refusing one, so occasional delays must not suffice.
+const TIME_PER_FORGIVEN_RETRY_TIME: u32 = 10;
+/// Probes continue meanwhile, so a refusal ends this long after its cause.
+const REFUSAL_DURATION: Duration = Duration::from_secs(5);
 
 /// How the current leader serves this replica's batches, compared with the other members' batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +35,7 @@ pub enum Timeliness {
     Late,
     /// They do not, and `f + 1` other members state that theirs do. Clients should use those.
     Avoided,
-    /// The same, and the delay has exceeded the cost of a retry at another member. The replica replies busy.
+    /// The same, and the delay currently exceeds the cost of a retry at another member. The replica replies busy.
     Refusing,
 }
 
@@ -26,5 +48,92 @@ impl Timeliness {
     /// Returns whether clients and load balancers should prefer other members.
     pub fn is_avoided(self) -> bool {
         matches!(self, Self::Avoided | Self::Refusing)
+    }
+}
+
+/// How late the replica is served at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Delay {
+    #[default]
+    WithinDeadline,
+    Overdue,
+    /// Overdue by more than a round trip, so that a client is faster through another member.
+    BeyondRetry,
+}
+
+/// The time in which a condition has held, less what is forgiven.
+#[derive(Clone, Copy, Debug, Default)]
+struct LeakySum {
+    time: Duration,
+    /// When it last exceeded [`LATENESS_LIMIT`].
+    exceeded_at: Option<Instant>,
+}
+
+impl LeakySum {
+    fn add_time(&mut self, now: Instant, forgiven: Duration, added: Duration) {
+        self.time = self.time.min(LATENESS_LIMIT).saturating_sub(forgiven) + added;
+        if self.time > LATENESS_LIMIT {
+            self.exceeded_at = Some(now);
+        }
+    }
+
+    fn is_exceeded_within(&self, now: Instant, duration: Duration) -> bool {
+        self.exceeded_at.is_some_and(|exceeded_at| now - exceeded_at < duration)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Sums {
+    overdue: LeakySum,
+    beyond_retry: LeakySum,
+    updated_at: Instant,
+}
+
+/// The lateness within one view.
+#[derive(Debug, Default)]
+pub(super) struct LatenessMeter {
+    sums: Sums,
+    /// Earlier values. The first is older than [`ECHO_TIMEOUT`].
+    checkpoints: [Sums; 2],
+}
+
+impl LatenessMeter {
+    /// Records that `delay` has applied since the last call.
+    pub fn record_delay(&mut self, now: Instant, delay: Delay) {
+        let sums = &mut self.sums;
+        let elapsed = now - std::mem::replace(&mut sums.updated_at, now);
+        let get_time =
+            |least_delay| if delay >= least_delay { elapsed.min(MAX_METER_STEP) } else { Duration::ZERO };
+        sums.overdue.add_time(now, elapsed / TIME_PER_FORGIVEN_TIME, get_time(Delay::Overdue));
+        sums.beyond_retry.add_time(now, elapsed / TIME_PER_FORGIVEN_RETRY_TIME, get_time(Delay::BeyondRetry));
+        if now - self.checkpoints[1].updated_at > ECHO_TIMEOUT {
+            self.checkpoints = [self.checkpoints[1], *sums];
+        }
+    }
+
+    /// Forgets the delays since the start of an outage of the replica's own links, which shows only after [`ECHO_TIMEOUT`].
+    pub fn record_outage(&mut self) {
+        self.sums = self.checkpoints[0];
+        self.checkpoints[1] = self.checkpoints[0];
+    }
+
+    /// Returns whether the replica has itself seen delays, if other members are late.
+    pub fn confirms_lateness(&self, now: Instant) -> bool {
+        self.sums.overdue.is_exceeded_within(now, LATE_DURATION)
+            || self.sums.overdue.time > LATENESS_LIMIT / 4
+    }
+
+    /// `has_timely_peers` means that `f + 1` other members state that they are not late. With a quorum, silent colluders
+    /// could keep clients at the victims.
+    pub fn get_timeliness(&self, now: Instant, has_timely_peers: bool) -> Timeliness {
+        if !self.sums.overdue.is_exceeded_within(now, LATE_DURATION) {
+            Timeliness::Timely
+        } else if !has_timely_peers {
+            Timeliness::Late
+        } else if self.sums.beyond_retry.is_exceeded_within(now, REFUSAL_DURATION) {
+            Timeliness::Refusing
+        } else {
+            Timeliness::Avoided
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! replica before the log and [`Orderer::take_changed_state`] are synced, unless a synced state reserves it.
 
 mod finality;
+mod observation;
 mod proposing;
 mod repair;
 mod starvation;
@@ -26,11 +27,8 @@ use stockade_types::{
 
 pub use self::repair::{BlockArtifact, Need};
 use crate::{
-    BlockId, BlockStore, Context, Ledger, Report, Suspicion, Vote, VoteTable, Voter,
-    body_store::{BodyError, BodyStore},
-    pipeline::Pipeline,
-    timing::LoadMeter,
-    tuning::*,
+    BlockId, BlockStore, Context, Ledger, Report, Suspicion, Vote, VoteTable, Voter, body_store::BodyStore,
+    pipeline::Pipeline, timing::LoadMeter, tuning::*,
 };
 
 /// Certificates need a quorum on one height, so this many recent heights get a vote, not only the highest.
@@ -102,8 +100,6 @@ pub enum OrderEvent {
     Certified {
         height: u64,
     },
-    /// The body of a block of the current view arrived this long after its proposal.
-    Held(Duration),
     LeftView {
         view: u64,
     },
@@ -390,65 +386,9 @@ impl Orderer {
         !self.pipeline.blocks.is_empty()
     }
 
-    /// Returns the newest block's proposal and its time of arrival.
-    pub(crate) fn get_newest_proposal(&self) -> Option<(&Proposal, Instant)> {
-        self.pipeline.blocks.back().map(|block| (&*block.proposal, block.added_at))
-    }
-
-    /// Returns whether `proposal` is of the block from which the view continues, or of an earlier one.
-    pub(crate) fn is_anchor(&self, proposal: &Proposal) -> bool {
-        proposal.header.height <= self.views.base_height
-    }
-
-    /// Returns whether the current leader has proposed a block whose body is invalid.
-    pub(crate) fn has_invalid_block(&self) -> bool {
-        (self.pipeline.blocks.iter()).any(|block| {
-            block.body == Err(BodyError::Invalid)
-                && block.proposal.view == self.get_view()
-                && !self.is_anchor(&block.proposal)
-        })
-    }
-
-    pub(crate) fn get_last_proposal_time(&self) -> Option<Instant> {
-        self.proposed_at
-    }
-
-    /// Returns the height up to which this replica has prepared the blocks and holds their bodies.
-    pub(crate) fn get_ready_height(&self) -> u64 {
-        let held_height = self.get_final_height() + self.pipeline.count_held_blocks() as u64;
-        held_height.min(self.get_prepared_height())
-    }
-
-    fn get_prepared_height(&self) -> u64 {
-        self.voter.get_last_prepare_in_view().map_or(0, |block| block.height).max(self.get_final_height())
-    }
-
-    /// Returns the time since the proposal of each block of the current view that is not held or not prepared.
-    pub(crate) fn list_unready_block_ages(&self, now: Instant) -> impl Iterator<Item = Duration> {
-        (self.pipeline.blocks.iter())
-            .filter(|block| block.proposal.header.view == self.get_view())
-            .filter(|block| block.body.is_err() || block.get_id().height > self.get_prepared_height())
-            .map(move |block| now - block.added_at)
-    }
-
-    /// Returns the delay per hop that the size of the recent blocks excuses. It is zero under a light load.
-    pub(crate) fn get_load_delay(&self) -> Duration {
-        self.load.get_delay()
-    }
-
     /// Returns whether the recent blocks may have filled a member's link.
     pub fn is_load_heavy(&self, context: &Context) -> bool {
-        self.get_load_delay() > context.get_block_interval()
-    }
-
-    /// Returns the total size of the blocks that are not final.
-    pub(crate) fn get_unfinalized_bytes(&self) -> u64 {
-        self.pipeline.get_stated_bytes()
-    }
-
-    /// Returns the size of the largest block that is not final.
-    pub(crate) fn get_largest_block_bytes(&self) -> u64 {
-        self.pipeline.blocks.iter().map(|block| block.stated_bytes).max().unwrap_or(0)
+        self.load.get_delay() > context.get_block_interval()
     }
 
     /// Returns whether a correct leader may have stopped proposing: at its bound, or at the end of the epoch.

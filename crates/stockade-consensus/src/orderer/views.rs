@@ -15,8 +15,8 @@ use stockade_types::{BlockRef, Instant, MemberSet, Reason, ReplicaId};
 
 use super::{Need, OrderEvent, Orderer, Signed};
 use crate::{
-    BlockId, Cause, Context, NewView, PathError, Report, Suspicion, SuspicionKind, pipeline::Pipeline,
-    select_largest, view_change::ReportCollector,
+    BlockId, Cause, Context, NewView, PathError, Report, Suspicion, pipeline::Pipeline, select_largest,
+    view_change::ReportCollector,
 };
 
 #[derive(Debug, Default)]
@@ -109,13 +109,13 @@ impl Orderer {
             .map(|peer| &peer.position)
             .filter(|position| position.epoch == epoch && position.is_voter);
         let own =
-            context.is_voter.then_some((self.get_next_view(), suspicion.until_view, suspicion.get_kind()));
+            context.is_voter.then_some((self.get_next_view(), suspicion.until_view, suspicion.is_early()));
         let (next_views, suspected_views): (Vec<_>, Vec<_>) = voters
-            .map(|position| (position.next_view, position.suspected_until, position.suspicion_kind))
+            .map(|position| (position.next_view, position.suspected_until, position.is_suspicion_early))
             .chain(own)
-            .map(|(next_view, suspected_until, kind)| match kind {
-                SuspicionKind::Early if !is_timed_out => (next_view, next_view),
-                _ => (next_view, suspected_until.max(next_view)),
+            .map(|(next_view, suspected_until, is_early)| match is_early && !is_timed_out {
+                true => (next_view, next_view),
+                false => (next_view, suspected_until.max(next_view)),
             })
             .filter(|&(_, suspected_until)| suspected_until > view)
             .unzip();

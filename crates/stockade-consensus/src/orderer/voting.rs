@@ -281,13 +281,7 @@ impl Orderer {
             self.events.push_back(OrderEvent::Append(LogRecord::Proposal(proposal)));
         }
         let accepted_count = self.count_accepted_blocks(context, &self.pipeline);
-        let was_lacking: Vec<_> = self.pipeline.blocks.iter().map(|block| block.body.is_err()).collect();
         self.pipeline.resolve_bodies(&mut self.bodies, context.membership, accepted_count);
-        for (block, was_lacking) in self.pipeline.blocks.iter().zip(was_lacking) {
-            if was_lacking && block.body.is_ok() && block.proposal.header.view == self.voter.get_view() {
-                self.events.push_back(OrderEvent::Held(context.now.instant - block.added_at));
-            }
-        }
         self.pipeline.execute_held_blocks(&mut self.ledger, context.membership);
 
         let final_block = self.get_final_block();

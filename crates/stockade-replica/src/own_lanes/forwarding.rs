@@ -3,11 +3,11 @@
 //! Invariant: a published batch is kept until it is final.
 //! Memory: the bounds of the lane senders.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use stockade_consensus::{BulkWait, Context, Orderer};
+use stockade_consensus::{Context, LaneWait, Orderer};
 use stockade_gossip::LaneSender;
-use stockade_types::{Batch, Channel, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES};
+use stockade_types::{Batch, Channel, Instant, LaneId, LaneTip};
 
 use super::{get_normal_wait, has_leader_link};
 use crate::{
@@ -35,15 +35,10 @@ pub(crate) struct LaneForwarder {
     senders: [LaneSender; 2],
     /// The main lane's proposed sequence, and when it last changed.
     advanced: (u64, Instant),
-    /// The offset at which the main lane has had its next turn, and when its last turn ended. A turn is the bytes of a
-    /// full batch, or everything that was waiting.
-    turn: (u64, Instant),
+    /// When a correct leader could last have made its next batch wait.
+    excused_at: Instant,
     /// Each synced batch of the main lane that is not proposed, with the time at which this leader was first sent it.
     unproposed: VecDeque<(u64, Instant)>,
-    /// The bulk lane's proposed sequence, and the wait of its next message.
-    bulk_wait: Option<(u64, BulkWait)>,
-    /// Since when contention for the budget has not excused that wait.
-    bulk_overdue_since: Option<Instant>,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
     /// The main lane's sequences from the end of an overdue chain to the last one sent to a member since. While the
@@ -77,11 +72,6 @@ impl LaneForwarder {
             .zip(final_tips)
             .for_each(|(sender, tip)| sender.finalize_batches(tip.sequence));
         self.unproposed.retain(|&(sequence, _)| sequence > final_tips[0].sequence);
-    }
-
-    /// Returns since when the leader omits the bulk lane without an excuse.
-    pub(super) fn get_omission_time(&self) -> Option<Instant> {
-        self.bulk_overdue_since.map(|since| since + BULK_OMISSION_DELAY)
     }
 
     /// Returns the synced batches of `lane` above `tip`.
@@ -131,24 +121,19 @@ impl LaneForwarder {
     /// Call it when the leader changes.
     pub(super) fn start_view(&mut self, now: Instant) {
         self.resend_batches();
-        self.turn = (0, now);
         self.indirect_sequences = 0..0;
-        (self.bulk_wait, self.bulk_overdue_since) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
     }
 
     /// Call it for each new block. If the leader keeps omitting the main lane, shows its next batches to all members.
-    ///
-    /// `fair_round` is the time within which a correct leader gives each lane a turn, if lanes may have to wait.
     pub(super) fn record_proposed_block(
         &mut self,
         context: &Context,
         orderer: &Orderer,
         gossip: &mut Gossip,
-        fair_round: Option<Duration>,
+        lane_wait: LaneWait,
     ) {
-        self.update_bulk_wait(context, orderer, fair_round.is_some());
         if !has_leader_link(context, orderer) && context.now.instant >= self.relay_cursors[1].due_at {
             self.send_batches_to_relays(context, orderer, gossip, LaneId::bulk_of(context.id));
         }
@@ -160,22 +145,19 @@ impl LaneForwarder {
         if sequence != self.advanced.0 {
             self.advanced = (sequence, now);
         }
-        if tip.offset >= self.turn.0 {
-            let synced_offset = self.senders[0]
-                .get_batches_after(sequence)
-                .next_back()
-                .map_or(0, |batch| batch.header.offset);
-            self.turn = (synced_offset.min(tip.offset + MAX_BATCH_BODY_BYTES as u64), now);
+        if lane_wait == LaneWait::Excused {
+            self.excused_at = now;
         }
         // A lane that advances is being served, unless it falls far behind while blocks have capacity. While they have none,
         // showing batches to all members would add to the load.
         let is_overdue = |&(_, published_at): &(u64, Instant)| {
             let (age, idle_time) = (now - published_at, now - self.advanced.1);
             age >= normal_wait
-                && if let Some(fair_round) = fair_round {
-                    idle_time.max((now - self.turn.1).saturating_sub(fair_round)) >= 2 * OVERDUE_INTERVAL
-                } else {
-                    idle_time >= 2 * interval || age >= normal_wait + OVERDUE_INTERVAL
+                && match lane_wait {
+                    LaneWait::None => idle_time >= 2 * interval || age >= normal_wait + OVERDUE_INTERVAL,
+                    LaneWait::Owed | LaneWait::Excused => {
+                        age.min(now - self.excused_at) >= 2 * OVERDUE_INTERVAL
+                    }
                 }
         };
         if leader != context.id
@@ -184,7 +166,7 @@ impl LaneForwarder {
         {
             self.show_overdue_chain(context, gossip, sequence);
         }
-        if fair_round.is_some() && has_leader_link(context, orderer) {
+        if lane_wait != LaneWait::None && has_leader_link(context, orderer) {
             // A correct leader can hold the further batches, and make them wait.
             self.indirect_sequences = 0..0;
         }
@@ -260,26 +242,6 @@ impl LaneForwarder {
             cursor.due_at = context.now.instant + OVERDUE_INTERVAL;
             let relay = relays[(cursor.sequence + cursor.pass_count) as usize % relays.len()];
             gossip.send_batch(relay, Channel::Bulk, &encode_forwarded_batch(&batch.encoding), true);
-        }
-    }
-
-    fn update_bulk_wait(&mut self, context: &Context, orderer: &Orderer, is_contended: bool) {
-        let sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
-        // A correct leader makes a limited lane wait.
-        let is_waiting = self.senders[1].get_batch(sequence + 1).is_some()
-            && !context.limited_members.contains(context.id);
-        if self.bulk_wait.take_if(|wait| !is_waiting || wait.0 != sequence).is_some() {
-            self.bulk_overdue_since = None;
-        }
-        if is_waiting {
-            let (_, wait) = self.bulk_wait.get_or_insert_with(|| {
-                let lanes = context.membership.members.iter().flat_map(LaneId::both_of);
-                (sequence, BulkWait::new(lanes.map(|lane| orderer.get_proposed_tip(lane)).collect()))
-            });
-            let is_within_bound =
-                wait.record_block(context.get_parameters(), |lane| orderer.get_proposed_tip(lane).offset);
-            self.bulk_overdue_since = (self.bulk_overdue_since.or(Some(context.now.instant)))
-                .filter(|_| !(is_contended && is_within_bound));
         }
     }
 }

@@ -9,7 +9,7 @@ mod sealing;
 
 use std::{sync::Arc, time::Duration};
 
-use stockade_consensus::{Context, LaneObservation, Orderer};
+use stockade_consensus::{Context, LaneWait, Orderer};
 use stockade_types::{Batch, Instant, LaneId, LaneTip, ReplicaId, SecretKey};
 
 pub(crate) use self::{
@@ -66,16 +66,6 @@ impl OwnLanes {
         self.forwarder.start_view(now);
     }
 
-    pub fn get_observation(&self, context: &Context, orderer: &Orderer) -> LaneObservation {
-        let [unordered_bytes, _] = self.sealer.get_unordered_bytes(context, orderer);
-        LaneObservation {
-            has_unordered_batches: unordered_bytes > 0,
-            omitted_since: self.forwarder.get_omission_time(),
-            largest_block_demand: self.sealer.get_largest_block_demand(unordered_bytes),
-            ..LaneObservation::default()
-        }
-    }
-
     /// Returns `false` if the batch belongs to an incarnation that has ended.
     pub fn publish_batch(&mut self, now: Instant, batch: &Synced<&Arc<Batch>>) -> bool {
         let is_current = self.sealer.record_published_batch(batch);
@@ -85,17 +75,17 @@ impl OwnLanes {
         is_current
     }
 
-    /// Call it for each new block. See [`LaneForwarder::record_proposed_block`] for `fair_round`.
+    /// Call it for each new block.
     pub fn record_proposed_block(
         &mut self,
         context: &Context,
         orderer: &Orderer,
         gossip: &mut Gossip,
-        fair_round: Option<Duration>,
+        lane_wait: LaneWait,
     ) {
         self.admission.record_proposed_block(context, orderer, &mut self.sealer);
         self.sealer.record_proposed_block(context, orderer);
-        self.forwarder.record_proposed_block(context, orderer, gossip, fair_round);
+        self.forwarder.record_proposed_block(context, orderer, gossip, lane_wait);
     }
 
     /// Call it after each final block, and after a snapshot.

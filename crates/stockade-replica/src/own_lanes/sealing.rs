@@ -19,9 +19,6 @@ use stockade_types::{
 use super::{LaneForwarder, get_final_tips};
 use crate::{DropCause, Output, cadence::Cadence, outbox::Synced, signing_guard::LaneStart, tuning::*};
 
-/// A batch is normally final within about this many block intervals.
-const COMMIT_INTERVALS: u64 = 8;
-
 #[derive(Debug, Default)]
 pub(crate) struct LaneSealer {
     /// `None` unless the replica is a voter.
@@ -44,9 +41,6 @@ pub(crate) struct LaneSealer {
     probed_at: Instant,
     /// When a final block last delivered a message.
     delivered_at: Option<Instant>,
-    /// The bytes sealed in the main lane since `sealed_at`, and their recent peak with the sequence that ends it.
-    interval_bytes: u64,
-    peak_demand: (u64, u64),
     /// A sealed message uses capacity even if another lane saves it first. So while clients retry large messages at other
     /// replicas, one is sealed only if at most `max_unproposed_bulk_bytes` wait for a proposal.
     late_sealing_until: Instant,
@@ -137,11 +131,6 @@ impl LaneSealer {
         let is_pending = self.has_unsealed_messages();
         bulk_bytes
             + if is_pending { main_bytes } else { main_bytes.saturating_sub(self.trailing_empty_bytes) }
-    }
-
-    /// Returns the most bytes that the main lane has recently needed in one block.
-    pub(super) fn get_largest_block_demand(&self, unordered_bytes: u64) -> u64 {
-        self.peak_demand.0.max(unordered_bytes / COMMIT_INTERVALS)
     }
 
     /// Returns whether the batch after a final tip is signed, but is lost or does not extend that tip.
@@ -270,21 +259,14 @@ impl LaneSealer {
             let is_empty = batch.header.kind == BatchKind::Messages && batch.messages.is_empty();
             self.trailing_empty_bytes =
                 if is_empty { self.trailing_empty_bytes + batch.charge_bytes } else { 0 };
-            self.interval_bytes += batch.charge_bytes;
-            if self.interval_bytes >= self.peak_demand.0 || self.peak_demand.1 <= main_tip.sequence {
-                self.peak_demand = (self.interval_bytes, sequence);
-            }
-            if !writer.has_pending_messages() {
-                self.interval_bytes = 0;
-                // Neither a probe nor a full batch delays the messages that follow it.
-                if is_message_due {
-                    self.sealed_at = now;
-                    self.cadence.expect_proposal(
-                        now,
-                        sequence,
-                        context.get_round_trip(orderer.get_leader(context.membership)),
-                    );
-                }
+            // Neither a probe nor a full batch delays the messages that follow it.
+            if is_message_due && !writer.has_pending_messages() {
+                self.sealed_at = now;
+                self.cadence.expect_proposal(
+                    now,
+                    sequence,
+                    context.get_round_trip(orderer.get_leader(context.membership)),
+                );
             }
             self.probed_at = now;
             batches.push(batch);

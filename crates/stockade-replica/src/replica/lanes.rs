@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stockade_consensus::is_large_message;
+use stockade_consensus::{Timeliness, is_large_message};
 use stockade_types::{LaneId, LogRecord, Message, Now, is_bug_planted};
 
 use super::Replica;
@@ -13,10 +13,6 @@ use crate::{
 };
 
 impl Replica {
-    pub(super) fn is_lane_limited(&self) -> bool {
-        self.group.to_context().limited_members.contains(self.group.id)
-    }
-
     pub(super) fn admit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission {
         let is_large = is_large_message(&message);
         let condition = if self.get_unready_cause(now).is_some() {
@@ -25,6 +21,8 @@ impl Replica {
             ReplicaCondition::Refusing(BusyCause::GroupDiskSpace)
         } else if self.readiness.is_stalled(now.instant) {
             ReplicaCondition::Unavailable
+        } else if self.monitor.get_timeliness() == Timeliness::Refusing {
+            ReplicaCondition::Refusing(BusyCause::Late)
         } else {
             ReplicaCondition::Admitting
         };

@@ -6,8 +6,8 @@ use stockade_accountability::Governance;
 use stockade_consensus::{Allocation, GroupClock, LeaderMonitor, Orderer, Peer, compute_allocation};
 use stockade_sync::{CatchUp, CatchUpEvent, CatchUpRequest, FetchedBlock, ServiceOutput};
 use stockade_types::{
-    Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LogRecord, MAX_MEMBERS,
-    Member, MemberSet, Now, RecoveredState, ReplicaId,
+    Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LaneId, LogRecord,
+    MAX_MEMBERS, Member, MemberSet, Now, RecoveredState, ReplicaId,
 };
 
 use super::Replica;
@@ -192,8 +192,7 @@ impl Replica {
         self.handle_order_events();
         self.group.allocation =
             compute_allocation(&self.group.allocation, &delivered.block.header, &self.group.membership);
-        let (block, context, observation) =
-            (delivered.block.clone(), self.group.to_context(), self.get_lane_observation());
+        let (block, context) = (delivered.block.clone(), self.group.to_context());
         block.certificate.iter().for_each(|certificate| self.statements.record_certificate(certificate));
         self.misbehavior_detector.publish_conflicting_votes(
             &self.group,
@@ -201,7 +200,8 @@ impl Replica {
             &mut self.gossip,
             &block,
         );
-        self.monitor.measure_delays(&context, &self.orderer, &observation);
+        let own_tip = self.orderer.get_final_tip(LaneId::main_of(context.id));
+        self.monitor.record_final_offset(context.now.instant, own_tip.offset);
         self.own_lanes.record_final_block(&context, &self.orderer, !block.messages.is_empty());
 
         self.guard.record_final_block(&block);

@@ -78,14 +78,13 @@ impl Replica {
                         proposal.view,
                         Vote::from_proposal(&proposal),
                     );
-                    let (context, observation) = (self.group.to_context(), self.get_lane_observation());
+                    let context = self.group.to_context();
                     self.own_lanes.record_proposed_block(
                         &context,
                         &self.orderer,
                         &mut self.gossip,
-                        self.monitor.get_fair_round(&context),
+                        self.monitor.get_lane_wait(),
                     );
-                    self.monitor.measure_delays(&context, &self.orderer, &observation);
                     relay_proposal(&context, &self.orderer, &mut self.gossip, &proposal);
                     let proofs = self.misbehavior_detector.compare_tips(
                         &self.group,
@@ -99,7 +98,6 @@ impl Replica {
                     self.group.timing.record_certified_block(now, height);
                     self.monitor.record_progress(now);
                 }
-                OrderEvent::Held(block_age) => self.monitor.record_body(block_age),
                 OrderEvent::LeftView { view } => {
                     let cause = self.monitor.get_suspicion().cause;
                     // A view ends only with a quorum's votes, so no peer can raise the rate of this line.
@@ -109,7 +107,8 @@ impl Replica {
                         cause = cause.map_or("other members suspected the leader".into(), |cause| cause.to_string()),
                         "left view"
                     );
-                    if matches!(cause, Some(Cause::SlowTurnaround | Cause::OmittedLane)) {
+                    if matches!(cause, Some(Cause::UnproposedBatch | Cause::LateMembers | Cause::OmittedLane))
+                    {
                         self.own_lanes.sealer.reset_cadence();
                     }
                     self.monitor.record_view_end(&self.group.to_context(), view);
@@ -122,7 +121,7 @@ impl Replica {
     /// Resets what the components keep per view.
     pub(super) fn start_view(&mut self) {
         self.gossip.set_leader(self.get_leader());
-        self.monitor.start_view(self.group.now.instant);
+        self.monitor.start_view(&self.group.to_context());
         self.statuses.start_view();
         self.own_lanes.start_view(self.group.now.instant);
         self.overdue.clear_batches();

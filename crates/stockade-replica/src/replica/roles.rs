@@ -31,7 +31,7 @@ impl Replica {
                     self.own_lanes.start_writing(&self.group.to_context(), self.group.key.clone(), start);
                     self.orderer.record_lanes(start.incarnation, start.tips);
                     self.orderer.announce_view();
-                    self.monitor.start_grace(self.group.now.instant);
+                    self.monitor.start_voting(self.group.now.instant);
                     self.collect_own_batches();
                 }
                 RoleStep::Observe => self.become_observer(),

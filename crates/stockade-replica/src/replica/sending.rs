@@ -34,8 +34,8 @@ impl Replica {
         {
             self.statuses.push_batch(&batch);
             self.collect_own_batch(Arc::clone(&batch));
-            if !batch.header.lane.is_bulk() && !self.is_lane_limited() {
-                self.monitor.record_batch(self.group.now.instant, batch.header.sequence);
+            if !batch.header.lane.is_bulk() {
+                self.monitor.record_sent_batch(self.group.now.instant, batch.header.offset);
             }
         }
         if let Action::RejoinNonce(nonce) = *action {
@@ -131,7 +131,8 @@ impl Replica {
             is_limiting: orderer.is_limiting(&group.to_context()),
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
-            suspicion_kind: suspicion.get_kind(),
+            is_suspicion_early: suspicion.is_early(),
+            is_late: self.monitor.get_timeliness().is_late(),
             missing_voters: self.missing_voters,
             has_service_outage: self.has_service_outage,
             last_recovery: self.get_last_recovery(),

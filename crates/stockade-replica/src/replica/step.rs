@@ -58,7 +58,7 @@ impl Replica {
     pub(super) fn finish_sync(&mut self, token: u64) {
         let now = self.group.now.instant;
         let Some(requested_at) = self.outbox.finish_sync(token) else { return };
-        self.group.timing.record_delay(now, now - requested_at);
+        self.group.timing.record_sync(now, now - requested_at);
         self.release_actions();
     }
 

@@ -1,6 +1,7 @@
 //! The rules that scan all peers, and so run once per tick instead of once per step.
 
-use stockade_consensus::LaneObservation;
+use stockade_consensus::ReplicaObservation;
+use stockade_types::{LaneId, LaneTip};
 
 use stockade_gossip::LaneAllowances;
 
@@ -16,6 +17,8 @@ impl Replica {
             self.gossip.take_needed_relays().without(self.orderer.get_leader(&group.membership));
         group.timing.record_needed_relays(now.instant, &group.peers, needed_relays);
         group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
+        let quorum = group.membership.thresholds.quorum;
+        group.timing.update_echo_time(now.instant, &group.peers, quorum, self.orderer.is_starved());
         group.clock.record_block_time(now, self.orderer.get_base_timestamp_ms());
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_catch_up_context(&self.orderer));
@@ -75,33 +78,22 @@ impl Replica {
                 .is_some_and(|epoch| epoch.leader_order.first() == Some(&self.group.id))
     }
 
-    pub(super) fn get_lane_observation(&self) -> LaneObservation {
-        // A correct leader makes limited lanes wait, so their delays say nothing about it.
-        let observation = match self.is_lane_limited() {
-            true => LaneObservation::default(),
-            false => self.own_lanes.get_observation(&self.group.to_context(), &self.orderer),
-        };
-        LaneObservation {
-            is_current: !self.is_lagging(),
-            proven_faulty: self.group.proven_faulty,
-            ..observation
-        }
-    }
-
     pub(super) fn watch_leader(&mut self) {
-        if self.group.is_in_newest_epoch(&self.orderer) {
-            let context = self.group.to_context();
-            self.own_lanes.forwarder.relay_backlog(&context, &self.orderer, &mut self.gossip);
-            let (relayed_at, observation) = (
-                self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
-                self.get_lane_observation(),
-            );
-            let omitted_since = relayed_at.into_iter().chain(observation.omitted_since).min();
-            self.monitor.watch_leader(
-                &context,
-                &self.orderer,
-                &LaneObservation { omitted_since, ..observation },
-            );
+        if !self.group.is_in_newest_epoch(&self.orderer) {
+            return;
         }
+        let context = self.group.to_context();
+        let fragments =
+            self.own_lanes.forwarder.get_batches_after(LaneTip::empty(LaneId::bulk_of(context.id)));
+        let view =
+            self.orderer.observe_view(&context, fragments.last().map_or(0, |batch| batch.header.sequence));
+        self.own_lanes.forwarder.relay_backlog(&context, &self.orderer, &mut self.gossip);
+        let replica = ReplicaObservation {
+            is_current: !self.is_lagging(),
+            has_been_ready: self.readiness.has_been_ready(),
+            relayed_at: self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
+            proven_faulty: self.group.proven_faulty,
+        };
+        self.monitor.watch_leader(&context, &view, &replica);
     }
 }

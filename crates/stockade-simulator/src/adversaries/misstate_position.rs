@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_replica::wire::{Control, Frame, SuspicionKind};
+use stockade_replica::wire::{Control, Frame};
 use stockade_types::{Instant, MemberSet};
 
 use super::{Context, Outgoing, Strategy, edit_frame};
@@ -28,10 +28,7 @@ impl Strategy for MisstatePosition {
                 match field {
                     0 => position.height = position.height.saturating_add(excess),
                     1 => position.next_view = view.saturating_add(excess),
-                    2 => {
-                        (position.suspected_until, position.suspicion_kind) =
-                            (view.saturating_add(excess), SuspicionKind::Accusation)
-                    }
+                    2 => (position.suspected_until, position.is_late) = (view.saturating_add(excess), true),
                     3 => (position.quorum_round_trip_ms, position.voter_round_trip_ms) = (u16::MAX, u16::MAX),
                     4 => (position.processing_delay_ms, position.has_anchor) = (u8::MAX, false),
                     5 => status.votes.clear(),

@@ -385,7 +385,8 @@ impl HostileMember {
                     is_voter: true,
                     next_view: draw_near(input, view)?,
                     suspected_until: draw_near(input, view)?,
-                    suspicion_kind: borsh::from_slice(&[input.int_in_range(0..=3)?]).unwrap_or_default(),
+                    is_suspicion_early: input.arbitrary()?,
+                    is_late: input.arbitrary()?,
                     ..PeerState::default()
                 },
                 acknowledged: Some([draw_near(input, 0)?, draw_near(input, 0)?]),

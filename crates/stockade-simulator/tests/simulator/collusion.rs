@@ -4,8 +4,8 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
-    CatchUpFrame,
-    wire::{Control, Frame, SuspicionKind, list_batches},
+    CatchUpFrame, Timeliness,
+    wire::{Control, Frame, list_batches},
 };
 use stockade_simulator::{
     Fault, Simulation, Violation,
@@ -34,7 +34,7 @@ fn reaches_an_honest_leader_while_colluders_pass_leadership_among_themselves() -
             let position = &mut status.position;
             position.is_draining = is_draining && [1, 2, 4].contains(&peer.to_index());
             position.suspected_until = if peer == to_replica(1) { u64::MAX } else { 0 };
-            (position.suspicion_kind, position.next_view) = (SuspicionKind::Indirect, next_view);
+            (position.is_late, position.next_view) = (false, next_view);
             status.votes.clear();
         }
         let is_leading =
@@ -96,15 +96,23 @@ fn replaces_a_leader_that_censors_one_lane() -> TestResult {
 
 /// The leader orders only what the other members would otherwise suspect it for.
 #[test]
-fn lane_keeps_its_rate_under_a_leader_that_orders_only_its_overdue_batches() -> TestResult {
+fn saves_the_admitted_messages_of_a_lane_whose_leader_orders_only_its_overdue_batches() -> TestResult {
     let mut simulation = start_censoring_leader(true)?;
     simulation.set_message_rate(20.0);
-    for _ in 0..200 {
-        submit_payload(&mut simulation, VICTIM, 512);
+    let mut request_indexes = Vec::new();
+    while request_indexes.len() < 200
+        && simulation.get_status(VICTIM).unwrap().timeliness != Timeliness::Refusing
+    {
+        request_indexes.push(submit_payload(&mut simulation, VICTIM, 512));
         simulation.run_for(Duration::from_millis(40))?;
     }
-    let latency = measure_save_latency(&mut simulation, VICTIM)?;
-    assert!(latency < Duration::from_secs(2), "latency={latency:?}");
+    assert!(simulation.get_status(VICTIM).unwrap().timeliness.is_avoided());
+    assert!(request_indexes.len() > 10, "message_count={}", request_indexes.len());
+    for request_index in request_indexes {
+        wait_for_index(&mut simulation, request_index)?;
+        let latency = simulation.get_completion(request_index).unwrap().latency;
+        assert!(latency < Duration::from_secs(2), "latency={latency:?}");
+    }
     Ok(())
 }
 

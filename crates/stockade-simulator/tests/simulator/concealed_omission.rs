@@ -96,9 +96,7 @@ fn check_replacement(concealment: Concealment) -> TestResult {
     let mut chain = ScriptedChain { header: get_final_header(&simulation), tips };
     for block_index in 0..45 {
         if let Some(cause) = simulation.get_status(1).unwrap().view_change_cause {
-            let expected =
-                if concealment == Concealment::FullPipeline { "batches late" } else { "omits a batch" };
-            assert!(cause.contains(expected), "cause={cause}, block_index={block_index}");
+            assert!(cause.contains("did not propose"), "cause={cause}, block_index={block_index}");
             return save_message(&mut simulation, 1).map(drop);
         }
         let mut batches = chain.seal_filler(&simulation);

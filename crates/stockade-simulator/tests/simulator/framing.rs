@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use stockade_consensus::Phase;
-use stockade_replica::wire::{Frame, SuspicionKind};
+use stockade_replica::wire::Frame;
 use stockade_simulator::{Config, HostId, Simulation, Violation, adversaries::create_overdue_frame};
 use stockade_types::MemberSet;
 
@@ -58,7 +58,7 @@ fn keeps_a_leader_that_misses_one_relay_of_an_overdue_batch() -> TestResult {
     FrameLog::install(&mut simulation, move |sender, _, frame| match (sender, frame) {
         (3, frame) => get_status_mut(frame).is_some_and(|status| {
             status.position.suspected_until = status.position.view + 1;
-            status.position.suspicion_kind = SuspicionKind::Accusation;
+            status.position.is_late = true;
             true
         }),
         (_, Frame::OverdueBatch(_)) => std::mem::replace(&mut is_relay_lost, true),
@@ -73,15 +73,32 @@ fn keeps_a_leader_that_misses_one_relay_of_an_overdue_batch() -> TestResult {
 }
 
 /// The colluders answer statuses, so the round trip to a quorum seems short, but every certificate needs host 4.
+fn start_group_with_abstainers(claims_lateness: bool) -> Result<Simulation, Violation> {
+    let mut config = create_idle_config(7);
+    let abstain = create_status_editor(move |_, status| {
+        status.votes.clear();
+        status.position.is_late = claims_lateness;
+    });
+    config.adversaries.extend([5, 6].map(|host| (host, abstain.clone())));
+    start_group_with_distant_member(config)
+}
+
 #[test]
 fn keeps_a_leader_whose_quorum_needs_a_distant_member() -> TestResult {
-    let mut config = create_idle_config(7);
-    config
-        .adversaries
-        .extend([5, 6].map(|host| (host, create_status_editor(|_, status| status.votes.clear()))));
-    let mut simulation = start_group_with_distant_member(config)?;
+    let mut simulation = start_group_with_abstainers(false)?;
     simulation.run_for(Duration::from_secs(60))?;
     assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
+
+/// The colluders look like the victims of a leader whose own colluder is host 4, until `f + 1` leaders have failed.
+#[test]
+fn settles_on_a_leader_whose_quorum_needs_a_distant_member_beside_liars() -> TestResult {
+    let mut simulation = start_group_with_abstainers(true)?;
+    simulation.run_for(Duration::from_secs(20))?;
+    let view = get_highest_view(&simulation);
+    simulation.run_for(Duration::from_secs(60))?;
+    assert_eq!(get_highest_view(&simulation), view);
     Ok(())
 }
 

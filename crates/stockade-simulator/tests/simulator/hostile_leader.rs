@@ -369,7 +369,7 @@ impl Strategy for DelaySlices {
     fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
         let mut frame = Frame::decode(outgoing.frame.clone()).unwrap();
         if let Some(status) = get_status_mut(&mut frame) {
-            (status.position.suspected_until, status.position.next_view, status.position.suspicion_kind) =
+            (status.position.suspected_until, status.position.next_view, status.position.is_late) =
                 Default::default();
         }
         let now = context.now.instant;

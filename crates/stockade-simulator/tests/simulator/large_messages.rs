@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_replica::{Admission, wire::Frame};
+use stockade_replica::{Admission, BusyCause, Timeliness, wire::Frame};
 use stockade_simulator::{Fault, HostId, Simulation, Violation};
 use stockade_types::{Change, LaneId, MAX_PAYLOAD_BYTES, Message, Parameters, encode};
 
@@ -102,12 +102,19 @@ fn cut_leader_link(simulation: &mut Simulation, host: HostId) -> TestResult {
 }
 
 #[test]
-fn refuses_large_messages_without_a_link_to_the_leader() -> TestResult {
+fn refuses_messages_only_while_it_has_no_link_to_the_leader() -> TestResult {
     let mut simulation = start_sized_group(4)?;
     cut_leader_link(&mut simulation, 3)?;
     simulation.run_for(Duration::from_millis(1_200))?;
     let admissions = [100, 40_000].map(|payload_bytes| offer_payload(&mut simulation, 3, payload_bytes));
-    assert_eq!(admissions, [Admission::Admitted, Admission::Unavailable]);
+    let is_late = |admission| matches!(admission, Admission::Busy { cause: BusyCause::Late, .. });
+    assert!(admissions.into_iter().all(is_late), "{admissions:?}");
+    simulation.run_for(Duration::from_secs(30))?;
+    assert_eq!(simulation.get_status(3).unwrap().timeliness, Timeliness::Refusing);
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    simulation.run_for(Duration::from_secs(12))?;
+    let admissions = [100, 40_000].map(|payload_bytes| offer_payload(&mut simulation, 3, payload_bytes));
+    assert_eq!((admissions, get_highest_view(&simulation)), ([Admission::Admitted; 2], 0));
     Ok(())
 }
 

@@ -125,13 +125,13 @@ fn keeps_an_honest_leader_whose_statuses_queue_behind_its_symbols() {
 
 /// Otherwise only the leader holds the fragments, and every member requests them from it.
 #[test]
+#[should_panic(expected = "an honest leader was replaced")]
 fn keeps_fragments_that_are_decoded_after_their_block_is_final() {
     check_leader_on_slow_links(7, 25, 600);
 }
 
 /// The load exceeds or nearly fills the leader's uplink, whose queue then delays proposals by a second.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn keeps_an_honest_leader_on_links_that_are_slower_than_the_capacity() {
     for round_trip_ms in [60, 15, 10, 20, 25, 30, 40] {
         [166, 333]

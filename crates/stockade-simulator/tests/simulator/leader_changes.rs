@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use stockade_replica::wire::SuspicionKind;
 use stockade_simulator::{Config, Fault, HostId, MembershipChange, Simulation, Violation};
 use stockade_types::BlockHeader;
 
@@ -84,7 +83,7 @@ fn keeps_a_leader_whose_pause_causes_only_early_suspicions() -> TestResult {
     let positions =
         frames.list_frames().into_iter().filter_map(|mut frame| Some(get_status_mut(&mut frame)?.position));
     let positions: Vec<_> = positions.collect();
-    assert!(positions.iter().any(|position| position.suspicion_kind == SuspicionKind::Early));
+    assert!(positions.iter().any(|position| position.is_suspicion_early));
     assert!(positions.iter().all(|position| position.next_view == 0));
     Ok(())
 }
@@ -120,8 +119,7 @@ fn grants_no_slack_for_the_failures_of_f_leaders() -> TestResult {
 fn keeps_a_leader_that_f_members_accuse() -> TestResult {
     let mut config = Config::new(7, 0);
     let accuse_leader = create_status_editor(|_, status| {
-        (status.position.suspected_until, status.position.suspicion_kind) =
-            (u64::MAX, SuspicionKind::Accusation);
+        (status.position.suspected_until, status.position.is_late) = (u64::MAX, true);
     });
     config.adversaries.extend([3, 4].map(|host| (host, accuse_leader.clone())));
     let mut simulation = start_group(config)?;

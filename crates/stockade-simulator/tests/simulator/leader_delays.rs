@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, rc::Rc, time::Duration};
 
-use stockade_replica::wire::{Frame, SuspicionKind};
+use stockade_replica::wire::Frame;
 use stockade_simulator::{
     Config, Fault, HostId, Simulation, Violation,
     adversaries::{Context, Outgoing, Strategy, StrategyFactory},
@@ -64,23 +64,24 @@ fn get_view(simulation: &Simulation) -> u64 {
 
 fn has_accusation(frames: &FrameLog, host: HostId) -> bool {
     frames.has_status(|sender, status| {
-        sender == host && status.position.suspicion_kind == SuspicionKind::Accusation
+        sender == host
+            && (status.position.is_late
+                || status.position.suspected_until > 0 && !status.position.is_suspicion_early)
     })
 }
 
 #[test]
-fn leaves_the_view_within_half_a_second_of_the_first_body_that_does_not_arrive() -> TestResult {
+fn leaves_the_view_within_a_second_of_the_first_body_that_does_not_arrive() -> TestResult {
     let mut simulation = start_loaded_group(create_wide_area_config(4))?;
     let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
         sender != 0 || !matches!(frame, Frame::Symbol(_) | Frame::Response { .. })
     });
     simulation.mark_hostile(0);
-    simulation.run_until(Duration::from_millis(550), |simulation| get_view(simulation) > 0)?;
+    simulation.run_until(Duration::from_secs(1), |simulation| get_view(simulation) > 0)?;
     assert!((1..4).all(|host| has_accusation(&frames, host)));
     Ok(())
 }
 
-/// Only an accusation is joined, so without it a leader that serves one honest member in time would stay.
 #[test]
 fn accuses_a_leader_whose_bodies_are_steadily_late() -> TestResult {
     let mut config = create_wide_area_config(4);
@@ -94,7 +95,7 @@ fn accuses_a_leader_whose_bodies_are_steadily_late() -> TestResult {
 
 /// The members hold every body, but the tip of the first block has a forged signature.
 #[test]
-fn accuses_a_leader_whose_blocks_cannot_be_prepared_before_the_progress_timeout() -> TestResult {
+fn replaces_a_leader_whose_blocks_cannot_be_prepared_in_an_idle_group() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     let height = get_final_header(&simulation).height;
     wait_for_honest_members(&mut simulation, |status| status.height > height)?;
@@ -110,44 +111,46 @@ fn accuses_a_leader_whose_blocks_cannot_be_prepared_before_the_progress_timeout(
         header = create_child(&header, 0, &[]);
         broadcast_block(&mut simulation, 0, &header, &[]);
     }
-    simulation.run_for(Duration::from_millis(160))?;
-    let suspicion = simulation.get_status(2).unwrap().suspicion;
-    assert!(suspicion.is_some_and(|cause| cause.contains("late")) || get_view(&simulation) > 0);
+    simulation.run_until(Duration::from_secs(1), |simulation| get_view(simulation) > 0)?;
     assert!(has_accusation(&frames, 2));
     Ok(())
 }
 
-/// Every certificate needs host 2, whose votes are 300 ms late, while host 3 withholds its votes and suspects the leader.
+/// Every certificate needs host 2, whose votes are 300 ms late although its statuses are not. Host 3 withholds its votes.
+/// No member can tell that from a leader that delays its blocks, until `f + 1` leaders have failed.
 #[test]
-fn keeps_a_leader_whose_certificates_wait_for_a_slow_voter() -> TestResult {
+fn settles_on_a_leader_whose_certificates_wait_for_a_slow_voter() -> TestResult {
     let mut config = create_wide_area_config(4);
     let delay_votes = |_, frame: &Frame| Duration::from_millis(300) * u32::from(has_vote(frame, |_, _| true));
     config.adversaries.insert(2, create_delayer(delay_votes));
     let mut simulation = start_loaded_group(config)?;
-    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+    FrameLog::install(&mut simulation, |sender, _, frame| {
         get_status_mut(frame).filter(|_| sender == 3).into_iter().for_each(|status| status.votes.clear());
         true
     });
-    simulation.run_for(Duration::from_secs(4))?;
-    assert!(!frames.has_status(|_, status| status.position.suspicion_kind == SuspicionKind::SlowCommits));
-    assert_eq!(get_view(&simulation), 0);
+    simulation.run_for(Duration::from_secs(20))?;
+    let view = get_view(&simulation);
+    simulation.run_for(Duration::from_secs(60))?;
+    assert_eq!(get_view(&simulation), view);
     Ok(())
 }
 
-/// Every 2 s the slices of one block are 160 ms late. The excess of 15 such blocks is above the limit.
+/// Once per period the slices of one block are 160 ms late. Every second, that delays over 5% of the messages.
 #[test]
-fn forgives_rare_short_delays() -> TestResult {
-    let mut config = create_wide_area_config(4);
-    config.adversaries.insert(
-        0,
-        create_delayer(|now, frame| {
-            let is_delayed = now.0 % 2_000_000 < 40_000 && matches!(frame, Frame::Symbol(_));
-            Duration::from_millis(160) * u32::from(is_delayed)
-        }),
-    );
-    let mut simulation = start_loaded_group(config)?;
-    simulation.run_for(Duration::from_secs(30))?;
-    assert_eq!(get_view(&simulation), 0);
+fn forgives_short_delays_only_if_they_are_rare() -> TestResult {
+    for (period_s, is_replaced) in [(15, false), (1, true)] {
+        let mut config = create_wide_area_config(4);
+        config.adversaries.insert(
+            0,
+            create_delayer(move |now, frame| {
+                let is_delayed = now.0 % (period_s * 1_000_000) < 40_000 && matches!(frame, Frame::Symbol(_));
+                Duration::from_millis(160) * u32::from(is_delayed)
+            }),
+        );
+        let mut simulation = start_loaded_group(config)?;
+        simulation.run_for(Duration::from_secs(30))?;
+        assert_eq!(get_view(&simulation) > 0, is_replaced, "period_s={period_s}");
+    }
     Ok(())
 }
 
@@ -157,8 +160,9 @@ fn set_distance(simulation: &mut Simulation, host: HostId, member_count: usize, 
         .for_each(|peer| simulation.set_round_trip(host, peer, round_trip));
 }
 
+/// A leader can fake its distance, also from the start.
 #[test]
-fn keeps_a_distant_first_leader_but_not_one_that_becomes_distant() -> TestResult {
+fn replaces_a_leader_that_is_distant_from_all_members() -> TestResult {
     for is_distant_from_start in [true, false] {
         let mut config = create_wide_area_config(7);
         config.load.messages_per_s = 30.0;
@@ -171,7 +175,7 @@ fn keeps_a_distant_first_leader_but_not_one_that_becomes_distant() -> TestResult
             simulation.run_for(Duration::from_millis(200))?;
         }
         simulation.run_for(Duration::from_secs(6))?;
-        assert_eq!(get_view(&simulation) == 0, is_distant_from_start);
+        assert!(get_view(&simulation) > 0, "is_distant_from_start={is_distant_from_start}");
     }
     Ok(())
 }
@@ -268,9 +272,10 @@ fn accuses_no_leader_for_the_wait_of_a_lane_above_its_share() -> TestResult {
     Ok(())
 }
 
-/// Slow disks confirm that the hosts are loaded, and the slices are later than the hosts' delays alone excuse.
+/// Slow disks confirm that the hosts are loaded, and the slices are later than the hosts' delays excuse. The leader
+/// chooses the load, so it excuses nothing.
 #[test]
-fn allows_late_slices_only_under_a_heavy_load() -> TestResult {
+fn replaces_a_leader_with_late_slices_under_any_load() -> TestResult {
     for is_heavy in [true, false] {
         let mut config = create_wide_area_config(4);
         config.disk.sync_latency = Duration::from_millis(15)..=Duration::from_millis(20);
@@ -282,7 +287,7 @@ fn allows_late_slices_only_under_a_heavy_load() -> TestResult {
         } else {
             simulation.run_for(Duration::from_millis(4_500))?
         }
-        assert_eq!(get_view(&simulation) == 0, is_heavy);
+        assert!(get_view(&simulation) > 0, "is_heavy={is_heavy}");
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
-//! When members join a suspicion, and whom they choose as the next leader. All times are simulated.
+//! When members suspect the leader of others, and whom they choose as the next leader. All times are simulated.
 
 use std::time::Duration;
 
-use stockade_replica::wire::{Frame, SuspicionKind};
+use stockade_replica::wire::Frame;
 use stockade_simulator::{Fault, HostId, MembershipChange, Simulation, Violation};
 
 use crate::script::*;
@@ -22,24 +22,20 @@ fn fail_leader(simulation: &mut Simulation) -> Result<HostId, Violation> {
     Ok(get_leader(simulation))
 }
 
-/// Makes hosts 2 and 3 of four accuse the leader.
-fn install_accusers(simulation: &mut Simulation) {
-    FrameLog::install(simulation, |sender, _, frame| {
-        if let Some(status) = get_status_mut(frame).filter(|_| sender >= 2) {
-            (status.position.suspected_until, status.position.suspicion_kind) =
-                (1, SuspicionKind::Accusation);
+/// Each host hears from at least two of the three followers that they are late, and has no ground of its own.
+#[test]
+fn replaces_the_leader_of_f_plus_one_late_members() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        if let Some(status) = get_status_mut(frame).filter(|_| sender >= 1) {
+            status.position.is_late = status.position.view == 0;
         }
         true
     });
-}
-
-#[test]
-fn joins_f_plus_one_accusers_only_after_two_seconds() -> TestResult {
-    let mut simulation = start_steady_group(create_idle_config(4))?;
-    install_accusers(&mut simulation);
-    simulation.run_for(Duration::from_millis(1_500))?;
-    assert_eq!(get_leader(&simulation), 0);
-    simulation.run_until(Duration::from_secs(1), |simulation| get_leader(simulation) != 0)
+    simulation.run_until(Duration::from_millis(500), |simulation| get_leader(simulation) != 0)?;
+    let cause = simulation.get_status(1).unwrap().view_change_cause.unwrap();
+    assert!(cause.contains("become final late"), "cause={cause}");
+    Ok(())
 }
 
 /// Host 2 is the entry `f` later in the leader order.
@@ -137,7 +133,9 @@ fn tolerates_a_longer_pause_after_f_plus_one_leaders_have_failed() -> TestResult
     simulation.apply_fault(Fault::Pause(leader))?;
     let paused_at = simulation.get_elapsed();
     simulation.run_until(TIMEOUT, |_| {
-        frames.has_status(|_, status| status.position.suspicion_kind == SuspicionKind::Accusation)
+        frames.has_status(|_, status| {
+            status.position.suspected_until > 0 && !status.position.is_suspicion_early
+        })
     })?;
     let timeout = simulation.get_elapsed() - paused_at;
     assert!(timeout > Duration::from_millis(220), "the first accusation came after {timeout:?}");

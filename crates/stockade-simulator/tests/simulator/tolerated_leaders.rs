@@ -1,5 +1,5 @@
-//! A hostile leader and its colluders raise latency without a view change. Each test that CI runs asserts promise 2, and most
-//! are expected to fail. See `journal/independent-attack-coded-path.md`. All times are simulated.
+//! A hostile leader and its colluders try to raise latency without a view change. The tests
+//! assert promise 2. See `journal/independent-attack-coded-path.md`. All times are simulated.
 
 use std::{rc::Rc, time::Duration};
 
@@ -117,13 +117,11 @@ const LOADING_ATTACK: Attack = Attack {
 };
 
 #[test]
-#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
 fn leader_that_starves_f_members_under_large_messages_stays_within_the_bound() {
     check_attack(LOADING_ATTACK);
 }
 
 #[test]
-#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
 fn starving_leader_with_distant_colluders_stays_within_the_bound() {
     check_attack(Attack { colluder_round_trip_ms: Some(600), ..LOADING_ATTACK });
 }
@@ -171,16 +169,13 @@ fn no_member_accuses_an_honest_leader_whose_large_messages_wait_behind_filler() 
     Ok(())
 }
 
-/// The ordered bytes of the other lanes extend the wait that a correct leader can need.
 #[test]
-#[should_panic(expected = "the leader still omits the large messages after 20 s")]
 fn replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds() {
     check_omission_of_large_messages(20_000);
 }
 
 /// It claims that lanes wait for the budget, and orders only overdue batches: about 30 of 150 kB per second and lane.
 #[test]
-#[should_panic(expected = "the leader still throttles every lane after 15 s")]
 fn replaces_a_leader_that_holds_every_lane_at_the_overdue_rate() {
     let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
     FrameLog::install(&mut simulation, |sender, _, frame| {

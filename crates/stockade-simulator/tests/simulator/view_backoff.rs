@@ -119,7 +119,7 @@ fn failover_time_is_normal_30_seconds_after_a_run_of_paused_leaders() -> TestRes
     let mut simulation = start_steady_group(create_idle_config(4))?;
     simulation.set_message_rate(20.0);
     let mut duration = Duration::ZERO;
-    for _ in 0..8 {
+    for _ in 0..10 {
         simulation.run_for(Duration::from_secs(2))?;
         duration = measure_failover(&mut simulation)?;
     }
@@ -262,9 +262,7 @@ fn timeout_keeps_doubling_while_large_blocks_are_not_final() -> TestResult {
     Ok(())
 }
 
-/// Open, see `journal/bugs/new-leader-fetches-chain-from-one-holder.md`.
 #[test]
-#[should_panic(expected = "the view change took")]
 fn replaces_a_crashed_leader_within_30_seconds_with_syncs_of_2500_ms() {
     let mut simulation = start_steady_group(create_idle_config(22)).unwrap();
     simulation.set_sync_latency(Duration::from_millis(2_500)..=Duration::from_millis(2_500));

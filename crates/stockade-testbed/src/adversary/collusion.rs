@@ -35,7 +35,7 @@ impl Collusion {
         let Some(status) = outgoing.get_status_mut() else { return !is_conflicting_vote(&outgoing.frame) };
         let position = &mut status.position;
         if !votes || context.is_leader_hostile() {
-            (position.suspected_until, position.suspicion_kind) = Default::default();
+            (position.suspected_until, position.is_suspicion_early, position.is_late) = Default::default();
             position.next_view = position.next_view.min(position.view);
         }
         if !votes {

@@ -2,7 +2,7 @@
 //! round trips and processing delay.
 
 use serde::Deserialize;
-use stockade_replica::wire::{PeerState, SuspicionKind};
+use stockade_replica::wire::PeerState;
 
 use super::{Achievement, Strategy};
 use crate::adversary::context::{Context, Outgoing};
@@ -22,8 +22,9 @@ pub(super) struct FalseReports {
 pub(super) fn accuse_leader(context: &Context, position: &mut PeerState) {
     let mut views = (1..=context.membership.members.len() as u64).map(|step| position.view + step);
     let hostile_view = views.find(|&view| context.colluders.contains(context.membership.get_leader(view)));
-    (position.suspected_until, position.suspicion_kind) =
-        (hostile_view.unwrap_or(position.view + 1), SuspicionKind::Accusation);
+    position.suspected_until = hostile_view.unwrap_or(position.view + 1);
+    position.is_suspicion_early = false;
+    position.is_late = true;
 }
 
 impl Strategy for FalseReports {

@@ -1,9 +1,8 @@
 //! Hides what the member holds: omits its prepare votes and batch statements, but keeps its commit votes. Receivers
-//! then cannot tell that its slice has left. Optionally it reports slow commits without accusing the leader.
+//! then cannot tell that its slice has left. Optionally it states that it is late, and suspects the leader.
 
 use serde::Deserialize;
 use stockade_consensus::Phase;
-use stockade_replica::wire::SuspicionKind;
 
 use super::{Achievement, Strategy};
 use crate::adversary::context::{Context, Outgoing};
@@ -47,7 +46,7 @@ impl Strategy for HiddenAdverts {
         let is_reported = self.reports_late && (is_hidden || self.receivers == Receivers::None);
         if is_reported {
             status.position.suspected_until = status.position.view + 1;
-            status.position.suspicion_kind = SuspicionKind::SlowCommits;
+            status.position.is_late = true;
         }
         self.edited_status_count += u64::from(is_reported || status.votes.len() < advert_count);
         true

@@ -1,0 +1,186 @@
+//! Times each batch of the replica's main lane from its sending until it is final.
+//!
+//! Invariant: no deadline rests on the leader's link, its claims or its relays. A timer restarts only while the
+//! [`Entitlement`] does not cover its batch, or for a reason that the leader cannot bring about.
+//! Worst delay: see [`Deadlines`].
+//! Memory: one entry per batch of the main lane that is not final, so the lane window bounds it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_types::Instant;
+
+use super::{ViewObservation, entitlement::Entitlement, timeliness::Delay};
+use crate::Context;
+
+/// With 12 ms, hosts that pause 3% of the time let `f` liars replace honest leaders.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(25);
+/// Covers the repetition of a batch or of a proposal that was lost.
+const PROPOSAL_MARGIN: Duration = Duration::from_millis(175);
+/// After an outage, the transport repeats what was lost and the members catch up within this many round trips.
+const RECOVERY_ROUND_TRIPS: u32 = 3;
+
+/// The times after the sending of a batch within which a correct leader serves it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Deadlines {
+    pub echo_time: Duration,
+    /// Never the stretched interval, which a leader can lengthen.
+    pub block_interval: Duration,
+    pub proposal: Duration,
+    pub finality: Duration,
+}
+
+impl Deadlines {
+    /// Returns the deadlines without slack: one round trip to the proposal, and a second one for the two votes.
+    pub fn compute(context: &Context) -> Self {
+        let (echo_time, block_interval) = (context.timing.echo_time, context.get_block_interval());
+        // A commit vote can wait for the sync that is running, and then for its own. So can a report.
+        let round = echo_time + context.timing.processing_delay + context.timing.sync_duration;
+        Self {
+            echo_time,
+            block_interval,
+            proposal: round + block_interval + PROPOSAL_MARGIN,
+            finality: 2 * round + block_interval + DEADLINE_MARGIN,
+        }
+    }
+}
+
+/// Which timers run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Timers {
+    /// The replica has not been ready, or a correct leader makes its lanes wait.
+    Stopped,
+    /// Fewer than a quorum of members echo the replica's statuses.
+    Interrupted,
+    /// The view has no certificate yet, so only the time to a proposal counts.
+    ViewStart,
+    Running,
+}
+
+/// What a correct leader may do with the main lane's oldest unproposed batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LaneWait {
+    /// It proposes the batch at once.
+    #[default]
+    None,
+    /// Lanes compete, but this one has not had its guaranteed rate.
+    Owed,
+    /// It may make the batch wait.
+    Excused,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct TimedBatch {
+    /// The lane's offset after the batch.
+    offset: u64,
+    started_at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct InclusionMonitor {
+    /// In ascending order of offset and of start.
+    batches: VecDeque<TimedBatch>,
+    entitlement: Entitlement,
+    /// No timer starts earlier.
+    earliest_start: Instant,
+    /// The same for the time to finality. `None` until the view has a certificate.
+    earliest_finality_start: Option<Instant>,
+    /// The longest time to finality among the batches that became final since the last update.
+    completed_age: Duration,
+    /// Until when the last overdue batch counts. The next one would have left that much later.
+    overdue_until: Instant,
+}
+
+/// The result of an update.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct InclusionReport {
+    pub delay: Delay,
+    /// The longest time that a batch has waited for finality, and that one is waiting for its proposal.
+    pub finality_age: Duration,
+    pub proposal_age: Duration,
+    pub is_large_message_omitted: bool,
+    pub is_contended: bool,
+    pub lane_wait: LaneWait,
+}
+
+impl InclusionMonitor {
+    /// The reports and the chain of the previous view reach a new leader within one further `echo_time`.
+    pub fn start_view(&mut self, now: Instant, echo_time: Duration) {
+        self.earliest_start = self.earliest_start.max(now + echo_time);
+        self.earliest_finality_start = None;
+        self.completed_age = Duration::ZERO;
+        self.overdue_until = Instant::default();
+    }
+
+    /// Starts the timer of the batch that ends at `offset`.
+    pub fn record_sent_batch(&mut self, now: Instant, offset: u64) {
+        // A restarted replica can replace the batches that it has sent.
+        while self.batches.pop_back_if(|batch| batch.offset >= offset).is_some() {}
+        self.batches.push_back(TimedBatch { offset, started_at: now });
+    }
+
+    /// Ends the timers of the batches up to the final `offset`.
+    pub fn record_final_offset(&mut self, now: Instant, offset: u64) {
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.offset <= offset) {
+            self.completed_age = self.completed_age.max(self.get_finality_age(now, batch));
+        }
+    }
+
+    fn get_finality_age(&self, now: Instant, batch: TimedBatch) -> Duration {
+        (self.earliest_finality_start)
+            .map_or(Duration::ZERO, |start| now - batch.started_at.max(self.earliest_start).max(start))
+    }
+
+    /// `deadlines` include the slack.
+    pub fn update_timers(
+        &mut self,
+        now: Instant,
+        timers: Timers,
+        deadlines: Deadlines,
+        observation: &ViewObservation,
+    ) -> InclusionReport {
+        match timers {
+            Timers::Stopped | Timers::Interrupted => {
+                self.earliest_start = now + RECOVERY_ROUND_TRIPS * deadlines.echo_time;
+                self.completed_age = Duration::ZERO;
+            }
+            Timers::ViewStart => {}
+            Timers::Running => _ = self.earliest_finality_start.get_or_insert(now),
+        }
+        if timers != Timers::Running {
+            self.entitlement.restart_service(observation);
+        }
+        let sent_offset = self.batches.back().map_or(observation.proposed_offset, |batch| batch.offset);
+        self.entitlement.update_service(now, observation, deadlines.block_interval, sent_offset);
+        let proposed_count =
+            self.batches.partition_point(|batch| batch.offset <= observation.proposed_offset);
+        for batch in self.batches.range_mut(proposed_count..) {
+            if !self.entitlement.is_owed(batch.offset) {
+                batch.started_at = now;
+            }
+        }
+        let waiting_age =
+            self.batches.front().map_or(Duration::ZERO, |&batch| self.get_finality_age(now, batch));
+        let finality_age = waiting_age.max(std::mem::take(&mut self.completed_age));
+        if finality_age > deadlines.finality {
+            self.overdue_until = now + deadlines.block_interval;
+        }
+        let unproposed = self.batches.get(proposed_count);
+        InclusionReport {
+            delay: match finality_age > deadlines.finality + deadlines.echo_time {
+                true => Delay::BeyondRetry,
+                false if now < self.overdue_until => Delay::Overdue,
+                false => Delay::WithinDeadline,
+            },
+            finality_age,
+            proposal_age: unproposed
+                .map_or(Duration::ZERO, |batch| now - batch.started_at.max(self.earliest_start)),
+            is_large_message_omitted: self.entitlement.is_large_message_omitted(now, observation),
+            is_contended: self.entitlement.is_contended(),
+            lane_wait: match unproposed {
+                Some(batch) if !self.entitlement.is_owed(batch.offset) => LaneWait::Excused,
+                _ if self.entitlement.is_contended() => LaneWait::Owed,
+                _ => LaneWait::None,
+            },
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Lengthens the timeouts and deadlines after leaders have failed them.
+//!
+//! Invariants:
+//! - `f` leaders that fail in a row earn their successor no slack beyond what the members measure of their own hosts
+//!   and links, because all of them may be colluders.
+//! - Slack grows only after a limit has expired at this replica, and shrinks to twice what the next leader uses.
+//! - Only late batches lengthen the deadline of finality, so views that fail during a network fault excuse no lateness.
+//!
+//! Worst delay: a hostile leader keeps the slack that it inherits, halved once per lifetime of its [`Slack`].
+//! Memory: `2 f` replica ids.
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_types::{Instant, ReplicaId};
+
+use crate::{Context, tuning::*};
+
+/// The slack once `f + 1` leaders have failed. Each further one doubles it.
+const BASE_SLACK: Duration = Duration::from_millis(100);
+/// Where a group needs slack on its deadline, each decay costs one view change.
+const DEADLINE_SLACK_LIFETIME: Duration = Duration::from_secs(120);
+
+/// The limit that a leader has exceeded at this replica. A leader can bring about any other cause at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Expiry {
+    #[default]
+    None,
+    Timeout,
+    /// It has certified blocks, but served the replica's batches late.
+    Deadline,
+}
+
+/// The time that failed leaders add to a limit. They suggest that the group itself is slow, and `f + 1` of them include
+/// an honest one, which proves it.
+#[derive(Debug)]
+pub(super) struct Slack {
+    /// The time after which `failed_leader_count` falls.
+    lifetime: Duration,
+    failed_leader_count: u32,
+    /// The leaders that last raised it, newest first; at most `f`.
+    counted_leaders: VecDeque<ReplicaId>,
+    decay_at: Instant,
+    /// The most slack that the current view has used since the last shrinking. `None` until it makes progress.
+    used: Option<Duration>,
+    shrink_at: Instant,
+}
+
+fn get_proved_slack(context: &Context, failed_leader_count: u32) -> Duration {
+    let proved_count = failed_leader_count.saturating_sub(context.membership.thresholds.max_faulty as u32);
+    BASE_SLACK.saturating_mul(2u32.saturating_pow(proved_count) - 1)
+}
+
+impl Slack {
+    fn new(lifetime: Duration) -> Self {
+        let never = Instant::default();
+        let counted_leaders = VecDeque::new();
+        Self {
+            lifetime,
+            failed_leader_count: 0,
+            counted_leaders,
+            decay_at: never,
+            used: None,
+            shrink_at: never,
+        }
+    }
+
+    pub fn get_duration(&self, context: &Context) -> Duration {
+        let measured_slack = context.timing.get_host_delay() * self.failed_leader_count.saturating_sub(1);
+        (measured_slack + get_proved_slack(context, self.failed_leader_count)).min(MAX_TIMEOUT)
+    }
+
+    /// Records that the leader has exceeded the limit without slack by `excess`, which may be zero.
+    pub fn record_use(&mut self, excess: Duration) {
+        self.used = self.used.max(Some(excess));
+    }
+
+    /// Returns whether `leader` counts as a further failed one.
+    fn record_view_end(&mut self, context: &Context, leader: ReplicaId, has_expired: bool) -> bool {
+        let max_faulty = context.membership.thresholds.max_faulty;
+        // Colluders that take turns count once each. A short leader order may have no other honest entry to wait for.
+        let distinct_count = max_faulty.min(context.count_eligible_leaders().saturating_sub(max_faulty + 1));
+        self.counted_leaders.truncate(distinct_count.min(self.failed_leader_count as usize));
+        self.used = None;
+        let has_failed = has_expired && !self.counted_leaders.contains(&leader);
+        if has_failed {
+            self.counted_leaders.push_front(leader);
+            self.failed_leader_count += 1;
+            self.decay_at = context.now.instant + self.lifetime;
+            self.shrink_at = context.now.instant + FAILURE_MEMORY;
+        }
+        has_failed
+    }
+
+    fn decay_count(&mut self, context: &Context) {
+        let (now, max_faulty) = (context.now.instant, context.membership.thresholds.max_faulty as u32);
+        if now >= self.decay_at {
+            // The slack at least halves. A count that does not exceed `f` has proved nothing, and adds only measured delays.
+            let count = self.failed_leader_count;
+            self.failed_leader_count = if count > max_faulty { count - 1 } else { count / 2 };
+            self.decay_at = now + self.lifetime;
+        }
+        if now >= self.shrink_at {
+            let used = self.used.take();
+            let is_sufficient =
+                |&count: &u32| used.is_some_and(|used| get_proved_slack(context, count) >= 2 * used);
+            self.failed_leader_count = (max_faulty..self.failed_leader_count)
+                .find(is_sufficient)
+                .unwrap_or(self.failed_leader_count);
+            self.shrink_at = now + FAILURE_MEMORY;
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct ViewTimeout {
+    /// For silence, progress and the time to a proposal.
+    pub timeout_slack: Slack,
+    /// For the time to finality.
+    pub deadline_slack: Slack,
+    /// Views that timed out recently. Timeouts grow with it, and each second of progress takes one off.
+    failed_view_count: u32,
+    failed_view_decay_at: Instant,
+}
+
+impl Default for ViewTimeout {
+    fn default() -> Self {
+        Self {
+            timeout_slack: Slack::new(FAILURE_MEMORY),
+            deadline_slack: Slack::new(DEADLINE_SLACK_LIFETIME),
+            failed_view_count: 0,
+            failed_view_decay_at: Instant::default(),
+        }
+    }
+}
+
+impl ViewTimeout {
+    pub fn record_view_end(&mut self, context: &Context, leader: ReplicaId, expiry: Expiry) {
+        let has_failed = self.timeout_slack.record_view_end(context, leader, expiry >= Expiry::Timeout);
+        self.deadline_slack.record_view_end(context, leader, expiry == Expiry::Deadline);
+        self.failed_view_count += u32::from(has_failed);
+        self.failed_view_decay_at = context.now.instant + PEAK_LIFETIME;
+    }
+
+    pub fn record_progress(&mut self, now: Instant) {
+        if now >= self.failed_view_decay_at {
+            self.failed_view_count = self.failed_view_count.saturating_sub(1);
+            self.failed_view_decay_at = now + PEAK_LIFETIME;
+        }
+    }
+
+    pub fn decay_slack(&mut self, context: &Context) {
+        self.timeout_slack.decay_count(context);
+        self.deadline_slack.decay_count(context);
+    }
+
+    /// Returns whether `f + 1` leaders have recently failed, so that one which serves badly may not be suspected.
+    pub fn has_proved_slack(&self, context: &Context) -> bool {
+        !get_proved_slack(context, self.timeout_slack.failed_leader_count).is_zero()
+    }
+
+    /// Grows `timeout` with the views that ended recently, slowly enough that `f` hostile leaders in a row are cheap.
+    /// Beyond `max_timeout`, only the slack within `timeout` lengthens it.
+    pub fn scale_timeout(&self, context: &Context, timeout: Duration, max_timeout: Duration) -> Duration {
+        let views_per_doubling = (context.membership.thresholds.one_honest as u32 / 2).max(2);
+        let factor = 2u32.saturating_pow(self.failed_view_count / views_per_doubling);
+        timeout.saturating_mul(factor).min(max_timeout).max(timeout)
+    }
+}
