@@ -43,6 +43,7 @@ const SCENARIOS: &[(Target, &[&str])] = &[
             "filler_with_leader",
             "slow_leader",
             "selective_leader",
+            "tolerated_leader",
         ],
     ),
     (
