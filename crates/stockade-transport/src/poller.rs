@@ -185,3 +185,47 @@ fn wait_until_readable<const N: usize>(descriptors: [BorrowedFd<'_>; N], deadlin
     let mut descriptors = descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN));
     !timeout.is_zero() && ppoll(&mut descriptors, Some(timeout.into()), None).is_ok_and(|count| count > 0)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use stockade_types::ReplicaId;
+
+    use super::*;
+
+    /// Makes socket `readable_token` readable, of which 0 is the urgent one, and waits with a deferral of `duration`.
+    /// Returns whether the wait lasted that long.
+    fn is_deferral_kept(
+        readable_token: usize,
+        is_woken: bool,
+        defers_wakeups: bool,
+        duration: Duration,
+    ) -> bool {
+        let mut poller = Poller::new(Duration::from_millis(4), Instant::now()).unwrap();
+        let sockets = [0, 1].map(|token| {
+            let socket = Socket::listen("127.0.0.1:0".parse().unwrap(), 1 << 17).unwrap();
+            poller.register_socket(&socket, token).unwrap();
+            socket
+        });
+        let address = sockets[readable_token].get_local_address().unwrap();
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[0], address).unwrap();
+        if is_woken {
+            poller.create_waker().wake_within_tick();
+        }
+        let (until, mut ready_tokens) = (Instant::now() + duration, Vec::new());
+        let deferral = ReadDeferral { until, urgent_peer: ReplicaId::from_index(0), defers_wakeups };
+        poller.wait(until + duration, Pause::Deferred(deferral, &sockets[0]), &mut ready_tokens);
+        assert_eq!(ready_tokens, [readable_token]);
+        Instant::now() >= until
+    }
+
+    #[test]
+    fn only_the_urgent_socket_and_an_undeferred_wakeup_end_a_deferral() {
+        let (short, long) = (Duration::from_millis(100), Duration::from_secs(60));
+        assert!(is_deferral_kept(1, false, false, short));
+        assert!(is_deferral_kept(1, true, true, short));
+        assert!(!is_deferral_kept(0, false, true, long));
+        assert!(!is_deferral_kept(1, true, false, long));
+    }
+}
