@@ -48,6 +48,6 @@ pub(crate) fn relay_proposal(
 pub(crate) fn send_recoded_slices(context: &Context, orderer: &mut Orderer, gossip: &mut Gossip) {
     let requesters = select_requesters(context, orderer);
     while let Some(body) = (!requesters.is_empty()).then(|| orderer.poll_canonical_body()).flatten() {
-        gossip.send_recoded_slice(context.now.instant, requesters, encode(&body));
+        gossip.send_recoded_slice(context.now.instant, requesters, body.encode());
     }
 }

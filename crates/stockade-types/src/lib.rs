@@ -53,6 +53,7 @@ mod membership;
 mod merkle;
 mod message;
 mod multiproof;
+mod parallel;
 mod parameters;
 mod planted_bugs;
 mod proof;
@@ -104,6 +105,7 @@ pub use message::{
     read_message_prefix,
 };
 pub use multiproof::PartialTree;
+pub use parallel::map_in_parallel;
 pub use parameters::{INITIAL_SERVICE_VERSION, Parameters};
 pub use planted_bugs::is_bug_planted;
 pub use proof::Proof;

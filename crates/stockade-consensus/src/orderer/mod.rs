@@ -63,6 +63,13 @@ fn split_byte_strings(encoding: &mut Bytes) -> Option<Vec<Bytes>> {
 }
 
 impl BlockBody {
+    /// Allocates the result once, since growing it would copy a large body several times.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut encoding = Vec::with_capacity(borsh::object_length(self).unwrap_or(0));
+        self.serialize(&mut encoding).expect("writing to a Vec does not fail");
+        encoding
+    }
+
     pub fn decode(encoding: Bytes) -> Option<Self> {
         let mut unread = &encoding[..];
         let proposal = BorshDeserialize::deserialize(&mut unread).ok()?;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stockade_types::{
     Batch, BatchStatement, LogRecord, MAX_BATCH_BODY_BYTES, PrepareStatement, Proof, Proposal, Reason,
-    ReplicaId, Statement, is_bug_planted,
+    ReplicaId, Statement, is_bug_planted, map_in_parallel,
 };
 
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE};
@@ -34,6 +34,22 @@ pub(super) fn log_body(block: &mut PipelineBlock) -> impl Iterator<Item = OrderE
 /// Tiny messages are charged several times their size, so the length of a body does not bound its memory.
 pub(super) fn get_max_decoded_bytes(context: &Context) -> u64 {
     get_max_payload_bytes(context.get_parameters()) + 2 * MAX_BATCH_BODY_BYTES as u64
+}
+
+/// Returns the batches before the first that is invalid or exceeds [`get_max_decoded_bytes`].
+fn decode_batches(context: &Context, encodings: &[Bytes]) -> Vec<Arc<Batch>> {
+    /// Bounds what is decoded beyond the limit.
+    const BATCHES_PER_GROUP: usize = 64;
+    let (group_id, mut free_bytes) = (context.membership.group_id, get_max_decoded_bytes(context));
+    // A copy keeps a stored batch from holding the whole body in memory.
+    let decode_batch = |encoding: &Bytes| Batch::decode(group_id, Bytes::copy_from_slice(encoding)).ok();
+    (encodings.chunks(BATCHES_PER_GROUP))
+        .flat_map(|group| map_in_parallel(group, group.iter().map(Bytes::len).sum(), decode_batch))
+        .map_while(|batch| {
+            free_bytes = free_bytes.checked_sub(batch.as_ref()?.charge_bytes)?;
+            batch.map(Arc::new)
+        })
+        .collect()
 }
 
 /// Returns a window that covers the lag of history, since each block that is dropped beyond it needs history again.
@@ -112,14 +128,7 @@ impl Orderer {
         if !(is_accepted || is_final) || batches.is_empty() || self.bodies.has_decoded_copy(block) {
             return;
         }
-        let mut free_bytes = get_max_decoded_bytes(context);
-        let decode_batch = |encoding: &Bytes| {
-            // A copy keeps a stored batch from holding the whole body in memory.
-            let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
-            free_bytes = free_bytes.checked_sub(batch.charge_bytes)?;
-            Some(Arc::new(batch))
-        };
-        let mut batches: Vec<_> = batches.iter().map_while(decode_batch).collect();
+        let mut batches = decode_batches(context, &batches);
         if is_final {
             batches.retain(|batch| {
                 batch.header.lane.is_bulk()

@@ -140,7 +140,17 @@ impl Layout {
     }
 
     pub fn get_frame_bytes(&self) -> usize {
-        SYMBOL_HEADER_BYTES + self.get_path_length() * HASH_BYTES + self.symbol_bytes
+        self.get_data_offset() + self.symbol_bytes
+    }
+
+    /// Returns the size of a frame's header and Merkle path.
+    pub(super) fn get_data_offset(&self) -> usize {
+        SYMBOL_HEADER_BYTES + self.get_path_length() * HASH_BYTES
+    }
+
+    /// Returns the size of the body with its padding.
+    pub(super) fn get_source_bytes(&self) -> usize {
+        self.source_count * self.symbol_bytes
     }
 
     pub fn get_slice_bytes(&self) -> usize {

@@ -11,7 +11,7 @@ mod stripes;
 mod symbol;
 
 use bytes::Bytes;
-use stockade_types::{Digest, MAX_DATAGRAM_FRAME_BYTES, ReplicaId, hash_inputs};
+use stockade_types::{Digest, MAX_DATAGRAM_FRAME_BYTES, ReplicaId, hash_inputs, map_in_parallel};
 
 pub(crate) use self::layout::get_max_symbol_bytes;
 pub use self::{
@@ -21,6 +21,8 @@ pub use self::{
 
 /// The SHA-256 kernel hashes this many inputs in one pass.
 pub(crate) const HASH_LANE_COUNT: usize = 16;
+/// A large body is coded in tasks of this many bytes of each symbol, or somewhat more.
+const MIN_TASK_COLUMNS: usize = 8_000;
 const HASH_BYTES: usize = 8;
 type Hash = [u8; HASH_BYTES];
 
@@ -34,9 +36,12 @@ fn hash_leaves<'a>(leaves: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<Hash> 
     let is_small = |data: &[u8]| data.len() <= MAX_DATAGRAM_FRAME_BYTES;
     let inputs: Vec<_> = leaves.clone().filter(|data| is_small(data)).map(|data| [data, &[]]).collect();
     let mut small_digests = hash_inputs("stockade/symbol", &[], &inputs).into_iter();
-    let hash_leaf =
-        |data| if is_small(data) { small_digests.next() } else { Some(Digest(blake3::hash(data).into())) };
-    leaves.filter_map(hash_leaf).map(truncate_digest).collect()
+    let large = leaves.clone().filter(|data| !is_small(data));
+    let large_bytes = large.clone().map(<[u8]>::len).sum();
+    let mut large_digests =
+        map_in_parallel(large, large_bytes, |data| Digest(blake3::hash(data).into())).into_iter();
+    let take_digest = |data| if is_small(data) { small_digests.next() } else { large_digests.next() };
+    leaves.filter_map(take_digest).map(truncate_digest).collect()
 }
 
 /// Hashes each pair of a left and a right child.
@@ -45,20 +50,52 @@ fn hash_nodes(children: &[[&Hash; 2]]) -> Vec<Hash> {
     hash_inputs("stockade/symbol-node", &[], &inputs).into_iter().map(truncate_digest).collect()
 }
 
-fn compute_parity(layout: Layout, source: &[u8]) -> Option<Vec<u8>> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(interpolator) = engine::interpolation::Interpolator::new(layout) {
-        return Some(interpolator.compute_parity(source));
-    }
-    stripes::compute_parity(layout, source)
+/// The same range of columns of several symbols, with their indexes. The code treats every 64 columns independently.
+#[derive(Default)]
+struct Columns<'a> {
+    /// `source_count` symbols with distinct indexes.
+    known: Vec<(usize, &'a [u8])>,
+    /// The parity symbols in order if the source symbols are known, or else the source symbols that are not known.
+    unknown: Vec<(usize, &'a mut [u8])>,
 }
 
-fn restore_source(layout: Layout, symbols: &[&Symbol]) -> Option<Vec<u8>> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(interpolator) = engine::interpolation::Interpolator::new(layout) {
-        return interpolator.restore_source(symbols);
+impl<'a> Columns<'a> {
+    /// Returns ranges of at least [`MIN_TASK_COLUMNS`], or else a single one.
+    fn split_columns(self, symbol_bytes: usize) -> Vec<Self> {
+        let task_count = symbol_bytes / MIN_TASK_COLUMNS;
+        if task_count < 2 {
+            return vec![self];
+        }
+        let width = symbol_bytes.div_ceil(task_count).next_multiple_of(64);
+        let mut tasks: Vec<_> = (0..symbol_bytes.div_ceil(width)).map(|_| Self::default()).collect();
+        for (index, data) in self.known {
+            tasks.iter_mut().zip(data.chunks(width)).for_each(|(task, part)| task.known.push((index, part)));
+        }
+        for (index, data) in self.unknown {
+            tasks
+                .iter_mut()
+                .zip(data.chunks_mut(width))
+                .for_each(|(task, part)| task.unknown.push((index, part)));
+        }
+        tasks
     }
-    stripes::restore_source(layout, symbols)
+
+    fn fill_unknown(self, layout: Layout) -> Option<()> {
+        if self.unknown.is_empty() {
+            return Some(());
+        }
+        let fill_range = |mut columns: Self| {
+            #[cfg(target_arch = "x86_64")]
+            if let Some(interpolator) = engine::interpolation::Interpolator::new(layout) {
+                interpolator.fill_symbols(&columns.known, &mut columns.unknown);
+                return Some(());
+            }
+            stripes::fill_symbols(layout, &columns.known, &mut columns.unknown)
+        };
+        map_in_parallel(self.split_columns(layout.symbol_bytes), layout.get_source_bytes(), fill_range)
+            .into_iter()
+            .collect()
+    }
 }
 
 /// The symbols of one body. The relay of rank `i` gets the `i`-th run of `slice_length` symbols.
@@ -78,15 +115,15 @@ impl CodedBody {
         relay_count: usize,
         packet_size: PacketSize,
         is_recoded: bool,
-        mut body: Vec<u8>,
+        body: Vec<u8>,
     ) -> Option<Self> {
-        let (body_bytes, layout) =
-            (body.len(), Layout::for_coding(relay_count, body.len(), packet_size, is_recoded)?);
-        let Layout { source_count, symbol_bytes, .. } = layout;
-        body.resize(source_count * symbol_bytes, 0);
-        let parity = compute_parity(layout, &body)?;
-        let data: Vec<_> = body.chunks(symbol_bytes).chain(parity.chunks(symbol_bytes)).collect();
-        Some(Self::add_paths(source, packet_size, is_recoded, body_bytes, layout, &data))
+        let layout = Layout::for_coding(relay_count, body.len(), packet_size, is_recoded)?;
+        let source_data = body.chunks(layout.symbol_bytes).chain(std::iter::repeat(&[][..]));
+        let mut frames = create_frames(layout, source_data.take(layout.get_symbol_count()));
+        let mut data = frames.iter_mut().map(|frame| &mut frame[layout.get_data_offset()..]).enumerate();
+        let known = data.by_ref().take(layout.source_count).map(|(index, data)| (index, &*data)).collect();
+        Columns { known, unknown: data.collect() }.fill_unknown(layout)?;
+        Some(Self::add_paths(source, packet_size, is_recoded, body.len(), layout, frames))
     }
 
     /// Adds the Merkle paths to `data`, which must have one element per symbol of the layout.
@@ -96,14 +133,9 @@ impl CodedBody {
         body_bytes: usize,
         data: &[&[u8]],
     ) -> Option<Self> {
-        Some(Self::add_paths(
-            source,
-            PacketSize::MAX,
-            false,
-            body_bytes,
-            Layout::new(relay_count, body_bytes)?,
-            data,
-        ))
+        let layout = Layout::new(relay_count, body_bytes)?;
+        let frames = create_frames(layout, data.iter().copied());
+        Some(Self::add_paths(source, PacketSize::MAX, false, body_bytes, layout, frames))
     }
 
     fn add_paths(
@@ -112,9 +144,9 @@ impl CodedBody {
         is_recoded: bool,
         body_bytes: usize,
         layout: Layout,
-        data: &[&[u8]],
+        frames: Vec<Vec<u8>>,
     ) -> Self {
-        let mut hashes = hash_leaves(data.iter().copied());
+        let mut hashes = hash_leaves(frames.iter().map(|frame| &frame[layout.get_data_offset()..]));
         hashes.resize(1 << layout.get_path_length(), Hash::default());
         let mut levels = Vec::new();
         while hashes.len() > 1 {
@@ -130,18 +162,44 @@ impl CodedBody {
             body_bytes: body_bytes as u32,
             root: hashes[0],
         };
-        let symbols = data.iter().enumerate().map(|(index, data)| {
+        let symbols = frames.into_iter().enumerate().map(|(index, frame)| {
             let path = levels.iter().enumerate().map(|(level, hashes)| &hashes[(index >> level) ^ 1]);
-            Symbol::new(body, layout, index as u16, path, data)
+            Symbol::complete_frame(body, layout, index as u16, path, frame)
         });
         Self { symbols: symbols.collect() }
     }
 }
 
+/// Returns a frame for each element of `data`, which is padded with zeros. The header and the path are zero.
+fn create_frames<'a>(layout: Layout, data: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<u8>> {
+    map_in_parallel(data, layout.get_source_bytes(), |data| {
+        let mut frame = Vec::with_capacity(layout.get_frame_bytes());
+        frame.resize(layout.get_data_offset(), 0);
+        frame.extend_from_slice(data);
+        frame.resize(layout.get_frame_bytes(), 0);
+        frame
+    })
+}
+
 /// Restores a body from at least `source_count` symbols of one [`BodyId`] with distinct indexes.
 pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
     let (id, layout) = symbols.first().map(|symbol| (symbol.body, symbol.layout))?;
-    let mut body = restore_source(layout, symbols)?;
+    let mut parts = vec![None; layout.get_symbol_count()];
+    for symbol in symbols.iter().filter(|symbol| symbol.layout == layout) {
+        parts[usize::from(symbol.index)] = Some(symbol.get_data());
+    }
+    let known = parts.iter().enumerate().filter_map(|(index, part)| Some((index, (*part)?)));
+    let known: Vec<_> = known.take(layout.source_count).collect();
+    if known.len() < layout.source_count {
+        return None;
+    }
+    let mut body = vec![0; layout.get_source_bytes()];
+    let copy_known =
+        |(index, output): (usize, &mut [u8])| parts[index].map(|data| output.copy_from_slice(data));
+    map_in_parallel(body.chunks_mut(layout.symbol_bytes).enumerate(), layout.get_source_bytes(), copy_known);
+    let unknown =
+        body.chunks_mut(layout.symbol_bytes).enumerate().filter(|(index, _)| parts[*index].is_none());
+    Columns { known, unknown: unknown.collect() }.fill_unknown(layout)?;
     body.truncate(id.body_bytes as usize);
     Some(body.into())
 }
@@ -153,7 +211,9 @@ mod tests {
     #[test]
     fn any_sufficient_subset_restores_the_body_and_altered_symbols_fail() {
         let mut random = fastrand::Rng::with_seed(1);
-        for (relay_count, body_bytes) in [(3, 1), (12, 61_563), (39, 4_097), (127, 200), (12, 1_500_001)] {
+        for (relay_count, body_bytes) in
+            [(3, 1), (12, 61_563), (39, 4_097), (127, 200), (12, 1_500_001), (12, 9_000_000)]
+        {
             let body: Vec<u8> = (0..body_bytes).map(|_| random.u8(..)).collect();
             let coded = CodedBody::encode(ReplicaId::from_index(0), relay_count, body.clone()).unwrap();
             let mut symbols: Vec<_> = coded.symbols.iter().collect();

@@ -36,17 +36,17 @@ pub struct Symbol {
 }
 
 impl Symbol {
-    pub(super) fn new<'a>(
+    /// Writes the header and the path in front of the data of `frame`.
+    pub(super) fn complete_frame<'a>(
         body: BodyId,
         layout: Layout,
         index: u16,
         path: impl Iterator<Item = &'a Hash>,
-        data: &[u8],
+        mut frame: Vec<u8>,
     ) -> Self {
-        let mut frame = Vec::with_capacity(layout.get_frame_bytes());
-        (SYMBOL_TAG, body, index).serialize(&mut frame).expect("writing to a Vec does not fail");
-        path.for_each(|hash| frame.extend_from_slice(hash));
-        frame.extend_from_slice(data);
+        let (mut header, hashes) = frame.split_at_mut(SYMBOL_HEADER_BYTES);
+        (SYMBOL_TAG, body, index).serialize(&mut header).expect("the header has SYMBOL_HEADER_BYTES");
+        hashes.as_chunks_mut().0.iter_mut().zip(path).for_each(|(output, hash)| *output = *hash);
         Self { body, index, layout, frame: frame.into() }
     }
 

@@ -1,7 +1,7 @@
 //! Runs the orderer, and passes its events to the other components.
 
 use stockade_consensus::{BlockBody, Cause, OrderEvent, Signed, Vote};
-use stockade_types::{LaneId, encode};
+use stockade_types::LaneId;
 
 use super::Replica;
 use crate::{
@@ -64,7 +64,7 @@ impl Replica {
                 OrderEvent::Signed { epoch, view, mut statement } => {
                     let body =
                         if let Signed::Proposal(_, body) = &mut statement { body.take() } else { None };
-                    let coded_body = body.and_then(|body| self.gossip.encode_body(encode(&body)));
+                    let coded_body = body.and_then(|body| self.gossip.encode_body(body.encode()));
                     self.outbox.push_action(Action::Statement { epoch, view, statement, coded_body });
                 }
                 OrderEvent::Blame(member, reason) => self.report_member(member, reason),

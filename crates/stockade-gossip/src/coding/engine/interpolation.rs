@@ -10,7 +10,7 @@ use super::{
     evaluate_locator,
     gfni::{GfniEngine, WINDOW_CHUNKS},
 };
-use crate::{Layout, Symbol};
+use crate::Layout;
 
 /// With more source symbols, the transforms are faster.
 const MAX_SOURCE_COUNT: usize = 128;
@@ -27,45 +27,11 @@ impl Interpolator {
             .then_some(Self { engine: GfniEngine::new()?, layout })
     }
 
-    /// Returns the concatenated parity symbols of `source`, the concatenated source symbols.
-    pub fn compute_parity(&self, source: &[u8]) -> Vec<u8> {
-        let Layout { source_count, symbol_bytes, .. } = self.layout;
-        let mut parity = vec![0; (self.layout.get_symbol_count() - source_count) * symbol_bytes];
-        let known: Vec<_> = source.chunks(symbol_bytes).enumerate().collect();
-        self.fill_symbols(
-            &known,
-            &mut (source_count..).zip(parity.chunks_mut(symbol_bytes)).collect::<Vec<_>>(),
-        );
-        parity
-    }
-
-    /// Returns the concatenated source symbols, or `None` if `symbols` have too few distinct indexes.
-    pub fn restore_source(&self, symbols: &[&Symbol]) -> Option<Vec<u8>> {
-        let Layout { source_count, symbol_bytes, .. } = self.layout;
-        let mut parts = vec![None; self.layout.get_symbol_count()];
-        for symbol in symbols.iter().filter(|symbol| symbol.layout == self.layout) {
-            parts[usize::from(symbol.index)] = Some(symbol.get_data());
-        }
-        let known: Vec<_> =
-            parts.iter().enumerate().filter_map(|(index, part)| Some((index, (*part)?))).collect();
-        let known = known.get(..source_count)?;
-        let mut source = Vec::with_capacity(source_count * symbol_bytes);
-        for part in &parts[..source_count] {
-            match part {
-                Some(data) => source.extend_from_slice(data),
-                None => source.resize(source.len() + symbol_bytes, 0),
-            }
-        }
-        let unknown =
-            source.chunks_mut(symbol_bytes).enumerate().filter(|(index, _)| parts[*index].is_none());
-        self.fill_symbols(known, &mut unknown.collect::<Vec<_>>());
-        Some(source)
-    }
-
-    /// Fills the `unknown` symbols from `source_count` `known` ones. All have distinct indexes and the layout's size.
-    fn fill_symbols(&self, known: &[(usize, &[u8])], unknown: &mut [(usize, &mut [u8])]) {
+    /// Fills the `unknown` symbols from `source_count` `known` ones. All have distinct indexes, and one size of at least a
+    /// window.
+    pub fn fill_symbols(&self, known: &[(usize, &[u8])], unknown: &mut [(usize, &mut [u8])]) {
         let factors = self.compute_factors(known, unknown);
-        let chunk_count = self.layout.symbol_bytes / 64;
+        let chunk_count = known[0].1.len() / 64;
         let mut inputs = Vec::with_capacity(known.len());
         for start in (0..chunk_count).step_by(WINDOW_CHUNKS) {
             // The last window overlaps the previous one.
@@ -118,12 +84,29 @@ mod tests {
             let source = stockade_types::ReplicaId::from_index(0);
             let coded = CodedBody::encode(source, relay_count, body.clone()).unwrap();
             let layout = coded.symbols[0].layout;
-            let data = coded.symbols.iter().map(|symbol| symbol.get_data()).collect::<Vec<_>>().concat();
-            let (source, parity) = data.split_at(layout.source_count * layout.symbol_bytes);
-            assert!(stripes::compute_parity(layout, source).unwrap() == parity, "{layout:?}");
             let mut symbols: Vec<_> = coded.symbols.iter().collect();
-            random.shuffle(&mut symbols);
-            assert!(stripes::restore_source(layout, &symbols[..layout.source_count]).unwrap() == source);
+            // First the parity from the source symbols, and then the source symbols from a random selection.
+            for unknown_limit in [symbols.len(), layout.source_count] {
+                let to_part =
+                    |symbol: &&'_ crate::Symbol| (usize::from(symbol.index), symbol.get_data().to_vec());
+                let (known, mut expected): (Vec<_>, Vec<_>) = (
+                    symbols[..layout.source_count].iter().map(to_part).collect(),
+                    symbols[layout.source_count..]
+                        .iter()
+                        .map(to_part)
+                        .filter(|part| part.0 < unknown_limit)
+                        .collect(),
+                );
+                expected.sort();
+                let mut actual: Vec<_> =
+                    expected.iter().map(|part| (part.0, vec![0; layout.symbol_bytes])).collect();
+                let known: Vec<_> = known.iter().map(|(index, data)| (*index, &data[..])).collect();
+                let mut unknown: Vec<_> =
+                    actual.iter_mut().map(|(index, data)| (*index, &mut data[..])).collect();
+                stripes::fill_symbols(layout, &known, &mut unknown);
+                assert!(actual == expected, "{layout:?}");
+                random.shuffle(&mut symbols);
+            }
             assert!(decode_body(&symbols).unwrap() == body, "{layout:?}");
             symbols.fill(&coded.symbols[0]);
             assert_eq!(decode_body(&symbols).is_some(), layout.source_count == 1, "{layout:?}");
