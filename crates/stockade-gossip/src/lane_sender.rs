@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use stockade_types::{Batch, Channel, Instant};
 
-use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT};
+use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT, UNPACED_WINDOW};
 
 #[derive(Debug, Default)]
 pub struct LaneSender {
@@ -21,6 +21,8 @@ pub struct LaneSender {
     acknowledged_at: Instant,
     /// The batches up to this one were sent a second time.
     repeated_sequence: u64,
+    /// The bytes that were sent in about the last [`UNPACED_WINDOW`], and the time of that sum.
+    recent_bytes: (u64, Instant),
 }
 
 impl LaneSender {
@@ -67,11 +69,13 @@ impl LaneSender {
             is_streaming = self.acknowledged_sequence < self.streamed_sequence.max(self.repeated_sequence);
             (self.repeated_sequence, self.sent_sequence) = (self.sent_sequence, self.acknowledged_sequence);
         }
-        let mut unpaced_bytes = 0;
+        let (recent_bytes, summed_at) = &mut self.recent_bytes;
+        let kept_share = 1.0 - (now - std::mem::replace(summed_at, now)).div_duration_f64(UNPACED_WINDOW);
+        *recent_bytes = (*recent_bytes as f64 * kept_share) as u64;
         for (&sequence, (batch, sent_at)) in
             self.batches.range_mut(self.sent_sequence.max(self.acknowledged_sequence) + 1..)
         {
-            unpaced_bytes += batch.encoding.len() as u64;
+            let unpaced_bytes = *recent_bytes + batch.encoding.len() as u64;
             let channel = if batch.header.lane.is_bulk() {
                 Channel::Bulk
             } else if is_streaming || unpaced_bytes > MAX_UNPACED_BATCH_BYTES {
@@ -82,7 +86,7 @@ impl LaneSender {
             if !send_batch(channel, batch) {
                 break;
             }
-            (self.sent_sequence, *sent_at) = (sequence, now);
+            (self.sent_sequence, *sent_at, *recent_bytes) = (sequence, now, unpaced_bytes);
             if channel != Channel::Protected {
                 self.streamed_sequence = sequence;
             }

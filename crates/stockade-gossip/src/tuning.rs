@@ -83,7 +83,9 @@ pub(crate) const BASE_BATCH_BYTES_PER_S: u64 = INITIAL_BYTE_CREDIT + RESERVED_BA
 pub(crate) const MIN_FOLLOWER_BATCH_CHARGE_BYTES: u64 = BASE_BATCH_BYTES_PER_S / BASE_FRAMES_PER_S;
 /// A data frame spends at least the charge of an empty batch, which bounds the number of frames.
 pub(crate) const MIN_FRAME_CHARGE_BYTES: u64 = BATCH_CHARGE_BYTES;
-/// A longer burst of batches goes on a stream, which the transport paces.
+/// Beyond [`MAX_UNPACED_BATCH_BYTES`] in this time, a lane's batches go on a stream, which the transport paces. At that
+/// rate their parity would take a tenth of the event loop.
+pub(crate) const UNPACED_WINDOW: Duration = Duration::from_millis(100);
 pub(crate) const MAX_UNPACED_BATCH_BYTES: u64 = 1_000 * MIN_FRAME_CHARGE_BYTES;
 /// The start of a view has a report and a certificate's signature from each member.
 pub(crate) const SIGNATURE_CHECK_BURST: u64 = 2 * MAX_MEMBERS as u64;
