@@ -42,14 +42,22 @@ impl Assembly {
         {
             self.verify_symbols(missing_count.max(HASH_LANE_COUNT))?;
         }
-        Some(self.get_verified(layout).take(layout.source_count).collect())
+        Some(self.get_verified(layout).collect())
     }
 
-    /// Returns one verified symbol for each index that has any.
+    /// Returns one verified symbol for each index that has any, up to the number that its codeword needs.
     fn get_verified(&self, layout: Layout) -> impl Iterator<Item = &Symbol> {
         let mut is_seen = vec![false; layout.get_symbol_count()];
-        (self.slices.values().flat_map(|slice| &slice.symbols[..slice.verified_count]))
-            .filter(move |symbol| !std::mem::replace(&mut is_seen[usize::from(symbol.index)], true))
+        let mut missing_counts = vec![layout.to_codeword().source_count; layout.codeword_count];
+        (self.slices.values().flat_map(|slice| &slice.symbols[..slice.verified_count])).filter(
+            move |symbol| {
+                let index = usize::from(symbol.index);
+                let missing_count = &mut missing_counts[index % layout.codeword_count];
+                let is_needed = *missing_count > 0 && !std::mem::replace(&mut is_seen[index], true);
+                *missing_count -= usize::from(is_needed);
+                is_needed
+            },
+        )
     }
 
     /// Verifies up to `max_count` further symbols, and cuts each slice at its first invalid one. Returns `None` if no

@@ -58,10 +58,13 @@ impl PacketSize {
 pub struct Layout {
     pub relay_count: usize,
     pub symbol_bytes: usize,
-    /// Any this many distinct symbols restore the body.
+    /// This many distinct symbols restore the body, if each codeword has an equal share of them.
     pub source_count: usize,
     /// The symbols of one relay.
     pub slice_length: usize,
+    /// Symbol `i` belongs to codeword `i % codeword_count`. Streams lose no single symbols, so each position of their
+    /// slices has a codeword of its own, which takes that many times fewer multiplications. Packets share one.
+    pub codeword_count: usize,
 }
 
 /// Returns the length of the shortest slice of packet-sized symbols, and the most source symbols that it allows.
@@ -112,12 +115,20 @@ impl Layout {
         }
         let Thresholds { quorum, max_faulty, .. } = Thresholds::from_member_count(relay_count + 1);
         let honest_count = if is_recoded { quorum } else { relay_count } - max_faulty;
-        let (slice_length, max_source_count) = if body_bytes > MAX_PACKET_BODY_BYTES {
+        if body_bytes > MAX_PACKET_BODY_BYTES {
             let slice_length = body_bytes.div_ceil(STREAM_SYMBOL_BYTES * honest_count);
-            (slice_length, slice_length * honest_count)
-        } else {
-            choose_slice_length((relay_count, honest_count), body_bytes, packet_size)
-        };
+            let source_count = slice_length * honest_count;
+            let symbol_bytes = body_bytes.div_ceil(source_count).next_multiple_of(SYMBOL_ALIGNMENT_BYTES);
+            return Some(Self {
+                relay_count,
+                symbol_bytes,
+                source_count,
+                slice_length,
+                codeword_count: slice_length,
+            });
+        }
+        let (slice_length, max_source_count) =
+            choose_slice_length((relay_count, honest_count), body_bytes, packet_size);
         // Shorter symbols would count toward the receivers' quota of small datagrams.
         let symbol_bytes = (body_bytes.div_ceil(max_source_count))
             .max(body_bytes.min(MIN_LARGE_DATAGRAM_BYTES))
@@ -127,7 +138,18 @@ impl Layout {
             symbol_bytes,
             source_count: body_bytes.div_ceil(symbol_bytes),
             slice_length,
+            codeword_count: 1,
         })
+    }
+
+    /// Returns the layout of one codeword. Its symbol `i / codeword_count` is symbol `i` of the body.
+    pub(crate) fn to_codeword(self) -> Self {
+        Self {
+            source_count: self.source_count / self.codeword_count,
+            slice_length: self.slice_length / self.codeword_count,
+            codeword_count: 1,
+            ..self
+        }
     }
 
     pub fn get_symbol_count(&self) -> usize {

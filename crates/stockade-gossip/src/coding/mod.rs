@@ -50,7 +50,7 @@ fn hash_nodes(children: &[[&Hash; 2]]) -> Vec<Hash> {
     hash_inputs("stockade/symbol-node", &[], &inputs).into_iter().map(truncate_digest).collect()
 }
 
-/// The same range of columns of several symbols, with their indexes. The code treats every 64 columns independently.
+/// The same range of columns of the symbols of one codeword, with their indexes. The code treats every 64 columns independently.
 #[derive(Default)]
 struct Columns<'a> {
     /// `source_count` symbols with distinct indexes.
@@ -80,22 +80,37 @@ impl<'a> Columns<'a> {
         tasks
     }
 
-    fn fill_unknown(self, layout: Layout) -> Option<()> {
-        if self.unknown.is_empty() {
+    /// `layout` is that of a codeword.
+    fn fill_unknown(mut self, layout: Layout) -> Option<()> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(interpolator) = engine::interpolation::Interpolator::new(layout) {
+            interpolator.fill_symbols(&self.known, &mut self.unknown);
             return Some(());
         }
-        let fill_range = |mut columns: Self| {
-            #[cfg(target_arch = "x86_64")]
-            if let Some(interpolator) = engine::interpolation::Interpolator::new(layout) {
-                interpolator.fill_symbols(&columns.known, &mut columns.unknown);
-                return Some(());
-            }
-            stripes::fill_symbols(layout, &columns.known, &mut columns.unknown)
-        };
-        map_in_parallel(self.split_columns(layout.symbol_bytes), layout.get_source_bytes(), fill_range)
-            .into_iter()
-            .collect()
+        stripes::fill_symbols(layout, &self.known, &mut self.unknown)
     }
+}
+
+/// Fills the `unknown` symbols of a body from the `known` ones. Both are in order of their distinct indexes. Returns `None`
+/// if a codeword has too few known symbols.
+fn fill_symbols<'a>(
+    layout: Layout,
+    known: impl Iterator<Item = (usize, &'a [u8])>,
+    unknown: impl Iterator<Item = (usize, &'a mut [u8])>,
+) -> Option<()> {
+    let (count, codeword_layout) = (layout.codeword_count, layout.to_codeword());
+    let mut codewords: Vec<_> = (0..count).map(|_| Columns::default()).collect();
+    known.for_each(|(index, data)| codewords[index % count].known.push((index / count, data)));
+    unknown.for_each(|(index, data)| codewords[index % count].unknown.push((index / count, data)));
+    for codeword in &mut codewords {
+        codeword.known.get(codeword_layout.source_count - 1)?;
+        codeword.known.truncate(codeword_layout.source_count);
+    }
+    codewords.retain(|codeword| !codeword.unknown.is_empty());
+    let tasks = codewords.into_iter().flat_map(|codeword| codeword.split_columns(layout.symbol_bytes));
+    map_in_parallel(tasks, layout.get_source_bytes(), |task| task.fill_unknown(codeword_layout))
+        .into_iter()
+        .collect()
 }
 
 /// The symbols of one body. The relay of rank `i` gets the `i`-th run of `slice_length` symbols.
@@ -121,8 +136,9 @@ impl CodedBody {
         let source_data = body.chunks(layout.symbol_bytes).chain(std::iter::repeat(&[][..]));
         let mut frames = create_frames(layout, source_data.take(layout.get_symbol_count()));
         let mut data = frames.iter_mut().map(|frame| &mut frame[layout.get_data_offset()..]).enumerate();
-        let known = data.by_ref().take(layout.source_count).map(|(index, data)| (index, &*data)).collect();
-        Columns { known, unknown: data.collect() }.fill_unknown(layout)?;
+        let known: Vec<_> =
+            data.by_ref().take(layout.source_count).map(|(index, data)| (index, &*data)).collect();
+        fill_symbols(layout, known.into_iter(), data)?;
         Some(Self::add_paths(source, packet_size, is_recoded, body.len(), layout, frames))
     }
 
@@ -181,7 +197,7 @@ fn create_frames<'a>(layout: Layout, data: impl Iterator<Item = &'a [u8]>) -> Ve
     })
 }
 
-/// Restores a body from at least `source_count` symbols of one [`BodyId`] with distinct indexes.
+/// Restores a body from symbols of one [`BodyId`]. Returns `None` if a codeword has too few.
 pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
     let (id, layout) = symbols.first().map(|symbol| (symbol.body, symbol.layout))?;
     let mut parts = vec![None; layout.get_symbol_count()];
@@ -189,17 +205,13 @@ pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
         parts[usize::from(symbol.index)] = Some(symbol.get_data());
     }
     let known = parts.iter().enumerate().filter_map(|(index, part)| Some((index, (*part)?)));
-    let known: Vec<_> = known.take(layout.source_count).collect();
-    if known.len() < layout.source_count {
-        return None;
-    }
     let mut body = vec![0; layout.get_source_bytes()];
     let copy_known =
         |(index, output): (usize, &mut [u8])| parts[index].map(|data| output.copy_from_slice(data));
     map_in_parallel(body.chunks_mut(layout.symbol_bytes).enumerate(), layout.get_source_bytes(), copy_known);
     let unknown =
         body.chunks_mut(layout.symbol_bytes).enumerate().filter(|(index, _)| parts[*index].is_none());
-    Columns { known, unknown: unknown.collect() }.fill_unknown(layout)?;
+    fill_symbols(layout, known, unknown)?;
     body.truncate(id.body_bytes as usize);
     Some(body.into())
 }
@@ -227,7 +239,13 @@ mod tests {
             for _ in 0..2 {
                 assert!(decode_body(&symbols[..source_count]).unwrap() == body);
                 assert_eq!(decode_body(&symbols[..source_count - 1]), None);
+                // Any symbols of a codeword suffice.
                 random.shuffle(&mut symbols);
+                let mut counts = vec![0; first.layout.codeword_count];
+                symbols.sort_by_cached_key(|symbol| {
+                    let count = &mut counts[usize::from(symbol.index) % first.layout.codeword_count];
+                    std::mem::replace(count, *count + 1)
+                });
             }
         }
     }

@@ -81,6 +81,16 @@ fn slice_that_ends_just_after_the_prepare_vote_is_due_at_once_but_only_one() {
 }
 
 #[test]
+fn streamed_body_needs_enough_symbols_at_each_position_of_the_slices() {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(1_400_000, 0));
+    (0..12).for_each(|index| receive_symbols(&mut relay, index, &get_slice(&body, index)[..2]));
+    (4..11).for_each(|index| receive_symbols(&mut relay, index, &get_slice(&body, index)[2..]));
+    assert_eq!(relay.poll_body(at_ms(0)), None);
+    receive_symbols(&mut relay, 11, &get_slice(&body, 11)[2..]);
+    assert!(relay.poll_body(at_ms(0)) == Some((SOURCE, create_body(1_400_000, 0).into())));
+}
+
+#[test]
 fn sends_large_symbols_on_a_stream() {
     let mut source = create_member(0);
     source.disperse_body(&encode_body(1_400_000, 0));

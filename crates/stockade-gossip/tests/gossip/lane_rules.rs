@@ -54,6 +54,19 @@ fn sender_puts_the_end_of_a_burst_on_a_stream() {
 }
 
 #[test]
+fn sender_uses_a_stream_only_above_5_mb_per_s() {
+    for (interval_ms, expected) in [(15, Channel::Protected), (10, Channel::Batch)] {
+        let (mut sender, mut channels) = (LaneSender::default(), Vec::new());
+        for (index, batch) in (0..).zip(seal_chain(&TestGroup::new(4), BASE, 40, 0)) {
+            sender.push_batch(batch);
+            channels = list_channels(&mut sender, index * interval_ms);
+            sender.record_acknowledgement(at_ms(index * interval_ms), index + 1);
+        }
+        assert_eq!(channels, [expected], "interval_ms={interval_ms}");
+    }
+}
+
+#[test]
 fn sender_repeats_a_stream_one_second_after_the_last_change_of_the_acknowledgement() {
     let mut sender = create_sender(LaneId::bulk_of(OWNER), 3);
     assert_eq!(list_channels(&mut sender, 0), [Channel::Bulk; 3]);

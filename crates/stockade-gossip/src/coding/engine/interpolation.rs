@@ -78,7 +78,7 @@ mod tests {
     fn agrees_with_the_transforms() {
         let mut random = fastrand::Rng::with_seed(1);
         for (relay_count, body_bytes) in
-            [(3, 512), (127, 700), (3, 961), (12, 61_440), (26, 120_000), (39, 90_000), (12, 1_400_001)]
+            [(3, 512), (127, 700), (3, 961), (12, 61_440), (26, 120_000), (39, 90_000), (127, 1_400_001)]
         {
             let body: Vec<u8> = (0..body_bytes).map(|_| random.u8(..)).collect();
             let source = stockade_types::ReplicaId::from_index(0);
