@@ -89,6 +89,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Transport: one link per member, and quotas that a peer cannot evade](transport-links.md) | |
 | [Transport: bounds inside quinn](transport-memory-inside-quinn.md) | |
 | [Transport: parity for protected frames](transport-parity.md) | |
+| [Packets and bytes per block](packets-per-block.md) | |
 
 ## API and clients
 

@@ -1,0 +1,86 @@
+# Packets and bytes per block
+
+## Problem
+
+On one-core hosts the packets cost as much as the replica. In `wan40` a replica sent 277 packets and 288 kB per block, for a body of 89 kB.
+The floor of this message pattern is about 140 packets and 1.6 times the body: 38 slices of a 26th of the body, and one packet per commit vote.
+
+## Where the bytes went
+
+The rows are computed from the formats, for a follower and the mean block. Their sums agree with the emulator's counts within 1%. Bodies vary
+around 89 kB, so a slice had 4.5 symbols on average, and now has 3.75.
+
+| kB of UDP payload per block | Before | After | What changed |
+|---|---|---|---|
+| The body, coded for 13 silent relays | 130.1 | 130.1 | |
+| Spare symbols, and rounding up to whole symbols | 34.1 | 18.6 | Symbols are sized to the body; 8 or 10 spare ones instead of 11 |
+| Merkle paths | 13.7 | 8.8 | Fewer symbols; hashes of 8 bytes instead of 10 |
+| Symbol headers | 3.4 | 2.7 | |
+| Packet and record headers, authentication tags | 7.0 | 5.0 | |
+| Status with the prepare vote, in 2 or 3 copies | 30.5 | 11.4 | 133 B instead of 340: no credit (48 B), no repeated commit vote (138 B), packed fields |
+| Status with the commit vote, the repeated prepare vote and a batch statement | 41.5 | 15.8 | One copy instead of 2 or 3; 405 B instead of 463 |
+| Padding to equal segments | 15.6 | 3.0 | It equals the status's size |
+| Feedback, which replaces acknowledgements | 1.4 | 1.4 | |
+| The own batch and its 2 parity shards | 5 | 5 | |
+| QUIC | 0 | 0 | No stream has data |
+| A 40th of the leader's excess, mostly proposals and their parity | 7 | 5 | |
+| **Sum; measured** | **289; 288** | **207; 205** | 3.2 and 2.3 times the body |
+
+| Packets per block | Before | After |
+|---|---|---|
+| Slices, 38 peers | 171 | 143 |
+| Commit votes, 39 peers | 90 | 39 |
+| The prepare vote and the batch to the leader | 7 | 7 |
+| A 40th of the leader's excess | 7 | 4 |
+| **Sum; measured** | **275; 277** | **193; 193** |
+
+The measurements are single runs of 32 and 40 s, before results were signed and before the proposal shrank. By the tables, the single copy saves 51 packets
+and 22 kB by itself, the layout 28 packets and 22 kB, and the shorter statuses 35 kB. Those also make the space for the longer symbols.
+
+## Decisions
+
+**The layout starts from the packets.** A slice has the fewest symbols that each fit a packet beside a status of 145 B: up to 1,216 B instead of 960.
+They then shrink to what the body needs. A slice of over 12 symbols leaves no such space, because two packets for the status cost less.
+
+**Spare symbols follow the loss distribution.** With `f` relays silent and 1% loss on both hops, these counts leave under one repair per 1,000 blocks (exact):
+
+| Honest symbols | 26 | 52 | 78 | 104 | 260 | 780 |
+|---|---|---|---|---|---|---|
+| Needed at 40 members | 5 | 7 | 8 | 9 | 16 | 33 |
+| `8 + k / 30` | 8 | 9 | 10 | 11 | 16 | 32 |
+| The new rule | 5 | 7 | 8 | 10 | 16 | 34 |
+
+A unit test repeats the calculation for 4 to 100 members. The worst case is 1.5 per 1,000. It assumes that symbols are lost independently, so the packer no
+longer puts two symbols into one packet, which it did for short ones.
+
+**The leader codes for the `f + 1`-th smallest MTU of its links.** Fixed symbols of 1,216 B would not fit a path of 1,280, and would not share a packet with the
+status at 1,460 or with IPv6. Taking the smallest MTU would let one member add a quarter to everyone's packets. On the up to `f` paths that are smaller, the
+transport splits a symbol into two packets. Its loss on that link then doubles.
+
+**A commit vote has one copy on a link without loss.** A lost prepare vote delays the whole group when `f` members are silent, since all 702 honest links are needed.
+A lost commit vote delays one receiver, until the next block's certificate. The second copy returns at the first loss, for 4,096 packets. So at any loss rate about one
+single copy in 4,096 is lost at most, which with `f` silent delays 0.6% of a replica's blocks by one interval. At 1% loss two copies fail in 0.26% of them.
+Links with 0.1% loss keep two copies, so they gain only the layout: about 232 packets.
+
+**Hashes of 64 bits.** A relay must find a second preimage of one of about 250 nodes before the honest slices arrive, which is 2^56 hashes in a tenth of a second.
+Success would cost one repair, since full digests verify what is decoded. The 16 bytes are what lets 1,216 B fit with a path of 8 hashes.
+
+## Not built
+
+| Option | By calculation | Why not |
+|---|---|---|
+| One authenticator per slice, in two of its packets | 40 B per slice at 40 members; 4.5% of the bytes at 13 | A symbol would depend on another packet |
+| Tags per receiver from the leader, instead of paths | No paths between relays | 480 B per receiver from the leader, quadratic; it could deny all slices to a victim |
+| Frames as a byte stream over full packets | No padding | A lost packet would take two symbols: 13 spare ones instead of 8, which costs as much as the padding |
+| The status as two halves and their XOR | Symbols of 1,280 B; 11 packets fewer | It fails three times as often as two copies, and needs a fourth packet at 1% loss |
+| Only one spare slice while no member reports loss | 179 packets and 194 kB, which would meet the goal | The first blocks of a lossy period would need repairs, and the work would depend on members' reports |
+
+## What failed
+
+- **The first version reserved 153 B for the status.** Symbols then fell to 1,152 B from 129 symbols on, which gave 13 members 12 packets per slice instead of 11.
+  A frame tag for a credit header with only its serial number removed the last 7 bytes.
+- **The guess that 40 members would need three packets per slice.** Three hold a body of 85 kB, and most reference bodies are just above that.
+- **Two simulator tests failed, and both had passed by their seed.** Over 12 seeds, the build before this change failed one of them 8 times and the other once.
+  The second one's load had the period of the blocks, so its phase decided between 257 and 298 ms. It now takes the mean over four phases.
+
+A status of a group that has recovered, is months old and has silent members can exceed 145 B. Its blocks then take two more packets per peer whenever their symbols are of the longest size.
