@@ -23,6 +23,7 @@ mod operations;
 mod read_lease;
 mod recovery;
 mod removed_pair;
+mod restarts;
 mod retention;
 mod retired_keys;
 mod safe_operations;
