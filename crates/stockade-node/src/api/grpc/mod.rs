@@ -2,7 +2,6 @@
 
 mod caller;
 mod health;
-mod page_buffer;
 mod pages;
 mod result_stream;
 mod results;

@@ -9,12 +9,16 @@ use futures_util::{StreamExt, stream};
 use prost::Message as _;
 use stockade_proto::{self as proto, ErrorCode};
 use stockade_types::encode;
+use tonic::Status;
 
-use super::{caller::PageStream, page_buffer::PageBuffer, results::encode_results};
+use super::{caller::PageStream, results::encode_results};
 use crate::{
     api::{
         limits::{ApiError, Charge, ClientQuota},
-        operations::{History, ReadMode, ResultSource, Section, ServiceCalls, choose_page_bytes},
+        operations::{
+            History, PageBuffer, ReadMode, ResultSource, Section, ServiceCalls, WindowedPage,
+            choose_page_bytes, choose_window_bytes,
+        },
     },
     service::ProofNeed,
 };
@@ -22,6 +26,55 @@ use crate::{
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Pause of a subscription whose client has too many unsent bytes.
 const SUBSCRIPTION_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Returns a length-prefixed gRPC message.
+fn encode_page(page: &proto::Page) -> Vec<u8> {
+    let length = page.encoded_len();
+    let mut message = Vec::with_capacity(5 + length);
+    message.push(0);
+    message.extend((length as u32).to_be_bytes());
+    page.encode(&mut message).expect("a Vec grows as needed");
+    message
+}
+
+fn count_messages(page: &proto::Page) -> u32 {
+    page.sections.iter().map(|section| section.messages.len() as u32).sum()
+}
+
+async fn read_whole_page(
+    service: &ServiceCalls,
+    client: &Arc<ClientQuota>,
+    request: proto::ReadRequest,
+    max_bytes: usize,
+) -> Result<proto::Page, ApiError> {
+    let mode = ReadMode::from_allow_stale(request.allow_stale);
+    let read = |results: Option<ResultSource>| {
+        let read = move |history: &History, _| read_page(history, request, results.as_ref(), max_bytes);
+        service.reads.read_large(client, mode, read)
+    };
+    service.read_with_results((client, mode), request.from_index, get_proof_need(request), read).await
+}
+
+/// Returns the body of a response to `Read` that has only the first message.
+pub async fn stream_first_message(
+    service: ServiceCalls,
+    client: Arc<ClientQuota>,
+    request: proto::ReadRequest,
+) -> Result<PageStream, ApiError> {
+    let page = WindowedPage::start(client.clone(), move || {
+        let (service, client, request) =
+            (service.clone(), client.clone(), proto::ReadRequest { limit: 1, ..request });
+        async move {
+            let page = read_whole_page(&service, &client, request, usize::MAX).await?;
+            // An empty page would claim the end of the log without a read barrier.
+            (count_messages(&page) > 0)
+                .then(|| encode_page(&page))
+                .ok_or_else(WindowedPage::create_empty_page_error)
+        }
+    });
+    let trailers = stream::iter([Err(Status::ok(""))]);
+    Ok(page.await?.chunks.map(|chunk| chunk.map_err(Status::from)).chain(trailers).boxed())
+}
 
 pub fn subscribe_to_pages(
     service: ServiceCalls,
@@ -32,27 +85,23 @@ pub fn subscribe_to_pages(
     let pages = stream::try_unfold(
         (service, client, request, None, charge),
         async |(service, client, mut request, buffer, charge)| {
-            let mut buffer = match buffer {
+            // The request selects exactly the page in the buffer.
+            let (mut buffer, page_request) = match buffer {
                 Some(buffer) => buffer,
                 None => {
                     let (page, page_charge) = wait_for_page(&service, &client, request).await?;
-                    let buffer = PageBuffer::new(client.clone(), &page, page_charge);
-                    request.from_index += u64::from(buffer.message_count);
-                    buffer
+                    let page_request = proto::ReadRequest { limit: count_messages(&page), ..request };
+                    request.from_index += u64::from(page_request.limit);
+                    (PageBuffer::new(client.clone(), encode_page(&page), page_charge), page_request)
                 }
             };
             loop {
                 if let Some(chunk) = buffer.take_chunk() {
-                    let buffer = Some(buffer).filter(|buffer| !buffer.is_empty());
+                    let buffer = (!buffer.is_empty()).then_some((buffer, page_request));
                     return Ok(Some((chunk, (service, client, request, buffer, charge))));
                 }
-                let evicted = proto::ReadRequest {
-                    from_index: buffer.from_index,
-                    limit: buffer.message_count,
-                    ..request
-                };
-                let (page, page_charge) = load_page(&service, &client, evicted, |_| usize::MAX).await?;
-                buffer.reload_page(&page, page_charge)?;
+                let (page, page_charge) = load_page(&service, &client, page_request, PageSize::Exact).await?;
+                buffer.reload_page(encode_page(&page), page_charge)?;
             }
         },
     );
@@ -117,7 +166,23 @@ async fn wait_for_page(
         _ = head.wait_for(|head| head.message_count > request.from_index) => {}
         result = wait_for_heartbeat => result.map(drop)?,
     }
-    load_page(service, client, request, choose_page_bytes).await
+    load_page(service, client, request, PageSize::Fitting).await
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PageSize {
+    /// As many messages as fit.
+    Fitting,
+    /// As many as the request's limit, because a part of the page is sent.
+    Exact,
+}
+
+/// A page that cannot be shortened needs only a window.
+fn can_buffer(client: &ClientQuota, page: &proto::Page, size: PageSize) -> bool {
+    let size_bytes = page.encoded_len();
+    choose_window_bytes(client, size_bytes).is_ok_and(|window_bytes| {
+        window_bytes == size_bytes || size == PageSize::Exact || count_messages(page) <= 1
+    })
 }
 
 /// Waits until the page fits the client's limits, and charges it to `subscription_bytes`.
@@ -125,27 +190,18 @@ async fn load_page(
     service: &ServiceCalls,
     client: &Arc<ClientQuota>,
     request: proto::ReadRequest,
-    choose_max_bytes: fn(&ClientQuota) -> usize,
+    size: PageSize,
 ) -> Result<(proto::Page, Charge), ApiError> {
-    let mode = ReadMode::from_allow_stale(request.allow_stale);
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
     let (budget, mut required_bytes) = (&client.subscription_bytes, 0);
     loop {
         while budget.check_capacity(required_bytes, 100).is_err() {
             tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await;
         }
-        let max_bytes = choose_max_bytes(client);
-        let read = |results: Option<ResultSource>| {
-            service.reads.read_large(client, mode, move |history, _| {
-                read_page(history, request, results.as_ref(), max_bytes)
-            })
-        };
-        match service
-            .read_with_results((client, mode), request.from_index, get_proof_need(request), read)
-            .await
-        {
+        let max_bytes = if size == PageSize::Exact { usize::MAX } else { choose_page_bytes(client) };
+        match read_whole_page(service, client, request, max_bytes).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
-            Ok(page) if client.unsent_bytes.check_shared_capacity(page.encoded_len()).is_err() => {
+            Ok(page) if !can_buffer(client, &page, size) => {
                 drop(page);
                 // Each of these attempts reads the page again.
                 retry_delay = (2 * retry_delay).min(HEARTBEAT_INTERVAL);

@@ -10,14 +10,15 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::{
     caller::{Caller, StreamInput, StreamOutput, split_request},
-    pages::{get_proof_need, read_page, subscribe_to_pages},
+    pages::{get_proof_need, read_page, stream_first_message, subscribe_to_pages},
     result_stream::ResultStream,
     results::encode_results,
 };
 use crate::api::{
     limits::ApiError,
     operations::{
-        Api, BlockRange, Evidence, History, Lookup, ReadMode, ResultSource, SavedMessage, encode_json,
+        Api, BlockRange, Evidence, History, Lookup, ReadMode, ResultSource, SavedMessage, WindowedPage,
+        encode_json,
     },
 };
 
@@ -130,12 +131,21 @@ impl Stockade for GrpcService {
             self.0.reads.read_fitting_page(&caller.client, mode, read, proto::Page::encoded_len)
         };
         let (from_index, proof_need) = (request.from_index, get_proof_need(request));
-        let page = self
+        match self
             .0
             .service
             .read_with_results((&caller.client, mode), from_index, proof_need, read_with)
-            .await?;
-        Ok(Response::new(page))
+            .await
+        {
+            Err(error) if WindowedPage::is_needed(&error) => {
+                let chunks =
+                    stream_first_message(self.0.service.clone(), caller.client.clone(), request).await?;
+                let mut response = Response::new(proto::Page::default());
+                response.extensions_mut().insert(StreamOutput::new(Mutex::new(chunks)));
+                Ok(response)
+            }
+            result => Ok(Response::new(result?)),
+        }
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> GrpcResult<Self::SubscribeStream> {

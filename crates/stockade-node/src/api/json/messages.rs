@@ -3,17 +3,22 @@
 use std::{borrow::Cow, num::NonZeroUsize, sync::Arc};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
+use hyper::{Response, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use stockade_types::{Digest, Receipt, encode};
+use stockade_types::{Digest, MAX_PAYLOAD_BYTES, Receipt, encode};
+use tonic::body::Body;
 
-use super::input::{Query, decode_base64, parse_body, read_body};
+use super::{
+    input::{Query, decode_base64, parse_body, read_body},
+    response::{create_response, create_windowed_response},
+};
 use crate::{
     api::{
         limits::{ApiError, ClientQuota, RequestBody},
         operations::{
             Api, Evidence, History, Lookup, MessageResult, ReadMode, ResultSource, SavedMessage,
-            create_receipt, encode_base64,
+            WindowedPage, create_receipt, encode_base64,
         },
     },
     service::ProofNeed,
@@ -120,7 +125,7 @@ pub async fn read_messages(
     api: &Api,
     client: &Arc<ClientQuota>,
     query: &Query<'_>,
-) -> Result<String, ApiError> {
+) -> Result<Response<Body>, ApiError> {
     let from_index = query.get_value("from_index")?.unwrap_or(0);
     let limit = query.get_value::<NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
     let has_proofs = query.get_value("proofs")?.unwrap_or(false);
@@ -138,7 +143,28 @@ pub async fn read_messages(
         api.reads.read_fitting_page(client, mode, read, |json| json.len())
     };
     let proof_need = has_results.then_some(if has_proofs { ProofNeed::Required } else { ProofNeed::None });
-    api.service.read_with_results((client, mode), from_index, proof_need, read_with).await
+    match api.service.read_with_results((client, mode), from_index, proof_need, read_with).await {
+        Err(error) if WindowedPage::is_needed(&error) => {}
+        result => return result.map(|json| create_response(StatusCode::OK, json)),
+    }
+    let (service, reader) = (api.service.clone(), client.clone());
+    let read_first_message = move || {
+        let (service, client) = (service.clone(), reader.clone());
+        async move {
+            let read_with = |results: Option<ResultSource>| {
+                service.reads.read_large(&client, mode, move |history: &History, _| {
+                    encode_page(history, from_index, 1, MAX_PAYLOAD_BYTES, has_proofs, results.as_ref())
+                })
+            };
+            let (json, next_index) =
+                service.read_with_results((&client, mode), from_index, proof_need, read_with).await?;
+            // An empty page would claim the end of the log without a read barrier.
+            (next_index > from_index)
+                .then(|| (json + "\n").into_bytes())
+                .ok_or_else(WindowedPage::create_empty_page_error)
+        }
+    };
+    WindowedPage::start(client.clone(), read_first_message).await.map(create_windowed_response)
 }
 
 /// Writes the document directly: no value needs escaping, and scanning payloads for escapes would double the cost.

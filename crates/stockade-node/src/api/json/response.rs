@@ -1,15 +1,20 @@
 //! The status line and headers of each kind of response.
 
 use bytes::Bytes;
-use http_body_util::Full;
+use futures_util::StreamExt;
+use http_body_util::{Full, StreamBody};
 use hyper::{
     Response, StatusCode,
+    body::Frame,
     header::{self, HeaderValue},
 };
 use tonic::body::Body;
 
 use super::route::Route;
-use crate::api::{limits::ApiError, operations::PAGE_POLICY};
+use crate::api::{
+    limits::ApiError,
+    operations::{PAGE_POLICY, WindowedPage},
+};
 
 pub fn create_response(status: StatusCode, mut json: String) -> Response<Body> {
     json.push('\n');
@@ -20,12 +25,20 @@ pub fn create_response(status: StatusCode, mut json: String) -> Response<Body> {
     response
 }
 
-pub fn create_route_response(route: Option<Route<'_>>, text: String) -> Response<Body> {
+pub fn create_windowed_response(page: WindowedPage) -> Response<Body> {
+    let frames = page.chunks.map(|chunk| chunk.map(Frame::data).map_err(tonic::Status::from));
+    let mut response =
+        create_response(StatusCode::OK, String::new()).map(|_| Body::new(StreamBody::new(frames)));
+    response.headers_mut().insert(header::CONTENT_LENGTH, page.size_bytes.into());
+    response
+}
+
+pub fn create_route_response(route: Route<'_>, text: String) -> Response<Body> {
     let mut response = create_response(StatusCode::OK, text);
     let content_type = match route {
-        Some(Route::Metrics) => prometheus_client::encoding::prometheus_text::CONTENT_TYPE,
-        Some(Route::Page) => "text/html; charset=utf-8",
-        Some(Route::Script) => "text/javascript; charset=utf-8",
+        Route::Metrics => prometheus_client::encoding::prometheus_text::CONTENT_TYPE,
+        Route::Page => "text/html; charset=utf-8",
+        Route::Script => "text/javascript; charset=utf-8",
         _ => return response,
     };
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));

@@ -87,7 +87,7 @@ pub async fn handle_request(
         }
     };
     match result {
-        Ok(text) => create_route_response(route, text),
+        Ok(response) => response,
         Err(error) => {
             if let Some(body) = body {
                 body.meter.release_received();
@@ -104,7 +104,7 @@ async fn handle_route(
     route: Route<'_>,
     query: &str,
     body: &mut Option<RequestBody>,
-) -> Result<String, ApiError> {
+) -> Result<Response<Body>, ApiError> {
     let accepted_names: &[&str] = match route {
         Route::Read => &["from_index", "limit", "proofs", "results", "allow_stale"],
         Route::Lookup(_) => &["expires_at_ms", "allow_stale"],
@@ -119,10 +119,12 @@ async fn handle_route(
         client.unsent_bytes.check_capacity(0, 100)?;
     }
     let document = match route {
-        Route::Liveness | Route::Readiness => return answer_probe(api, route, &query),
-        Route::Submit => submit_message(api, client, body).await?,
+        Route::Liveness | Route::Readiness => answer_probe(api, route, &query)?,
+        Route::Submit => submit_message(api, client, body).await?.to_string(),
         Route::Read => return read_messages(api, client, &query).await,
-        Route::Lookup(id) => lookup_message(api, client, parse_value("message_id", id)?, &query).await?,
+        Route::Lookup(id) => {
+            lookup_message(api, client, parse_value("message_id", id)?, &query).await?.to_string()
+        }
         Route::Block(height) => {
             let height: u64 = parse_value("height", height)?;
             let (header, proof) = api.reads.read_block(client, query.get_read_mode()?, height, 0).await?;
@@ -134,6 +136,7 @@ async fn handle_route(
                 "certificate": proof.certificate,
                 "block_proof": encode_base64(&encode(&proof)),
             })
+            .to_string()
         }
         Route::Epochs => {
             let from_epoch = query.get_value("from_epoch")?.unwrap_or(0);
@@ -146,15 +149,18 @@ async fn handle_route(
                 "genesis": epochs.get_genesis().epoch,
                 "proofs": proofs.iter().map(|(proof, _)| proof.as_ref()).collect::<Vec<_>>(),
             })
+            .to_string()
         }
-        Route::Status => return Ok(encode_json(&api.status.build_status())),
-        Route::Metrics => return Ok(api.encode_metrics()),
-        Route::Samples => return Ok(api.sampler.encode_samples()),
-        Route::Page => return Ok(STATUS_PAGE.into()),
-        Route::Script => return Ok(STATUS_SCRIPT.into()),
-        Route::Evidence => return api.governance.encode_evidence(client).await,
-        Route::Proposals => return Ok(encode_json(&api.governance.build_proposals())),
-        Route::MessageResult(index) => read_result(api, client, parse_value("index", index)?, &query).await?,
+        Route::Status => encode_json(&api.status.build_status()),
+        Route::Metrics => api.encode_metrics(),
+        Route::Samples => api.sampler.encode_samples(),
+        Route::Page => STATUS_PAGE.into(),
+        Route::Script => STATUS_SCRIPT.into(),
+        Route::Evidence => api.governance.encode_evidence(client).await?,
+        Route::Proposals => encode_json(&api.governance.build_proposals()),
+        Route::MessageResult(index) => {
+            read_result(api, client, parse_value("index", index)?, &query).await?.to_string()
+        }
         Route::ServiceQuery => {
             let mode = query.get_read_mode()?;
             let QueryBody { query, min_height, allow_stale } = parse_body(&read_body(body).await?)?;
@@ -163,13 +169,13 @@ async fn handle_route(
                 .service
                 .query_service(client, mode, decode_base64("query", &query)?.into(), min_height)
                 .await?;
-            json!({"height": answer.height, "result": encode_base64(&answer.result)})
+            json!({"height": answer.height, "result": encode_base64(&answer.result)}).to_string()
         }
         Route::Record => {
             let record = decode_base64("record", &parse_body::<RecordBody>(&read_body(body).await?)?.record)?;
             api.governance.submit_record(client, record.into()).await?;
-            json!({"status": "queued"})
+            json!({"status": "queued"}).to_string()
         }
     };
-    Ok(document.to_string())
+    Ok(create_route_response(route, document))
 }

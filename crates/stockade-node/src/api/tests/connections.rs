@@ -151,7 +151,12 @@ async fn listen_queue_holds_a_burst_of_connections() {
 
 #[tokio::test]
 async fn unread_response_is_cancelled_without_the_other_calls_of_its_connection() {
-    let config = ApiConfig { max_unsent_bytes: 4 << 20, request_timeout_ms: 1_000, ..ApiConfig::default() };
+    let config = ApiConfig {
+        max_unsent_bytes: 4 << 20,
+        request_timeout_ms: 1_000,
+        submit_timeout_ms: 50_000,
+        ..ApiConfig::default()
+    };
     let server = TestServer::start(config);
     let body = create_body(&vec![0; MAX_PAYLOAD_BYTES], 0, LATE_EXPIRY_MS);
     assert_eq!(server.call_json("POST /v1/messages", &body).await.0, 200);
@@ -161,13 +166,18 @@ async fn unread_response_is_cancelled_without_the_other_calls_of_its_connection(
     raw_client.ready().await.unwrap();
     let (request, path) = (tonic::Request::new(proto::ReadRequest::default()), "/stockade.v1.Stockade/Read");
     let codec = tonic_prost::ProstCodec::<_, proto::Page>::default();
-    let _unread = raw_client.server_streaming(request, path.parse().unwrap(), codec).await.unwrap();
+    let mut unread = raw_client.server_streaming(request, path.parse().unwrap(), codec).await.unwrap();
     server.lock_replica().is_delivering = false;
     let mut stub = StockadeClient::new(channel);
     let read_beside = async {
-        while read_response(server.send_request(2, "GET /v1/messages", "").await).await.0 != 200 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+        for _ in 0..10 {
+            assert_eq!(read_response(server.send_request(2, "GET /v1/messages", "").await).await.0, 200);
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
+        assert!(
+            unread.get_mut().message().await.is_err(),
+            "the response that blocks others is not cancelled"
+        );
         wait_until(|| server.lock_replica().admitted.len() == 1).await;
         server.lock_replica().deliver_block(true);
     };

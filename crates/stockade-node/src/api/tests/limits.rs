@@ -310,7 +310,6 @@ async fn client_reads_a_large_message_beside_slowly_read_pages_of_other_clients(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the unsent part of a page blocks the read of another client")]
 async fn client_reads_a_large_message_while_unsent_pages_of_others_fill_the_limit() {
     let server =
         start_server_with_largest_message(ApiConfig { max_unsent_bytes: 4 << 20, ..ApiConfig::default() })
@@ -321,6 +320,30 @@ async fn client_reads_a_large_message_while_unsent_pages_of_others_fill_the_limi
     let (status, _) = server.call_json(READ_FIRST_MESSAGE, "").await;
     assert_ne!(status, 429, "the unsent part of a page blocks the read of another client");
     assert_eq!(status, 200);
+}
+
+#[tokio::test]
+async fn large_message_is_read_and_subscribed_to_beside_twenty_slow_readers() {
+    let server = TestServer::start(ApiConfig::default());
+    let payload: Vec<u8> = (0..MAX_PAYLOAD_BYTES).map(|index| (index % 251) as u8).collect();
+    assert_eq!(server.call_json(SUBMIT, &create_body(&payload, 0, LATE_EXPIRY_MS)).await.0, 200);
+    let mut slow_connections = Vec::new();
+    for host in 2..22 {
+        slow_connections.push(server.send_request(host, READ_FIRST_MESSAGE, "").await);
+        slow_connections.last().unwrap().peek(&mut [0]).await.unwrap();
+    }
+    let mut stub = server.create_stub();
+    let page = stub.read(proto::ReadRequest::default()).await.unwrap().into_inner();
+    assert!(page.sections[0].messages[0].payload == payload);
+    let mut pages = stub.subscribe(proto::ReadRequest::default()).await.unwrap().into_inner();
+    assert!(pages.message().await.unwrap().unwrap() == page);
+    for connection in slow_connections {
+        let (status, _, page) = read_response(connection).await;
+        assert!(
+            status == 200 && page["messages"][0]["payload"] == encode_base64(&payload),
+            "status {status}"
+        );
+    }
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Reads of the stored log. They need no submission path.
 
 mod history;
+mod page_buffer;
 mod read_pool;
 mod requests;
 mod results;
@@ -9,5 +10,6 @@ pub use history::{
     EncodedProof, Evidence, History, Location, MAX_PAGE_BYTES, Section, choose_page_bytes, create_receipt,
     withhold_pruned,
 };
+pub use page_buffer::{PageBuffer, WindowedPage, choose_window_bytes};
 pub use requests::{BlockRange, Lookup, PendingMessages, Reads};
 pub use results::ResultSource;
