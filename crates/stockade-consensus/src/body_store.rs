@@ -14,7 +14,9 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, TipSignature, is_bug_planted};
+use stockade_types::{
+    Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, TipSignature, TipSignatures, is_bug_planted,
+};
 
 use crate::{BlockId, RETAINED_FINAL_BLOCKS, tuning::*};
 
@@ -61,8 +63,8 @@ impl BatchMap {
 #[derive(Debug, Default)]
 struct Body {
     batches: BatchMap,
-    /// One per tip, from the proposal. Not verified.
-    tip_signatures: Vec<TipSignature>,
+    /// From the proposal. Not verified.
+    tip_signatures: Option<TipSignatures>,
     /// Set by the first decoded copy, so that further copies cannot grow the body.
     has_decoded_copy: bool,
     /// `batches` is exactly what the block orders.
@@ -84,16 +86,17 @@ impl BodyStore {
         self.recovered.insert_batch(batch);
     }
 
-    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: Vec<TipSignature>) {
-        self.bodies.entry(block).or_default().tip_signatures = tip_signatures;
+    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: TipSignatures) {
+        self.bodies.entry(block).or_default().tip_signatures = Some(tip_signatures);
     }
 
-    /// Returns the signature that the proposal or the body gives for the tip at `index` of the block's cut.
-    pub fn get_tip_signature(&self, block: BlockId, index: usize, tip: &LaneTip) -> Option<TipSignature> {
-        let announced = self.bodies.get(&block).and_then(|body| body.tip_signatures.get(index).copied());
-        announced.or_else(|| {
-            Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.to_tip_signature())
-        })
+    pub fn get_tip_signatures(&self, block: BlockId) -> Option<&TipSignatures> {
+        self.bodies.get(&block)?.tip_signatures.as_ref()
+    }
+
+    /// Returns the signature that the body of `block` has for `tip`.
+    pub fn get_tip_signature(&self, block: BlockId, tip: &LaneTip) -> Option<TipSignature> {
+        Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.to_tip_signature())
     }
 
     pub fn has_decoded_copy(&self, block: BlockId) -> bool {

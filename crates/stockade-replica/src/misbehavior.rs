@@ -11,8 +11,7 @@ use std::collections::VecDeque;
 use stockade_consensus::{BlockId, Orderer, Phase, Vote};
 use stockade_gossip::CheckPurpose;
 use stockade_types::{
-    BatchStatement, Channel, FinalBlock, Instant, MAX_MEMBERS, MemberSet, Proof, Proposal, Reason, ReplicaId,
-    Signature,
+    BatchStatement, Channel, FinalBlock, Instant, MAX_MEMBERS, MemberSet, Proof, Reason, ReplicaId, Signature,
 };
 
 use crate::{
@@ -101,7 +100,7 @@ impl MisbehaviorDetector {
         self.members[member.to_index()].forwarded_count = forwarded_count;
     }
 
-    /// Compares the tips of a new block with what their owners have stated to this replica.
+    /// Compares the tips of a final block with what their owners have stated to this replica.
     ///
     /// A correct member signs a sequence once per start, and batches of different starts are no proof.
     pub fn compare_tips(
@@ -109,10 +108,11 @@ impl MisbehaviorDetector {
         group: &Group,
         orderer: &Orderer,
         gossip: &mut Gossip,
-        proposal: &Proposal,
+        block: &FinalBlock,
     ) -> Vec<Proof> {
-        let mut proofs = Vec::new();
-        for (index, tip) in proposal.header.cut.iter().enumerate() {
+        let (mut proofs, id) =
+            (Vec::new(), BlockId { height: block.header.height, digest: block.summary.block });
+        for tip in &block.header.cut {
             let owner = tip.lane.get_owner();
             let mut stated = group.peers[owner].recent_batches.iter().rev();
             let Some(&first) =
@@ -121,7 +121,7 @@ impl MisbehaviorDetector {
                 continue;
             };
             if first.0.digest != tip.digest
-                && let Some(signed) = orderer.get_tip_signature(proposal, index)
+                && let Some(signed) = orderer.get_tip_signature(id, tip)
                 && signed.start_id == first.0.start_id
             {
                 proofs.extend(verify_batch_conflict(

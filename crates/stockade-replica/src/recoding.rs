@@ -36,8 +36,10 @@ pub(crate) fn relay_proposal(
 ) {
     for peer in select_requesters(context, orderer).iter() {
         // The requester needs no tip signatures, since it also gets `f + 1` prepare votes.
-        let body =
-            Control::Proposal(SignedProposal { proposal: proposal.clone(), tip_signatures: Vec::new() });
+        let body = Control::Proposal(SignedProposal {
+            proposal: proposal.clone(),
+            tip_signatures: Default::default(),
+        });
         if gossip.charge_response(context.now.instant, peer, encode(&body).len() as u64) {
             gossip.send_control(context.now.instant, peer, Channel::Control, &body);
         }

@@ -17,7 +17,7 @@ use crate::{Digest, PublicKey, Signature};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DecompressedKey {
-    encoding: PublicKey,
+    pub encoding: PublicKey,
     point: EdwardsPoint,
 }
 
@@ -27,43 +27,71 @@ impl DecompressedKey {
     }
 }
 
-/// Returns whether `8 · Σ zᵢ (Rᵢ + kᵢ Aᵢ − sᵢ B)` is the identity, for 128-bit coefficients `zᵢ`.
+/// Returns the commitment `R` and the response `s`.
+pub(crate) fn split_signature(signature: &Signature) -> [[u8; 32]; 2] {
+    [0, 32].map(|start| std::array::from_fn(|index| signature.0[start + index]))
+}
+
+/// The part `R + k A` of one signature's equation.
+pub(crate) struct Term<'a> {
+    key: &'a DecompressedKey,
+    commitment: CompressedEdwardsY,
+    /// It binds the commitment, the key and the message.
+    challenge: Scalar,
+}
+
+impl<'a> Term<'a> {
+    pub fn new(key: &'a DecompressedKey, message: &[u8], commitment: [u8; 32]) -> Self {
+        let hasher =
+            Sha512::new().chain_update(commitment).chain_update(key.encoding.0).chain_update(message);
+        let challenge = Scalar::from_bytes_mod_order_wide(&hasher.finalize().into());
+        Self { key, commitment: CompressedEdwardsY(commitment), challenge }
+    }
+}
+
+/// Returns a coefficient of 128 bits.
+pub(crate) fn derive_coefficient(seed: Digest, index: u64) -> Scalar {
+    let digest = Digest::of_parts("stockade/batch-coefficient", [&seed.0[..], &index.to_le_bytes()]);
+    Scalar::from(u128::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
+}
+
+/// Returns whether `8 · (Σ zᵢ (Rᵢ + kᵢ Aᵢ) − response · B)` is the identity, for `terms` with their coefficients `zᵢ`.
+pub(crate) fn verify_terms(terms: Vec<(Term, Scalar)>, response: Scalar) -> bool {
+    let mut scalars = Vec::with_capacity(2 * terms.len() + 1);
+    let mut points = Vec::with_capacity(2 * terms.len() + 1);
+    for (term, coefficient) in terms {
+        let Some(commitment) = term.commitment.decompress() else { return false };
+        scalars.extend([coefficient, coefficient * term.challenge]);
+        points.extend([commitment, term.key.point]);
+    }
+    scalars.push(-response);
+    points.push(ED25519_BASEPOINT_POINT);
+    EdwardsPoint::vartime_multiscalar_mul(&scalars, &points).mul_by_cofactor().is_identity()
+}
+
+/// Returns whether every signature is valid.
 ///
 /// The coefficients are a hash of all inputs, so they are deterministic and no signer can choose them.
 pub(crate) fn verify_batch(checks: &[(&DecompressedKey, &[u8], Signature)]) -> bool {
     let mut parsed = Vec::with_capacity(checks.len());
-    // Each challenge binds the signature's commitment, the key and the message.
     let mut transcript = Vec::with_capacity(checks.len() * 64);
     for (key, message, signature) in checks {
-        let [commitment, response] =
-            [0, 32].map(|start| std::array::from_fn(|index| signature.0[start + index]));
-        let hasher =
-            Sha512::new().chain_update(commitment).chain_update(key.encoding.0).chain_update(message);
-        let challenge = Scalar::from_bytes_mod_order_wide(&hasher.finalize().into());
-        let (Some(commitment), Some(response)) = (
-            CompressedEdwardsY(commitment).decompress(),
-            Scalar::from_canonical_bytes(response).into_option(),
-        ) else {
-            return false;
-        };
-        transcript.extend_from_slice(challenge.as_bytes());
+        let [commitment, response] = split_signature(signature);
+        let term = Term::new(key, message, commitment);
+        let Some(response) = Scalar::from_canonical_bytes(response).into_option() else { return false };
+        transcript.extend_from_slice(term.challenge.as_bytes());
         transcript.extend_from_slice(response.as_bytes());
-        parsed.push((commitment, challenge, response));
+        parsed.push((term, response));
     }
     let seed = Digest::of_parts("stockade/batch-verification", [transcript.as_slice()]);
-    let mut scalars = Vec::with_capacity(2 * checks.len() + 1);
-    let mut points = Vec::with_capacity(2 * checks.len() + 1);
-    let mut base_scalar = Scalar::ZERO;
-    for (index, ((commitment, challenge, response), (key, ..))) in (0u64..).zip(parsed.iter().zip(checks)) {
-        let digest = Digest::of_parts("stockade/batch-coefficient", [&seed.0[..], &index.to_le_bytes()]);
-        let coefficient = Scalar::from(u128::from_le_bytes(std::array::from_fn(|index| digest.0[index])));
-        base_scalar -= coefficient * response;
-        scalars.extend([coefficient, coefficient * challenge]);
-        points.extend([commitment, &key.point]);
-    }
-    scalars.push(base_scalar);
-    points.push(&ED25519_BASEPOINT_POINT);
-    EdwardsPoint::vartime_multiscalar_mul(&scalars, points).mul_by_cofactor().is_identity()
+    let mut total_response = Scalar::ZERO;
+    let weigh_term = |((term, response), index)| {
+        let coefficient = derive_coefficient(seed, index);
+        total_response += coefficient * response;
+        (term, coefficient)
+    };
+    let terms = parsed.into_iter().zip(0..).map(weigh_term).collect();
+    verify_terms(terms, total_response)
 }
 
 #[cfg(test)]

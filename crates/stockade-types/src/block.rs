@@ -1,11 +1,11 @@
 //! Block headers and proposals. A block carries no payload: it names one new tip for each lane that advanced.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, LaneId, Signature};
+use crate::{Digest, LaneId, Signature, read_varint, write_varint};
 
 /// The `format_version` of a header whose block is executed under this release's rules. Earlier releases refuse it, so
 /// their blocks keep their results. A closing header keeps [`crate::FORMAT_VERSION`], because clients decode it, and
@@ -129,4 +129,29 @@ impl BorshDeserialize for Proposal {
         let (view, header, signature) = <(u64, BlockHeader, Signature)>::deserialize_reader(reader)?;
         Ok(Self { view, digest: header.compute_digest(), header, signature })
     }
+}
+
+/// A tip in a frame.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CompactTip(
+    LaneId,
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] u64,
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] u64,
+    Digest,
+);
+
+/// Encodes `proposal` for a frame, in which the sequence and the offset of each tip are varints.
+pub fn write_compact_proposal(proposal: &Arc<Proposal>, writer: &mut impl io::Write) -> io::Result<()> {
+    let to_compact = |tip: &LaneTip| CompactTip(tip.lane, tip.sequence, tip.offset, tip.digest);
+    let cut: Vec<_> = proposal.header.cut.iter().map(to_compact).collect();
+    let header = BlockHeader { cut: Vec::new(), ..proposal.header };
+    BorshSerialize::serialize(&(proposal.view, header, proposal.signature, cut), writer)
+}
+
+pub fn read_compact_proposal(reader: &mut impl io::Read) -> io::Result<Arc<Proposal>> {
+    let (view, header, signature, cut) =
+        <(u64, BlockHeader, Signature, Vec<CompactTip>)>::deserialize_reader(reader)?;
+    let to_tip = |CompactTip(lane, sequence, offset, digest)| LaneTip { lane, sequence, offset, digest };
+    let header = BlockHeader { cut: cut.into_iter().map(to_tip).collect(), ..header };
+    Ok(Arc::new(Proposal { view, digest: header.compute_digest(), header, signature }))
 }

@@ -63,6 +63,7 @@ mod result_chain;
 mod result_proof;
 pub mod testing;
 mod time;
+mod tip_signatures;
 mod toml_file;
 mod varint;
 
@@ -72,7 +73,10 @@ pub use batch::{
     BatchKind, BatchStatement, MAX_BATCH_BODY_BYTES, MAX_INLINE_MESSAGE_BYTES, MIN_MESSAGE_CHARGE_BYTES,
     MIN_RECORD_CHARGE_BYTES, TipSignature, assemble_message, get_message_charge,
 };
-pub use block::{BlockHeader, BlockRef, LaneTip, Proposal, RULES_VERSION, RULES_VERSION_2};
+pub use block::{
+    BlockHeader, BlockRef, LaneTip, Proposal, RULES_VERSION, RULES_VERSION_2, read_compact_proposal,
+    write_compact_proposal,
+};
 pub use bulk_hash::hash_inputs;
 pub use certificate::{
     Certificate, CertificateError, CommitSignature, CommitStatement, PrepareCertificate, PrepareStatement,
@@ -123,6 +127,7 @@ pub use result_proof::{
     ResultRequest, ResultStatement,
 };
 pub use time::{Instant, Now, READ_LEASE_DURATION};
+pub use tip_signatures::{TipCommitment, TipSignatures};
 pub use toml_file::{
     MAX_TOML_FILE_BYTES, SECRET_KEY_PREFIX, TomlError, TomlFileError, parse_toml, read_text_file,
     read_toml_file,

@@ -115,10 +115,14 @@ impl Membership {
             .is_some_and(|(key, _)| key.verify(&signature.0.into(), signed_bytes).is_ok())
     }
 
+    pub(crate) fn get_decompressed_key(&self, member: ReplicaId) -> Option<&DecompressedKey> {
+        Some(&self.keys[member.to_index()].as_ref()?.1)
+    }
+
     /// Returns whether every check passes, at under half the cost of separate checks.
     pub fn verify_signatures(&self, checks: &[SignatureCheck<'_>]) -> bool {
         let checks = checks.iter().map(|(signer, signed_bytes, signature)| {
-            Some((&self.keys[signer.to_index()].as_ref()?.1, *signed_bytes, *signature))
+            Some((self.get_decompressed_key(*signer)?, *signed_bytes, *signature))
         });
         checks.collect::<Option<Vec<_>>>().is_some_and(|checks| verify_batch(&checks))
     }

@@ -9,6 +9,7 @@ mod observation;
 mod proposing;
 mod repair;
 mod starvation;
+mod tips;
 mod views;
 mod voting;
 
@@ -22,7 +23,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
     Batch, Certificate, Digest, Instant, LaneId, LaneTip, LogRecord, Membership, Proof, Proposal, Reason,
-    ReplicaId, SecretKey, SigningState, TipSignature,
+    ReplicaId, SecretKey, SigningState, TipSignature, TipSignatures, read_compact_proposal,
+    write_compact_proposal,
 };
 
 pub use self::repair::{BlockArtifact, Need};
@@ -37,14 +39,16 @@ pub const VOTES_PER_PHASE: usize = 3;
 /// What the leader sends to each member directly.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedProposal {
+    #[borsh(serialize_with = "write_compact_proposal", deserialize_with = "read_compact_proposal")]
     pub proposal: Arc<Proposal>,
-    /// The owner's signature of each tip of the cut. Empty if an anchor is proposed again.
-    pub tip_signatures: Vec<TipSignature>,
+    /// Empty if an anchor is proposed again.
+    pub tip_signatures: TipSignatures,
 }
 
 /// What is erasure-coded. It repeats the proposal, so that a member whom the leader skips gets that too.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct BlockBody {
+    #[borsh(serialize_with = "write_compact_proposal")]
     pub proposal: Arc<Proposal>,
     /// The encoded batches that the block orders, and fragments that a later block will order.
     pub batches: Vec<Bytes>,
@@ -72,7 +76,7 @@ impl BlockBody {
 
     pub fn decode(encoding: Bytes) -> Option<Self> {
         let mut unread = &encoding[..];
-        let proposal = BorshDeserialize::deserialize(&mut unread).ok()?;
+        let proposal = read_compact_proposal(&mut unread).ok()?;
         let batches = split_byte_strings(&mut encoding.slice_ref(unread))?;
         Some(Self { proposal, batches })
     }
@@ -384,9 +388,9 @@ impl Orderer {
         }
     }
 
-    /// Returns the signature, not verified, that the leader gave for the tip at `index` of the proposal's cut.
-    pub fn get_tip_signature(&self, proposal: &Proposal, index: usize) -> Option<TipSignature> {
-        self.bodies.get_tip_signature(proposal.to_block_ref().into(), index, proposal.header.cut.get(index)?)
+    /// Returns the signature, not verified, that the body of `block` has for `tip`.
+    pub fn get_tip_signature(&self, block: BlockId, tip: &LaneTip) -> Option<TipSignature> {
+        self.bodies.get_tip_signature(block, tip)
     }
 
     pub fn has_unfinalized_blocks(&self) -> bool {

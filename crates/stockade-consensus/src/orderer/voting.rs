@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stockade_types::{
-    Batch, BatchStatement, LogRecord, MAX_BATCH_BODY_BYTES, PrepareStatement, Proof, Proposal, Reason,
-    ReplicaId, Statement, is_bug_planted, map_in_parallel,
+    Batch, LogRecord, MAX_BATCH_BODY_BYTES, PrepareStatement, Proof, Proposal, Reason, ReplicaId,
+    is_bug_planted, map_in_parallel,
 };
 
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE};
@@ -104,7 +104,10 @@ impl Orderer {
         let (block, tip_count) = (proposal.to_block_ref().into(), proposal.header.cut.len());
         // The leader of an earlier view could echo the current leader's block with other signatures.
         let is_current = is_from_leader && proposal.view == self.get_view();
-        if self.accept_proposal(context, proposal)? && is_current && tip_signatures.len() == tip_count {
+        if self.accept_proposal(context, proposal)?
+            && is_current
+            && tip_signatures.commitments.len() == tip_count
+        {
             self.bodies.set_tip_signatures(block, tip_signatures);
         }
         Ok(())
@@ -338,40 +341,6 @@ impl Orderer {
             self.events.extend(self.pipeline.blocks.iter_mut().take(index + 1).flat_map(log_body));
             self.voter.observe_prepare_certificate(Arc::new(certificate));
         }
-    }
-
-    /// Returns whether the owners signed the tips of the block at `index`. A tip that its owner has stated on its own
-    /// link needs no signature check.
-    fn verify_tips(&mut self, context: &Context, index: usize) -> bool {
-        let (block, membership) = (&mut self.pipeline.blocks[index], context.membership);
-        if block.is_authentic.is_none() {
-            let create_check = |(index, tip): (usize, &stockade_types::LaneTip)| {
-                let (lane, owner) = (tip.lane, tip.lane.get_owner());
-                let incarnation = membership.epoch.get_member(owner)?.incarnation;
-                let create_statement = |start_id| BatchStatement {
-                    lane,
-                    incarnation,
-                    start_id,
-                    sequence: tip.sequence,
-                    digest: tip.digest,
-                };
-                let mut stated = context.peers[owner].recent_batches.iter().rev();
-                if stated.any(|(stated, _)| *stated == create_statement(stated.start_id)) {
-                    return Some(None);
-                }
-                let signed = self.bodies.get_tip_signature(block.get_id(), index, tip)?;
-                let signed_bytes = create_statement(signed.start_id).to_signed_bytes(membership.signing_id);
-                Some(Some((owner, signed_bytes, signed.signature)))
-            };
-            let checks: Option<Vec<_>> =
-                block.proposal.header.cut.iter().enumerate().map(create_check).collect();
-            block.is_authentic = checks.map(|checks| {
-                let checks: Vec<_> =
-                    checks.iter().flatten().map(|check| (check.0, check.1.as_slice(), check.2)).collect();
-                checks.is_empty() || membership.verify_signatures(&checks)
-            });
-        }
-        block.is_authentic == Some(true) || is_bug_planted("unverified_tips")
     }
 
     pub(super) fn cast_prepares(&mut self, context: &Context) {

@@ -204,6 +204,9 @@ impl Replica {
         self.monitor.record_final_offset(context.now.instant, own_tip.offset);
         self.own_lanes.record_final_block(&context, &self.orderer, !block.messages.is_empty());
 
+        let proofs =
+            self.misbehavior_detector.compare_tips(&self.group, &self.orderer, &mut self.gossip, &block);
+        self.file_proofs(proofs);
         self.guard.record_final_block(&block);
         self.outputs.push_back(Output::Append(LogRecord::Final(block.clone())));
         let group = &mut self.group;

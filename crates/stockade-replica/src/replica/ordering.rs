@@ -86,13 +86,6 @@ impl Replica {
                         self.monitor.get_lane_wait(),
                     );
                     relay_proposal(&context, &self.orderer, &mut self.gossip, &proposal);
-                    let proofs = self.misbehavior_detector.compare_tips(
-                        &self.group,
-                        &self.orderer,
-                        &mut self.gossip,
-                        &proposal,
-                    );
-                    self.file_proofs(proofs);
                 }
                 OrderEvent::Certified { height } => {
                     self.group.timing.record_certified_block(now, height);

@@ -1,6 +1,6 @@
 //! As the leader, sends valid headers with bodies that only some members, or none, can restore and accept.
 
-use stockade_types::{BATCH_PREFIX_BYTES, Signature};
+use stockade_types::BATCH_PREFIX_BYTES;
 
 use super::{Context, LeaderBlock, Strategy, create_slice_frames};
 
@@ -31,7 +31,7 @@ impl Strategy for InvalidBodies {
                 }
                 body = altered.encode_body(leader, members);
             }
-            6 => altered.signed.tip_signatures.iter_mut().for_each(|tip| tip.signature = Signature([0; 64])),
+            6 => altered.signed.tip_signatures.response = [0; 32],
             _ => return false,
         }
         let others = (members - victims).without(leader);

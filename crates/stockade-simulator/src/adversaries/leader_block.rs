@@ -4,7 +4,8 @@ use bytes::Bytes;
 use stockade_gossip::{CodedBody, Symbol, decode_body};
 use stockade_replica::wire::{BlockBody, Control, Frame, SignedProposal};
 use stockade_types::{
-    Batch, BlockHeader, Channel, MAX_DATAGRAM_FRAME_BYTES, MemberSet, ReplicaId, SecretKey, Signature, encode,
+    Batch, BlockHeader, Channel, MAX_DATAGRAM_FRAME_BYTES, MemberSet, Membership, ReplicaId, SecretKey,
+    Signature, TipSignatures, encode,
 };
 
 use super::{Outgoing, create_control_frame, sign_proposal};
@@ -18,12 +19,19 @@ pub struct LeaderBlock {
 
 impl LeaderBlock {
     /// Signs `header` in `view`. A tip that is not among `batches` gets an invalid signature.
-    pub fn new(key: &SecretKey, view: u64, header: BlockHeader, batches: &[&Batch]) -> Self {
+    pub fn new(
+        membership: &Membership,
+        key: &SecretKey,
+        view: u64,
+        header: BlockHeader,
+        batches: &[&Batch],
+    ) -> Self {
         let find_signature =
             |tip| batches.iter().find(|batch| batch.to_tip() == tip).map(|batch| batch.to_tip_signature());
         let invalid_signature = stockade_types::TipSignature { start_id: 0, signature: Signature([0; 64]) };
-        let tip_signatures =
+        let signatures: Vec<_> =
             header.cut.iter().map(|&tip| find_signature(tip).unwrap_or(invalid_signature)).collect();
+        let tip_signatures = TipSignatures::aggregate(membership, &header.cut, &signatures);
         let signed = SignedProposal { proposal: sign_proposal(key, view, header), tip_signatures };
         Self { signed, batches: batches.iter().map(|batch| batch.encoding.clone()).collect() }
     }

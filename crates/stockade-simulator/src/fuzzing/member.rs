@@ -155,7 +155,13 @@ impl HostileMember {
         push_bounded(&mut self.observed.borrow_mut().headers, header.clone());
         let tips = header.cut.iter().filter_map(|tip| self.find_batch(tip.digest));
         let batches: Vec<_> = tips.flat_map(|tip| self.list_ancestors(tip).take(3)).collect();
-        Ok(LeaderBlock::new(&self.key, draw_near(input, header.view)?, header, &batches))
+        Ok(LeaderBlock::new(
+            self.simulation.get_epochs().get_newest(),
+            &self.key,
+            draw_near(input, header.view)?,
+            header,
+            &batches,
+        ))
     }
 
     /// Returns this member's signature of the known header with `digest`.

@@ -110,6 +110,7 @@ fn keeps_the_successor_of_a_member_that_left_incomplete_bodies() -> TestResult {
     let members = to_member_set(0..7);
     let batches = seal_chain(&mut simulation, 6, LaneTip::empty(LaneId::bulk_of(to_replica(6))), [8_000]);
     let block = LeaderBlock::new(
+        simulation.get_epochs().get_newest(),
         simulation.get_key(6),
         6,
         create_child(&get_final_header(&simulation), 6, &[]),

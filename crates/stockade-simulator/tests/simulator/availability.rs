@@ -62,7 +62,7 @@ fn take_over_leader() -> Result<(Simulation, FrameLog), Violation> {
 fn create_block(simulation: &mut Simulation, parent: &BlockHeader, tip: LaneTip) -> LeaderBlock {
     let batch = seal_chain(simulation, 0, tip, [16]).remove(0);
     let header = create_child(parent, 0, &[(batch.to_tip(), batch.charge_bytes)]);
-    LeaderBlock::new(simulation.get_key(0), 0, header, &[&batch])
+    LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(0), 0, header, &[&batch])
 }
 
 fn broadcast_proposal(simulation: &mut Simulation, block: &LeaderBlock) {
@@ -231,7 +231,8 @@ fn skips_an_unavailable_anchor_of_a_hostile_leader() -> TestResult {
     let prepared = Some(create_certificate(&simulation, &header, [0, 2, 3]));
     let new_view = NewView { view: 1, epoch: 0, reports: reports.collect(), prepared };
     broadcast_frame(&mut simulation, 1, &create_control_frame(Control::NewView(new_view.into())));
-    let block = LeaderBlock::new(simulation.get_key(1), 1, header.clone(), &[]);
+    let block =
+        LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(1), 1, header.clone(), &[]);
     broadcast_frame(&mut simulation, 1, &create_control_frame(Control::Proposal(block.signed)));
     let vote = sign_vote(
         simulation.get_key(1),
@@ -282,8 +283,13 @@ fn fetches_an_anchor_although_abandoned_bodies_fill_the_store() -> TestResult {
     let parent = create_child(&head, 0, &[]);
     let anchor = create_child(&parent, 0, &cut);
     broadcast_block(&mut simulation, 0, &parent, &[]);
-    let block =
-        LeaderBlock::new(simulation.get_key(0), 0, anchor.clone(), &Vec::from_iter(chains.iter().flatten()));
+    let block = LeaderBlock::new(
+        simulation.get_epochs().get_newest(),
+        simulation.get_key(0),
+        0,
+        anchor.clone(),
+        &Vec::from_iter(chains.iter().flatten()),
+    );
     broadcast_proposal(&mut simulation, &block);
     inject_block(&mut simulation, 0, &block, to_member_set([3]));
     simulation.run_until(TIMEOUT, |_| frames.is_committed(0, &anchor))?;

@@ -32,7 +32,13 @@ fn prepares_no_child_of_a_closing_block_in_its_epoch() -> TestResult {
         };
         let header = create_child(&closing.header, closing.view, &[]);
         proposed_child.replace(Some(header.clone()));
-        let block = LeaderBlock::new(&context.identity.key, closing.view, header, &[]);
+        let block = LeaderBlock::new(
+            context.identity.epochs.get_newest(),
+            &context.identity.key,
+            closing.view,
+            header,
+            &[],
+        );
         vec![create_control_frame(Control::Proposal(block.signed)), frame]
     });
     config.adversaries.insert(0, extend_closing_block);

@@ -117,7 +117,13 @@ fn rejects_a_held_fork_on_top_of_a_tip_that_nobody_holds() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let (unheld, fork) = (leader.seal_chain([16]), leader.seal_chain([16, 16]));
     let first = leader.create_block(&leader.head, &unheld[0]);
-    let mut block = LeaderBlock::new(leader.simulation.get_key(0), 0, first.clone(), &[&unheld[0]]);
+    let mut block = LeaderBlock::new(
+        leader.simulation.get_epochs().get_newest(),
+        leader.simulation.get_key(0),
+        0,
+        first.clone(),
+        &[&unheld[0]],
+    );
     block.batches = vec![fork[0].encoding.clone()];
     inject_block(&mut leader.simulation, 0, &block, to_member_set(1..4));
     let second = leader.create_block(&first, &fork[1]);
@@ -267,8 +273,13 @@ fn signatures_inside_a_body_do_not_split_the_verdict() -> TestResult {
     let chain = leader.seal_chain([16, 16]);
     let header =
         create_child(&leader.head, 0, &[(chain[1].to_tip(), chain[1].header.offset - leader.tip.offset)]);
-    let mut block =
-        LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &Vec::from_iter(&chain));
+    let mut block = LeaderBlock::new(
+        leader.simulation.get_epochs().get_newest(),
+        leader.simulation.get_key(0),
+        0,
+        header.clone(),
+        &Vec::from_iter(&chain),
+    );
     inject_block(&mut leader.simulation, 0, &block, to_member_set([1]));
     for encoding in &mut block.batches {
         let mut bytes = encoding.to_vec();
@@ -289,7 +300,13 @@ fn blames_no_relay_for_different_commitments_or_a_non_codeword() -> TestResult {
         let mut leader = Leader::take_over(create_idle_config(7))?;
         let (batch, members) = (leader.seal_chain([20_000]).remove(0), to_member_set(0..7));
         let header = leader.create_block(&leader.head, &batch);
-        let mut block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &[&batch]);
+        let mut block = LeaderBlock::new(
+            leader.simulation.get_epochs().get_newest(),
+            leader.simulation.get_key(0),
+            0,
+            header.clone(),
+            &[&batch],
+        );
         for host in 1..7 {
             block.batches.extend(is_codeword.then(|| Bytes::from_static(&[0; 64])));
             let encode_body =
@@ -317,7 +334,13 @@ fn voters_bound_the_blocks_above_an_unavailable_one() -> TestResult {
     let mut leader = Leader::take_over(config)?;
     let batch = leader.seal_chain([16]).remove(0);
     let mut header = leader.create_block(&leader.head, &batch);
-    let block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &[&batch]);
+    let block = LeaderBlock::new(
+        leader.simulation.get_epochs().get_newest(),
+        leader.simulation.get_key(0),
+        0,
+        header.clone(),
+        &[&batch],
+    );
     broadcast_frame(&mut leader.simulation, 0, &create_control_frame(Control::Proposal(block.signed)));
     for _ in 0..200 {
         header = BlockHeader { timestamp_ms: header.timestamp_ms + 5, ..create_child(&header, 0, &[]) };
@@ -342,7 +365,13 @@ fn recovers_within_seconds_from_a_long_fork_that_one_member_holds() -> TestResul
     (2..4).for_each(|receiver| inject_batches(&mut leader.simulation, 0, receiver, &other));
     let tip = proposed[999].to_tip();
     let header = create_child(&leader.head, 0, &[(tip, tip.offset - leader.tip.offset)]);
-    let block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &Vec::from_iter(&proposed));
+    let block = LeaderBlock::new(
+        leader.simulation.get_epochs().get_newest(),
+        leader.simulation.get_key(0),
+        0,
+        header.clone(),
+        &Vec::from_iter(&proposed),
+    );
     leader.simulation.apply_fault(Fault::DropFrames { kind: FrameKind::Symbol, receivers: vec![2, 3] })?;
     let members = to_member_set(0..4);
     inject_block(&mut leader.simulation, 0, &block, members);

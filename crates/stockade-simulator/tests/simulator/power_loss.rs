@@ -266,7 +266,8 @@ fn unsynced_proposal_is_not_served_as_the_ancestor_of_a_hostile_one() -> TestRes
     simulation.run_until(TIMEOUT, |simulation| find_unsynced_header(simulation).is_some())?;
     let child = create_child(&find_unsynced_header(&simulation).unwrap(), 0, &[]);
     let request = BlockArtifact::Proposals { height: child.height, digest: child.compute_digest(), count: 4 };
-    let signed = LeaderBlock::new(simulation.get_key(0), 0, child, &[]).signed;
+    let signed =
+        LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(0), 0, child, &[]).signed;
     simulation.inject_frame(0, 1, create_control_frame(Control::Proposal(signed)).encode());
     assert!(is_served(&mut simulation, (0, 1), request)?);
     assert!(find_unsynced_header(&simulation).is_some());
@@ -299,9 +300,15 @@ fn own_proposal_that_a_later_one_outranks_is_not_served_after_a_restart() -> Tes
     simulation.run_until(TIMEOUT, |_| find_header().is_some())?;
     simulation.apply_fault(Fault::Crash(0))?;
     let sent = find_header().unwrap();
-    let sent_proposal = LeaderBlock::new(simulation.get_key(0), 0, sent.clone(), &[]).signed.proposal;
+    let sent_proposal =
+        LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(0), 0, sent.clone(), &[])
+            .signed
+            .proposal;
     let unsent = BlockHeader { timestamp_ms: sent.timestamp_ms - 1, ..sent.clone() };
-    let proposal = LeaderBlock::new(simulation.get_key(0), 0, unsent.clone(), &[]).signed.proposal;
+    let proposal =
+        LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(0), 0, unsent.clone(), &[])
+            .signed
+            .proposal;
     let mut state = simulation.get_disk(0).signing_state.clone().unwrap();
     state.last_prepare = Some(sent_proposal.to_block_ref());
     simulation.write_disk(0, vec![LogRecord::Proposal(proposal), LogRecord::Proposal(sent_proposal)], state);

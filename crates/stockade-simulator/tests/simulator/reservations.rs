@@ -86,7 +86,9 @@ fn voter_does_not_prepare_another_block_at_the_height_of_a_forgotten_prepare() -
     let child = create_child(&get_final_header(&simulation), 0, &[]);
     let first = BlockHeader { timestamp_ms: simulation.get_unix_ms(), ..child };
     let propose_block = |simulation: &mut Simulation, header| {
-        let signed = LeaderBlock::new(simulation.get_key(0), 0, header, &[]).signed;
+        let signed =
+            LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(0), 0, header, &[])
+                .signed;
         simulation.inject_frame(0, 1, create_control_frame(Control::Proposal(signed)).encode());
         simulation.run_for(Duration::from_millis(100))
     };

@@ -222,7 +222,13 @@ pub fn broadcast_block(
     header: &BlockHeader,
     batches: &[&Batch],
 ) {
-    let block = LeaderBlock::new(simulation.get_key(leader), header.view, header.clone(), batches);
+    let block = LeaderBlock::new(
+        simulation.get_epochs().get_newest(),
+        simulation.get_key(leader),
+        header.view,
+        header.clone(),
+        batches,
+    );
     inject_block(simulation, leader, &block, simulation.get_epochs().get_newest().members);
 }
 

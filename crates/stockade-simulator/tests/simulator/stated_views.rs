@@ -26,7 +26,8 @@ fn prepares_no_new_block_whose_header_states_an_earlier_view() -> TestResult {
     let frames =
         FrameLog::install(&mut simulation, |sender, _, frame| sender != 2 || is_passive_frame(frame));
     let header = create_child(&get_final_header(&simulation), 1, &[]);
-    let block = LeaderBlock::new(simulation.get_key(2), 2, header.clone(), &[]);
+    let block =
+        LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(2), 2, header.clone(), &[]);
     inject_block(&mut simulation, 2, &block, to_member_set(0..7));
     simulation.run_for(Duration::from_millis(300))?;
     assert!(!frames.is_prepared(2, &header));
@@ -41,7 +42,7 @@ fn stores_no_proposal_of_a_view_that_the_group_skipped() -> TestResult {
     let header = create_child(&get_final_header(&simulation), 1, &[]);
     let artifact =
         BlockArtifact::Proposals { height: header.height, digest: header.compute_digest(), count: 1 };
-    let block = LeaderBlock::new(simulation.get_key(1), 1, header, &[]);
+    let block = LeaderBlock::new(simulation.get_epochs().get_newest(), simulation.get_key(1), 1, header, &[]);
     inject_frames(&mut simulation, 1, vec![block.create_proposal_frame(to_replica(3))]);
     let request =
         Frame::Request { credit: Default::default(), request_id: 1, artifact: Artifact::Block(artifact) };
