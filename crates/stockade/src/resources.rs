@@ -5,12 +5,18 @@ use std::{fmt, fs, path::Path, sync::Arc};
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use stockade_node::{AdminRequest, MemoryBudget, NodeConfig, call_admin_socket, read_stored_membership};
-use stockade_types::Membership;
+use stockade_types::{MAX_DATAGRAM_FRAME_BYTES, Membership, Parameters};
 
 use crate::options::parse_rate;
 
 /// Stored bytes of a message besides its payload: its framing, its id, and its share of batches and blocks.
 const MESSAGE_OVERHEAD_BYTES: u64 = 116;
+const PROPOSAL_BASE_BYTES: u64 = 300;
+/// A tip, its share of the aggregated signature, and their share of the packet headers.
+const PROPOSAL_BYTES_PER_TIP: u64 = 84;
+const PROPOSAL_PARITY_SHARDS: u64 = 3;
+/// Two statuses, and the part of a slice that does not depend on the payload.
+const LINK_BYTES_PER_BLOCK: u64 = 2_000;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// Returns the membership with which the replica would start: `known`, or a later one that it reports or has stored.
@@ -28,17 +34,41 @@ pub fn find_start_membership(
     }
 }
 
+/// What a member must be able to send while it leads.
+struct UplinkRequirement {
+    /// About twice the ordered bytes, and a quarter of the link for repairs and clients.
+    payload_bytes_per_s: u64,
+    /// What each block sends to each member whatever its size, while every member's lane is active.
+    block_bytes_per_s: u64,
+}
+
+impl UplinkRequirement {
+    fn compute(parameters: &Parameters, member_count: usize) -> Self {
+        let proposal_bytes = PROPOSAL_BASE_BYTES + member_count as u64 * PROPOSAL_BYTES_PER_TIP;
+        let parity_bytes = PROPOSAL_PARITY_SHARDS * proposal_bytes.min(MAX_DATAGRAM_FRAME_BYTES as u64);
+        let link_bytes = proposal_bytes + parity_bytes + LINK_BYTES_PER_BLOCK;
+        Self {
+            payload_bytes_per_s: parameters.capacity_bytes_per_s * 8 / 3,
+            block_bytes_per_s: (member_count as u64 - 1) * link_bytes * 1_000 / parameters.block_interval_ms,
+        }
+    }
+}
+
 /// Checks that a replica with `config` can carry the parameters and members of `membership`.
 pub fn check_host_limits(config: &NodeConfig, membership: &Membership) -> anyhow::Result<()> {
     MemoryBudget::from_config(config, membership).check_limit(config.max_memory_bytes)?;
-    // Every member sends about twice the ordered bytes, and a quarter of the link is left for repairs and clients.
-    let max_capacity = config.uplink_bytes_per_s / 8 * 3;
-    let capacity = membership.epoch.parameters.capacity_bytes_per_s;
+    let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
+    let UplinkRequirement { payload_bytes_per_s, block_bytes_per_s } =
+        UplinkRequirement::compute(parameters, member_count);
+    let required_bytes_per_s = payload_bytes_per_s + block_bytes_per_s;
     ensure!(
-        capacity <= max_capacity,
-        "the group's capacity_bytes_per_s {capacity} exceeds {max_capacity}, which is 3/8 of uplink_bytes_per_s {}; \
-         lower the capacity, or raise uplink_bytes_per_s if the link is faster",
-        config.uplink_bytes_per_s
+        required_bytes_per_s <= config.uplink_bytes_per_s,
+        "uplink_bytes_per_s {} is below the {required_bytes_per_s} that a leader needs: {payload_bytes_per_s} for \
+         capacity_bytes_per_s {}, and {block_bytes_per_s} for {member_count} members at block_interval_ms {}; lower the \
+         capacity, lengthen the interval, or raise uplink_bytes_per_s if the link is faster",
+        config.uplink_bytes_per_s,
+        parameters.capacity_bytes_per_s,
+        parameters.block_interval_ms
     );
     Ok(())
 }
@@ -137,5 +167,41 @@ impl fmt::Display for DiskEstimate {
             }
             None => write!(formatter, " of the usable {usable}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    fn check_uplink(
+        member_count: usize,
+        parameters: Parameters,
+        uplink_bytes_per_s: u64,
+    ) -> Result<(), String> {
+        let membership = TestGroup::with_parameters(member_count, parameters).membership;
+        let address = "127.0.0.1:1".parse().unwrap();
+        let mut config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
+        (config.uplink_bytes_per_s, config.max_memory_bytes) = (uplink_bytes_per_s, 1 << 40);
+        check_host_limits(&config, &membership).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn uplink_must_carry_the_proposals_beside_the_payload() {
+        let parameters =
+            Parameters { block_interval_ms: 100, capacity_bytes_per_s: 2_250_000, ..Parameters::default() };
+        let error = check_uplink(40, parameters.clone(), 6_000_000).unwrap_err();
+        assert!(error.contains("6000000 for capacity_bytes_per_s 2250000"), "{error}");
+        assert!(error.contains("for 40 members at block_interval_ms 100"), "{error}");
+        assert_eq!(check_uplink(40, parameters.clone(), 10_000_000), Ok(()));
+        assert!(check_uplink(100, parameters.clone(), 10_000_000).is_err());
+        assert!(check_uplink(40, Parameters { block_interval_ms: 40, ..parameters }, 10_000_000).is_err());
+    }
+
+    #[test]
+    fn default_uplink_carries_100_members_at_the_default_parameters() {
+        assert_eq!(check_uplink(100, Parameters::for_new_group(), 125_000_000), Ok(()));
     }
 }

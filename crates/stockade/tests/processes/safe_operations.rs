@@ -195,7 +195,7 @@ fn parameters_that_cannot_work_are_refused() {
         ("capacity_bytes_per_s=100000", "capacity_bytes_per_s 100000 is below"),
         // Replicas would run on, and then fail at their next start.
         ("max_live_messages=1000000000", "max_memory_bytes"),
-        ("capacity_bytes_per_s=50000000", "3/8 of uplink_bytes_per_s 125000000"),
+        ("capacity_bytes_per_s=50000000", "uplink_bytes_per_s 125000000 is below"),
     ] {
         let command = format!("member propose --config replica-0/config.toml --parameter {assignment}");
         assert_command_fails(path, &command, expected);
