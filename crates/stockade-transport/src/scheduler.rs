@@ -199,14 +199,13 @@ impl Scheduler {
         while !indexes.is_empty() {
             indexes.retain(|index| {
                 let Peer { link: Some(link), account, .. } = &mut peers[*index] else { return false };
-                let mut quantum_bytes = QUANTUM_BYTES.min(budget_bytes.saturating_sub(total_bytes));
+                let quantum_bytes = QUANTUM_BYTES.min(budget_bytes.saturating_sub(total_bytes));
                 if channel == Channel::Sync {
                     let history_bytes = self.catch_up_budget.get_history_bytes(&account.live_share, now);
-                    quantum_bytes = if history_bytes < MIN_GRANT_BYTES {
-                        0
-                    } else {
-                        quantum_bytes.min(history_bytes as usize)
-                    };
+                    // The base rate is low, and a send for each few packets would cost several times their bytes.
+                    if history_bytes < QUANTUM_BYTES as f64 {
+                        return false;
+                    }
                 }
                 if quantum_bytes == 0 {
                     return false;
