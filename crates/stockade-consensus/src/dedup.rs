@@ -9,7 +9,7 @@
 //! and leaves most of the free entries to the other members, so only hostile lanes make delivery skip an admitted message.
 //! Memory: at most `max_live_messages` entries of [`crate::DEDUPLICATION_ENTRY_BYTES`].
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use stockade_types::{Digest, Epoch, MAX_MEMBERS, MemberSet, ReplicaId};
 
@@ -18,9 +18,9 @@ use crate::id_map::{IdMap, Key};
 /// Width of a bucket's range of expiry times.
 pub(crate) const BUCKET_MS: u64 = 1_000;
 
-/// Admission leaves this fraction of the capacity that a member had on average, over this many buckets.
-const RESERVE_DIVISOR: u64 = 4;
-const AVERAGED_BUCKETS: u64 = 32;
+/// A burst may take this fraction of a member's share at once. The rest is released evenly over one lifetime, so a member
+/// always admits that much of the rate that its share sustains.
+const BURST_DIVISOR: u64 = 8;
 
 /// The unordered messages of all members together take at most this fraction of the pool's free entries.
 const UNORDERED_POOL_DIVISOR: u64 = 4;
@@ -43,9 +43,6 @@ pub(crate) struct DedupTable {
     first_live_bucket: u64,
     counts: [u64; MAX_MEMBERS],
     total_count: u64,
-    /// The moving averages of `counts` and `total_count`, times [`AVERAGED_BUCKETS`].
-    count_sums: [u64; MAX_MEMBERS],
-    total_sum: u64,
 }
 
 /// How an epoch divides the table.
@@ -97,14 +94,7 @@ fn get_table_index(expires_at_ms: u64) -> usize {
 
 impl DedupTable {
     pub fn new() -> Self {
-        Self {
-            buckets: BTreeMap::new(),
-            first_live_bucket: 0,
-            counts: [0; MAX_MEMBERS],
-            total_count: 0,
-            count_sums: [0; MAX_MEMBERS],
-            total_sum: 0,
-        }
+        Self { buckets: BTreeMap::new(), first_live_bucket: 0, counts: [0; MAX_MEMBERS], total_count: 0 }
     }
 
     pub fn get_live_count(&self) -> u64 {
@@ -147,46 +137,79 @@ impl DedupTable {
         self.counts[owner.to_index()] + self.total_count < shares.max_count
     }
 
-    /// Returns how many unordered messages `owner` may have. Part of its capacity is released only gradually: a table that
-    /// filled at once would admit only as much as expires, which leaves the steady load no slack.
-    pub fn count_admissible_messages(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
-        self.count_free_entries(owner, shares, |free_count, growth| {
-            free_count.saturating_sub((free_count + growth) / RESERVE_DIVISOR)
-        })
-    }
-
-    /// The same for a load that the share of `owner` sustains, which may also use the capacity that is not yet released.
-    pub fn count_admissible_steady_messages(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
-        self.count_free_entries(owner, shares, |free_count, _| free_count)
-    }
-
-    /// Returns how many entries admission lets `owner` reach, if the other members keep theirs.
-    pub fn get_share_count(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
-        let Occupancy { own_pooled_count, pooled_count, .. } = self.get_occupancy(owner, shares);
-        shares.reserved_count + shares.pool_count.saturating_sub(pooled_count - own_pooled_count) / 2
-    }
-
-    /// `count_released` maps a count of free entries, and the recent growth of the used ones, to the part that admission may use.
-    fn count_free_entries(
+    /// Returns how many unordered messages `owner` may have, if they typically live for `period_ms` from now on.
+    pub fn count_admissible_messages(
         &self,
         owner: ReplicaId,
         shares: &TableShares,
-        count_released: impl Fn(u64, u64) -> u64,
+        period_ms: &Range<u64>,
     ) -> u64 {
-        let current = self.get_occupancy(owner, shares);
-        let own_growth = self.counts[owner.to_index()]
-            .saturating_sub(self.count_sums[owner.to_index()] / AVERAGED_BUCKETS);
-        let total_growth = self.total_count.saturating_sub(self.total_sum / AVERAGED_BUCKETS);
-        let free_reserved_count = count_released(current.free_reserved_count, own_growth);
-        let free_pool_count =
-            shares.pool_count.saturating_sub(current.pooled_count + current.own_pooled_count);
-        let free_pool_count = count_released(free_pool_count, own_growth + total_growth);
+        let share_count = self.project_share(owner, shares, period_ms) as f64;
+        let released_counts =
+            self.list_expiry_points(period_ms).scan(0.0, |live_count, (counts, released)| {
+                *live_count += f64::from(counts[owner.to_index()]);
+                Some((share_count * released - *live_count).ceil() as u64)
+            });
+        // No member sees the bursts that the others admit at the same time.
+        let burst_count =
+            (shares.max_count / shares.members.len() as u64).min(share_count as u64).div_ceil(BURST_DIVISOR);
+        released_counts.fold(burst_count, u64::min).min(self.count_free_entries(owner, shares))
+    }
+
+    /// Returns the counts of each live bucket, latest first, and the fraction of a share that the entries which outlast
+    /// the previous bucket may take. The rest is for the messages that are admitted until then.
+    fn list_expiry_points(&self, period_ms: &Range<u64>) -> impl Iterator<Item = (&[u32; MAX_MEMBERS], f64)> {
+        // An entry stays until the end of its bucket.
+        let lifetime_ms = (period_ms.end - period_ms.start).saturating_add(BUCKET_MS);
+        self.buckets.range(self.first_live_bucket..).rev().map(move |(number, bucket)| {
+            let remaining_ms =
+                (number + 1).saturating_mul(BUCKET_MS).saturating_sub(period_ms.start).min(lifetime_ms);
+            let steady_fraction = 1.0 - 1.0 / BURST_DIVISOR as f64;
+            (&bucket.counts, 1.0 - steady_fraction * remaining_ms as f64 / lifetime_ms as f64)
+        })
+    }
+
+    /// Returns how many entries `owner` can reach: its reserve and half of what the others leave of the pool, if each
+    /// of them keeps its entries and continues at its pace up to the same number.
+    fn project_share(&self, owner: ReplicaId, shares: &TableShares, period_ms: &Range<u64>) -> u64 {
+        let (others, mut paces) = (shares.members.without(owner), [(0.0, 0.0_f64); MAX_MEMBERS]);
+        for (counts, released) in self.list_expiry_points(period_ms) {
+            for index in others.iter().map(ReplicaId::to_index) {
+                let (live_count, needed_share) = &mut paces[index];
+                *live_count += f64::from(counts[index]);
+                *needed_share = needed_share.max(*live_count / released);
+            }
+        }
+        let Occupancy { own_pooled_count, pooled_count, .. } = self.get_occupancy(owner, shares);
+        let is_reachable = |share_count: u64| {
+            let get_growth = |member: ReplicaId| {
+                let (count, (_, needed_share)) = (self.counts[member.to_index()], paces[member.to_index()]);
+                // The margin keeps members at the same limit from each claiming what the others have just earned.
+                (needed_share as u64 * (BURST_DIVISOR + 1) / BURST_DIVISOR)
+                    .min(share_count)
+                    .saturating_sub(count.max(shares.reserved_count))
+            };
+            let used_count = pooled_count - own_pooled_count + others.iter().map(get_growth).sum::<u64>();
+            used_count + 2 * (share_count - shares.reserved_count) <= shares.pool_count
+        };
+        let steps = (0..=shares.pool_count.max(1).ilog2()).rev().map(|bit| 1 << bit);
+        steps.fold(
+            shares.reserved_count,
+            |count, step| if is_reachable(count + step) { count + step } else { count },
+        )
+    }
+
+    /// Returns how many unordered messages of `owner` delivery accepts, whatever the other correct members admit.
+    fn count_free_entries(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
+        let Occupancy { free_reserved_count, own_pooled_count, pooled_count } =
+            self.get_occupancy(owner, shares);
         let divisor = UNORDERED_POOL_DIVISOR * shares.members.len() as u64;
         // After a change of the epoch, the pool can hold entries that the reserves lack.
-        if current.pooled_count > shares.pool_count {
+        if pooled_count > shares.pool_count {
             return free_reserved_count.min(shares.max_count.saturating_sub(self.total_count) / divisor);
         }
-        free_reserved_count + free_pool_count / divisor
+        let free_count = shares.pool_count - pooled_count;
+        free_reserved_count + (free_count / divisor).min(free_count.saturating_sub(own_pooled_count) / 2)
     }
 
     /// Returns how close `owner` is to the end of both its reserve and its part of the pool.
@@ -207,12 +230,6 @@ impl DedupTable {
     /// Moves the clock, forward for a new block or backward for an undone one.
     pub fn set_time(&mut self, timestamp_ms: u64) {
         let (old, new) = (self.first_live_bucket, timestamp_ms / BUCKET_MS);
-        for _ in 0..new.saturating_sub(old).min(AVERAGED_BUCKETS) {
-            let sums = self.count_sums.iter_mut().chain([&mut self.total_sum]);
-            for (sum, count) in sums.zip(self.counts.iter().chain([&self.total_count])) {
-                *sum = *sum - *sum / AVERAGED_BUCKETS + count;
-            }
-        }
         for (_, bucket) in self.buckets.range(old.min(new)..old.max(new)) {
             for (count, &bucket_count) in self.counts.iter_mut().zip(&bucket.counts) {
                 *count = if new > old {
@@ -280,29 +297,62 @@ mod tests {
     }
 
     fn add_entry(table: &mut DedupTable, owner: ReplicaId) {
-        let index = table.get_live_count();
-        let entry = DedupEntry { id: Digest::of_value("test", &index), expires_at_ms: 1_000_000, owner };
-        assert!(table.insert_entry(entry, index, 1));
+        add_expiring_entry(table, owner, 1_000_000);
+    }
+
+    fn add_expiring_entry(table: &mut DedupTable, owner: ReplicaId, expires_at_ms: u64) {
+        let id = Digest::of_value("test", &(table.get_live_count(), expires_at_ms));
+        assert!(table.insert_entry(DedupEntry { id, expires_at_ms, owner }, 0, 1));
+    }
+
+    /// Lets the first `active_count` members admit all that they may every 100 ms, unaware of each other, and returns
+    /// the messages of each second. They live for 30 s.
+    fn measure_overload(shares: &TableShares, active_count: usize) -> Vec<u64> {
+        let (mut table, mut counts) = (DedupTable::new(), vec![0; 100]);
+        for now_ms in (0..100_000).step_by(100) {
+            table.set_time(now_ms);
+            let count_messages =
+                |owner| (owner, table.count_admissible_messages(owner, shares, &(now_ms..now_ms + 30_000)));
+            let admitted: Vec<_> = (0..active_count).map(ReplicaId::from_index).map(count_messages).collect();
+            for owner in
+                admitted.into_iter().flat_map(|(owner, count)| std::iter::repeat_n(owner, count as usize))
+            {
+                assert!(table.has_capacity_for(owner, shares), "now_ms={now_ms}, owner={owner}");
+                add_expiring_entry(&mut table, owner, now_ms + 30_000);
+                counts[now_ms as usize / 1_000] += 1;
+            }
+        }
+        counts
     }
 
     #[test]
-    fn burst_leaves_a_reserve_that_is_admitted_over_the_following_seconds() {
-        let (mut table, owner, shares) =
-            (DedupTable::new(), ReplicaId::from_index(0), create_shares(4, 32_000));
-        let mut admit_all = |timestamp_ms: u64| {
-            table.set_time(timestamp_ms);
-            let first_count = table.get_live_count();
-            while table.count_admissible_messages(owner, &shares) > 0 {
-                assert!(table.has_capacity_for(owner, &shares));
-                add_entry(&mut table, owner);
-            }
-            table.get_live_count() - first_count
-        };
-        // The limit is its reserve and half of the pool, in which its entries count twice.
-        assert_eq!(admit_all(0), 4_000 + 4_993);
-        let counts: Vec<_> = (1..=300).map(|second| admit_all(second * BUCKET_MS)).collect();
-        assert!(counts[..30].iter().all(|count| (25..80).contains(count)), "{counts:?}");
-        assert!(counts.iter().sum::<u64>() > 2_970, "{counts:?}");
+    fn overload_is_admitted_at_85_percent_of_the_sustainable_rate_in_every_second() {
+        let shares = create_shares(13, 260_000);
+        for active_count in [1, 3, 13] {
+            let entry_count = active_count as u64 * (10_000 + 130_000 / (active_count as u64 + 1));
+            // An entry stays until the end of its bucket.
+            let (rate, counts) = (entry_count / 31, measure_overload(&shares, active_count));
+            assert!(counts.iter().all(|count| count * 100 >= rate * 85), "rate={rate}, counts={counts:?}");
+            assert!(
+                counts[..90].iter().sum::<u64>() * 100 >= 90 * rate * 97,
+                "rate={rate}, counts={counts:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn steady_load_that_nearly_fills_the_share_is_never_refused() {
+        let (mut table, shares, owner) =
+            (DedupTable::new(), create_shares(4, 32_000), ReplicaId::from_index(0));
+        // The share is 12,000 entries, and the load keeps up to 11,470.
+        for now_ms in (0..100_000).step_by(100) {
+            table.set_time(now_ms);
+            assert!(
+                table.count_admissible_messages(owner, &shares, &(now_ms..now_ms + 30_000)) >= 37,
+                "now_ms={now_ms}"
+            );
+            (0..37).for_each(|_| add_expiring_entry(&mut table, owner, now_ms + 30_000));
+        }
     }
 
     #[test]
@@ -318,7 +368,7 @@ mod tests {
     fn colluders_that_fill_the_table_in_turn_leave_each_other_member_its_reserve() {
         let (mut table, shares) = (DedupTable::new(), create_shares(40, 80_000));
         for owner in (0..40).map(ReplicaId::from_index) {
-            assert!(table.count_admissible_messages(owner, &shares) >= 750, "owner={owner}");
+            assert!(table.count_free_entries(owner, &shares) >= 1_000, "owner={owner}");
             while table.has_capacity_for(owner, &shares) {
                 add_entry(&mut table, owner);
             }
@@ -335,7 +385,7 @@ mod tests {
             table.set_time(round * BUCKET_MS);
             let owners = (0..if round < 30 { 1 } else { 7 }).rev().map(ReplicaId::from_index);
             let admitted: Vec<_> =
-                owners.map(|owner| (owner, table.count_admissible_messages(owner, &shares))).collect();
+                owners.map(|owner| (owner, table.count_free_entries(owner, &shares))).collect();
             for owner in
                 admitted.into_iter().flat_map(|(owner, count)| std::iter::repeat_n(owner, count as usize))
             {

@@ -7,6 +7,7 @@
 use std::{
     collections::VecDeque,
     io::{self, BufRead, BufWriter, Write},
+    ops::Range,
     sync::Arc,
 };
 
@@ -223,19 +224,9 @@ impl Ledger {
         self.dedup.get_first_height().unwrap_or(u64::MAX).min(self.state.head.height + 1)
     }
 
-    /// Returns how many unordered messages of `owner` the deduplication table is expected to accept in `epoch`.
-    pub fn count_admissible_messages(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
-        self.dedup.count_admissible_messages(owner, &TableShares::from_epoch(epoch))
-    }
-
-    /// The same for a load whose live messages stay within [`Self::get_share_count`].
-    pub fn count_admissible_steady_messages(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
-        self.dedup.count_admissible_steady_messages(owner, &TableShares::from_epoch(epoch))
-    }
-
-    /// Returns how many entries of the deduplication table admission lets `owner` reach in `epoch`.
-    pub fn get_share_count(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
-        self.dedup.get_share_count(owner, &TableShares::from_epoch(epoch))
+    /// Returns how many unordered messages `owner` may have in `epoch`, if they typically live for `period_ms` from now on.
+    pub fn count_admissible_messages(&self, owner: ReplicaId, epoch: &Epoch, period_ms: &Range<u64>) -> u64 {
+        self.dedup.count_admissible_messages(owner, &TableShares::from_epoch(epoch), period_ms)
     }
 
     /// Returns whether delivery would accept another message of `owner` in `epoch`, under the current rules.

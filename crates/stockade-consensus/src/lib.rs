@@ -25,19 +25,13 @@
 mod block_rules;
 mod block_store;
 mod body_store;
-mod budget;
-mod congestion;
 mod context;
-mod cut;
 mod dedup;
 mod group_clock;
 mod id_map;
-mod lane_limit;
 mod lane_writer;
 mod leader;
 mod ledger;
-#[cfg(test)]
-mod load_control_tests;
 mod orderer;
 mod pace;
 mod peers;
@@ -59,7 +53,6 @@ pub use body_store::BatchRange;
 pub use context::Context;
 pub use group_clock::GroupClock;
 pub use id_map::DEDUPLICATION_ENTRY_BYTES;
-pub use lane_limit::LIMITED_BYTES_PER_S;
 pub use lane_writer::{LaneWriter, MAX_PENDING_LARGE_BYTES, SealedMessage, is_large_message};
 pub use leader::{
     Cause, LaneWait, LeaderMonitor, ReplicaObservation, Suspicion, Timeliness, ViewObservation,
@@ -70,7 +63,7 @@ pub use orderer::{
 };
 pub use pace::Pace;
 pub use peers::{Peer, PeerState, Peers};
-pub use scheduling::{Allocation, compute_allocation};
+pub use scheduling::{Allocation, LIMITED_BYTES_PER_S, compute_allocation};
 pub use timing::Timing;
 pub use tuning::{ECHO_TIMEOUT, HISTORY_LAG_ROUND_TRIPS};
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};

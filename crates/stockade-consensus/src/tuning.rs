@@ -37,22 +37,6 @@ pub(crate) const STARVATION_PER_BLOCK: u64 = 16;
 
 /// An idle leader proposes an empty block this often, so that block time advances and messages expire.
 pub(crate) const IDLE_BLOCK_INTERVAL: Duration = from_ms(1_000);
-/// Load at fewer than half of the members gets this fraction of a high capacity, and broad load this multiple of itself.
-pub(crate) const BUDGET_FACTOR: u64 = 3;
-/// The blocks over which a member's demand is averaged, and the time over which a lane's rate and the commit time are.
-pub(crate) const DEMAND_BLOCKS: u64 = 16;
-pub(crate) const RATE_DURATION: Duration = from_ms(4_000);
-/// Clients send up to ten times their load in bursts, and a block may get the batches of two intervals.
-pub(crate) const BURST_FACTOR: u64 = 20;
-/// New load at a minority may add this fraction of the commit time. It adds about three times as much to p99, since
-/// batches then leave earlier and miss more blocks.
-pub(crate) const COMMIT_TIME_PER_MARGIN: u32 = 12;
-/// A block that is late by this many of those margins closes the spare part.
-pub(crate) const LATE_MARGINS: u32 = 3;
-/// The logarithm of the spare rate changes by at most this much per commit time. At 1 it oscillates.
-pub(crate) const SPARE_GAIN: f64 = 0.5;
-/// However slow commits are, new load gets this fraction of the budget.
-pub(crate) const MIN_SPARE_DIVISOR: u64 = 20;
 /// Time beyond the network delay and two block intervals in which a block normally becomes final.
 pub(crate) const NORMAL_PROCESSING_TIME: Duration = from_ms(50);
 /// Most work is per block, so a group that is short of CPU recovers by making up to this many times fewer blocks.

@@ -39,8 +39,6 @@ pub(crate) const MAX_UNMEASURED_GROUP_BYTES: u64 = 96 << 20;
 pub(crate) const CAPACITY_PER_BUSIEST_LANE: f64 = 3.0;
 /// This fraction of `max_lifetime_ms` covers the difference between a replica's clock and the leader's.
 pub(crate) const LIFETIME_PER_CLOCK_MARGIN: u64 = 6;
-/// A full deduplication table releases a few entries each second, so it is reported for this long.
-pub(crate) const TABLE_FULL_DURATION: Duration = from_ms(5_000);
 pub(crate) const MIN_RETRY_DELAY: Duration = from_ms(50);
 /// Added to the round trip and two block intervals, the time within which a lane's first batch is normally proposed.
 pub(crate) const FIRST_PROPOSAL_MARGIN: Duration = from_ms(100);

@@ -19,7 +19,6 @@ impl Orderer {
         certificates.find(|(_, certificate)| self.pipeline.find_index(certificate.block.into()).is_some())?;
         let mut block = self.pipeline.blocks.pop_front()?;
         self.events.extend(log_body(&mut block));
-        self.record_final_load(context, &block);
         self.starvation.record_final_block(context, block.get_id().height);
         let certificate = self.certificates.remove(&block.get_id().height);
         self.finalize_executed_block(context, certificate, &block.proposal.header)

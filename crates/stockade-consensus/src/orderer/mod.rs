@@ -141,7 +141,6 @@ pub struct Orderer {
     missing_block_since: Option<Instant>,
     /// The highest block whose canonical body was polled.
     recoded_height: u64,
-    budget: crate::budget::Budget,
     starvation: starvation::Starvation,
     load: LoadMeter,
     /// When a proposal of the current view last joined the pipeline.
@@ -187,7 +186,6 @@ impl Orderer {
             missing_block: None,
             missing_block_since: None,
             recoded_height: 0,
-            budget: Default::default(),
             starvation: Default::default(),
             load: LoadMeter::default(),
             proposed_at: None,

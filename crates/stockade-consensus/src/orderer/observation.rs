@@ -41,9 +41,9 @@ impl Orderer {
             bulk_sequence: bulk_tip.sequence,
             has_unproposed_large_message: sent_bulk_sequence > bulk_tip.sequence
                 && !context.limited_members.contains(context.id),
-            limit_bytes_per_s: crate::budget::get_min_budget_rate(context.get_parameters()),
-            guaranteed_bytes_per_s: self.get_assured_rate(main_tip.lane) / 2 + 20_000,
-            bulk_bytes_per_s: context.allocation.get_bulk_rate() / 4,
+            limit_bytes_per_s: context.allocation.limit_bytes_per_s,
+            guaranteed_bytes_per_s: context.allocation.get_guaranteed_rate(context.id),
+            bulk_bytes_per_s: context.allocation.get_bulk_rate(),
         }
     }
 }

@@ -171,7 +171,6 @@ impl Orderer {
         self.views.collector.discard_verified();
         (self.proposer, self.starvation, self.proposed_at, self.recoded_height) = Default::default();
         self.starvation.excuse_blocks(self.pipeline.end.height);
-        self.budget.start_view();
         (self.anchored_height, self.committed_height, self.has_new_data) = (0, 0, true);
     }
 

@@ -1,7 +1,7 @@
 //! Derives from the final headers how many bytes per second the group orders, and how many each lane is guaranteed.
 //!
 //! Invariants:
-//! - The limit follows the median member's rate, so `f` members can raise it only to what an honest member's load
+//! - The limit follows the median main lane's rate, so `f` members can raise it only to what an honest member's load
 //!   implies, however slowly they grow. Nobody can lower it below `provisioned_bytes_per_s`.
 //! - A lane's guarantee is an equal share plus a reservation of up to [`RESERVATION_FACTOR`] times its rate.
 //!   Reservations are first come, first served, so no other lane can lower one.
@@ -19,7 +19,7 @@ use stockade_types::{BlockHeader, LaneId, MAX_LANES, MAX_MEMBERS, Membership, Pa
 use crate::select_largest;
 
 /// The time constant of a lane's mean rate.
-pub(super) const RATE_DURATION: Duration = Duration::from_secs(1);
+const RATE_DURATION: Duration = Duration::from_secs(1);
 /// The time constant with which a reservation that its lane does not need falls.
 const RESERVATION_DURATION: Duration = Duration::from_secs(60);
 /// A steady lane uses half of its guarantee, so its fluctuations never wait, and a backlog drains as fast as it grew.
@@ -28,7 +28,7 @@ const RESERVATION_FACTOR: f64 = 2.0;
 /// 1 needs 3.
 const GROWTH_FACTOR: u64 = 4;
 /// Large messages are guaranteed half of the limit in addition, up to this fraction of the capacity.
-const CAPACITY_PER_BULK_RATE: u64 = 8;
+const CAPACITY_PER_BULK_RATE: u64 = 4;
 
 /// Rates are charged bytes per second.
 #[derive(Clone, Debug)]
@@ -45,7 +45,7 @@ pub struct Allocation {
     timestamp_ms: u64,
 }
 
-/// Returns the limit for the members' `rates`. It exceeds the provisioned rate once most members exceed an equal share
+/// Returns the limit for the main lanes' `rates`. It exceeds the provisioned rate once most members exceed an equal share
 /// of that.
 pub(super) fn compute_limit(rates: impl Iterator<Item = u64>, membership: &Membership) -> u64 {
     let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
@@ -127,8 +127,7 @@ impl Allocation {
     /// steady lanes use half of theirs, but always fit the capacity together with the bulk rate.
     fn divide_limit(&mut self, elapsed: Duration, membership: &Membership) {
         let (parameters, members) = (&membership.epoch.parameters, membership.members);
-        let get_member_rate =
-            |member| LaneId::both_of(member).map(|lane| self.get_ordered_rate(lane)).iter().sum();
+        let get_member_rate = |member| self.get_ordered_rate(LaneId::main_of(member));
         let limit_rate = compute_limit(members.iter().map(get_member_rate), membership);
         self.limit_bytes_per_s = limit_rate;
         self.bulk_rate = compute_bulk_rate(limit_rate, parameters);

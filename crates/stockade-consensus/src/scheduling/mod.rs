@@ -4,5 +4,18 @@
 //! checks it, and admission and lane credit follow it.
 
 mod allocation;
+mod budget;
+mod cut;
+mod lane_limit;
+#[cfg(test)]
+mod tests;
 
-pub use self::allocation::{Allocation, compute_allocation};
+pub use self::{
+    allocation::{Allocation, compute_allocation},
+    lane_limit::LIMITED_BYTES_PER_S,
+};
+pub(crate) use self::{
+    budget::BlockConditions,
+    cut::{CutScheduler, LaneQueue},
+    lane_limit::LaneLimits,
+};

@@ -1,18 +1,22 @@
 //! Decides whether a client's message enters the replica's own lanes.
 //!
-//! Invariant: a message beyond the lane's window, its queueing delay or its share of the deduplication table is
-//! refused at once, so nothing queues without bound.
+//! Invariants:
+//! - A message beyond the lane's window, its queueing delay or its share of the deduplication table is refused at once,
+//!   so nothing queues without bound.
+//! - A refusal lowers no limit, and a lane may always hold what its guaranteed rate orders within the target delay.
+//!
 //! Memory: constant.
 
 use std::time::Duration;
 
 use stockade_consensus::{Context, LIMITED_BYTES_PER_S, LaneWriter, Orderer, is_large_message};
-use stockade_types::{Epoch, Instant, LaneId, MAX_BATCH_BODY_BYTES, Message, Parameters, get_message_charge};
+use stockade_types::{LaneId, MAX_BATCH_BODY_BYTES, Message, Parameters};
 
-use super::{LaneSealer, get_final_tips, get_normal_wait, has_leader_link};
-use crate::{
-    Admission, BusyCause, Precedence, queue_delay::QueueDelay, table_demand::TableDemand, tuning::*,
+use super::{
+    LaneSealer, get_final_tips, get_normal_wait, has_leader_link, queue_delay::QueueDelay,
+    table_limit::TableLimit,
 };
+use crate::{Admission, BusyCause, Precedence, tuning::*};
 
 /// What the replica's state implies for every message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,9 +29,7 @@ pub(crate) enum ReplicaCondition {
 #[derive(Debug, Default)]
 pub(crate) struct AdmissionControl {
     is_space_low: bool,
-    /// Until when the share of the deduplication table is reported as full.
-    table_full_until: Instant,
-    table_demand: TableDemand,
+    pub table_limit: TableLimit,
     /// Of the main lane and of the bulk lane.
     queue_delays: [QueueDelay; 2],
 }
@@ -82,17 +84,6 @@ impl AdmissionControl {
         self.is_space_low
     }
 
-    pub(super) fn record_table_use(&mut self, context: &Context, orderer: &Orderer) {
-        if orderer.get_ledger().count_admissible_messages(context.id, &context.membership.epoch) == 0 {
-            self.table_full_until = context.now.instant + TABLE_FULL_DURATION;
-        }
-    }
-
-    /// Returns whether the share of the deduplication table was full within [`TABLE_FULL_DURATION`].
-    pub fn is_table_full(&self, now: Instant) -> bool {
-        now < self.table_full_until
-    }
-
     /// Returns the answer that the final blocks determine.
     pub fn find_final_admission(orderer: &Orderer, message: &Message) -> Option<Admission> {
         let (ledger, expiry_ms) = (orderer.get_ledger(), message.get_expiry_ms());
@@ -138,8 +129,12 @@ impl AdmissionControl {
         } else if context.pending_epoch.is_some_and(|epoch| lifetime > get_max_ahead(&epoch.parameters)) {
             Some(BusyCause::PendingLifetime)
         } else {
-            (self.find_lane_limit(context, orderer, writer, &message, precedence))
-                .or_else(|| self.find_table_limit(context, orderer, writer, lifetime))
+            self.find_lane_limit(context, orderer, writer, &message, precedence).or_else(|| {
+                let (ledger, unordered_count) = (orderer.get_ledger(), writer.count_unordered_messages());
+                let fits_table =
+                    self.table_limit.check_message(context, ledger, (lifetime, precedence), unordered_count);
+                (!fits_table).then_some(BusyCause::DeduplicationTable)
+            })
         };
         if let Some(cause) = cause {
             return create_refusal(context, cause);
@@ -150,7 +145,7 @@ impl AdmissionControl {
 
     /// Returns the limit of its lane that `message` exceeds.
     fn find_lane_limit(
-        &mut self,
+        &self,
         context: &Context,
         orderer: &Orderer,
         writer: &LaneWriter,
@@ -158,52 +153,28 @@ impl AdmissionControl {
         precedence: Precedence,
     ) -> Option<BusyCause> {
         let (parameters, is_large) = (context.get_parameters(), is_large_message(message));
-        let final_tip = get_final_tips(context, orderer)[usize::from(is_large)];
-        let waiting_bytes = writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane));
+        let final_tip = orderer.get_final_tip(LaneId::both_of(context.id)[usize::from(is_large)]);
         let unmeasured_bytes =
             if is_large { get_unmeasured_bulk_limit(context) } else { get_unmeasured_limit(context) };
-        let fits_window = writer.has_capacity_for_message(message, final_tip, parameters);
-        let fits_rate = fits_window
-            && self.queue_delays[usize::from(is_large)].try_admit(
-                context.now.instant,
-                get_message_charge(message),
-                waiting_bytes * 100 / precedence.scale_soft_limit(100),
-                unmeasured_bytes,
-            );
-        match (fits_window, fits_rate) {
+        let limit_bytes = self.queue_delays[usize::from(is_large)].get_limit(
+            context.now.instant,
+            unmeasured_bytes,
+            precedence,
+        );
+        let waiting_bytes = writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane));
+        let fits_rate = waiting_bytes < limit_bytes;
+        // The writer leaves the last eighth of the main lane's window unused.
+        let window_bytes = precedence.scale_hard_limit(parameters.lane_window_bytes / 8 * 7);
+        let fits_window = writer.has_capacity_for_message(message, final_tip, parameters)
+            && (is_large || writer.get_unordered_bytes(final_tip) < window_bytes);
+        let is_at_capacity = context.allocation.limit_bytes_per_s == parameters.capacity_bytes_per_s;
+        match (fits_rate, fits_window) {
             (true, true) => None,
             _ if is_large => Some(BusyCause::BulkRate),
-            (false, _) => Some(BusyCause::LaneWindow),
-            _ if context.allocation.limit_bytes_per_s == parameters.capacity_bytes_per_s => {
-                Some(BusyCause::GroupCapacity)
-            }
-            _ => Some(BusyCause::LaneRate),
+            (true, false) => Some(BusyCause::LaneWindow),
+            (false, _) if is_at_capacity => Some(BusyCause::GroupCapacity),
+            (false, _) => Some(BusyCause::LaneRate),
         }
-    }
-
-    /// Returns whether the deduplication table refuses a message of `lifetime`, in either epoch that may order it.
-    fn find_table_limit(
-        &mut self,
-        context: &Context,
-        orderer: &Orderer,
-        writer: &LaneWriter,
-        lifetime: Duration,
-    ) -> Option<BusyCause> {
-        let ledger = orderer.get_ledger();
-        let share_count = ledger.get_share_count(context.id, &context.membership.epoch);
-        let is_steady = self.table_demand.record_offer(context.now.instant, lifetime, share_count);
-        let fits_epoch = |epoch: &Epoch| {
-            let max_count = match is_steady {
-                true => ledger.count_admissible_steady_messages(context.id, epoch),
-                false => ledger.count_admissible_messages(context.id, epoch),
-            };
-            writer.count_unordered_messages() < max_count
-        };
-        if context.pending_epoch.into_iter().chain([&context.membership.epoch]).all(fits_epoch) {
-            return None;
-        }
-        self.record_table_use(context, orderer);
-        Some(BusyCause::DeduplicationTable)
     }
 
     /// See [`crate::Replica::submit_filler`].
@@ -250,10 +221,23 @@ impl AdmissionControl {
         let (interval, normal_wait) =
             (orderer.get_paced_interval(context), get_normal_wait(context, orderer));
         let [main_tip, bulk_tip] = LaneId::both_of(context.id).map(|lane| orderer.get_proposed_tip(lane));
-        let lanes = [(main_tip, normal_wait), (bulk_tip, normal_wait + BULK_TRANSFER_ALLOWANCE)];
-        for (queue_delay, (tip, normal_wait)) in self.queue_delays.iter_mut().zip(lanes) {
+        // Under overload the guarantees follow a limit that the hosts do not reach, and the interval stretches.
+        let guaranteed_rate = (context.allocation.get_guaranteed_rate(context.id))
+            .min(context.get_parameters().provisioned_bytes_per_s / 2) as f64
+            * context.get_block_interval().div_duration_f64(interval);
+        let lanes = [
+            (main_tip, normal_wait, guaranteed_rate as u64),
+            (bulk_tip, normal_wait + BULK_TRANSFER_ALLOWANCE, 0),
+        ];
+        for (queue_delay, (tip, normal_wait, guaranteed_rate)) in self.queue_delays.iter_mut().zip(lanes) {
             let waiting_bytes = sealer.get_writer().map_or(0, |writer| writer.get_unordered_bytes(tip));
-            queue_delay.record_block(context.now.instant, (tip.offset, waiting_bytes), normal_wait, interval);
+            queue_delay.record_block(
+                context.now.instant,
+                (tip.offset, waiting_bytes),
+                normal_wait,
+                interval,
+                guaranteed_rate,
+            );
         }
         // Twice the bytes in transit, so that the lane's rate can still rise.
         sealer.set_max_unproposed_bulk_bytes(self.queue_delays[1].estimate_proposed_bytes(2 * normal_wait));

@@ -5,7 +5,9 @@
 
 mod admission;
 mod forwarding;
+mod queue_delay;
 mod sealing;
+mod table_limit;
 
 use std::{sync::Arc, time::Duration};
 
@@ -90,7 +92,7 @@ impl OwnLanes {
 
     /// Call it after each final block, and after a snapshot.
     pub fn record_final_block(&mut self, context: &Context, orderer: &Orderer, has_messages: bool) {
-        self.admission.record_table_use(context, orderer);
+        self.admission.table_limit.record_final_block();
         self.sealer.record_final_block(context, orderer, has_messages);
         self.forwarder.finalize_batches(get_final_tips(context, orderer));
     }

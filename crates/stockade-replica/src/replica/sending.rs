@@ -128,7 +128,6 @@ impl Replica {
             has_anchor: orderer.has_anchor(),
             has_retained_history: self.catch_up.has_retained_history(),
             is_starved: orderer.is_starved(),
-            is_limiting: orderer.is_limiting(&group.to_context()),
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
             is_suspicion_early: suspicion.is_early(),

@@ -52,11 +52,12 @@ impl Replica {
     }
 
     fn get_lane_allowances(&self) -> LaneAllowances {
-        let membership = &self.group.membership;
-        let limit_bytes_per_s = membership.epoch.parameters.capacity_bytes_per_s;
-        let rate = limit_bytes_per_s / membership.thresholds.member_count as u64;
-        let guaranteed_bytes_per_s = membership.members.iter().map(|member| (member, rate)).collect();
-        LaneAllowances { limit_bytes_per_s, guaranteed_bytes_per_s }
+        let context = self.group.to_context();
+        let get_rate = |member| (member, context.allocation.get_guaranteed_rate(member));
+        LaneAllowances {
+            limit_bytes_per_s: self.orderer.get_scheduled_limit(&context),
+            guaranteed_bytes_per_s: context.membership.members.iter().map(get_rate).collect(),
+        }
     }
 
     fn watch_votes(&mut self) {

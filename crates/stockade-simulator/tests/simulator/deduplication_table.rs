@@ -8,6 +8,8 @@ use stockade_types::{Batch, BatchContent, Change, Parameters};
 
 use crate::script::*;
 
+const ROUNDS_PER_LIFETIME: usize = LIFETIME.as_millis() as usize / 20;
+
 fn start_group_with_table(member_count: usize, max_live_messages: u64) -> Result<Simulation, Violation> {
     let mut config = create_wide_area_config(member_count);
     config.parameters.max_live_messages = max_live_messages;
@@ -65,8 +67,8 @@ fn fill_table(simulation: &mut Simulation, owner: HostId, message_count: usize) 
 #[test]
 fn saves_every_admitted_message_of_a_burst_at_all_members() -> TestResult {
     let mut simulation = start_group_with_table(7, 2_000)?;
-    let admitted_count =
-        offer_load(&mut simulation, 0..7, 600, 1)? + offer_load(&mut simulation, 0..7, 4, 150)?;
+    let admitted_count = offer_load(&mut simulation, 0..7, 600, 1)?
+        + offer_load(&mut simulation, 0..7, 1, ROUNDS_PER_LIFETIME * 9 / 10)?;
     assert_eq!(count_saved_messages(&mut simulation)?, admitted_count);
     assert!(admitted_count > 1_400, "admitted_count={admitted_count}");
     Ok(())
@@ -78,7 +80,12 @@ fn honest_members_keep_their_reserves_after_colluders_fill_the_table_in_turn() -
     mute_lanes(&mut simulation, 9);
     (9..13).try_for_each(|owner| fill_table(&mut simulation, owner, 1_400))?;
     let filler_count = count_saved_messages(&mut simulation)?;
-    let admitted_count = offer_load(&mut simulation, 0..9, 70, 1)?;
+    // A reserve of 100 entries is released over one lifetime.
+    let mut admitted_count = 0;
+    for _ in 0..7 {
+        admitted_count += offer_load(&mut simulation, 0..9, 10, 1)?;
+        simulation.run_for(LIFETIME / 8)?;
+    }
     assert_eq!((admitted_count, count_saved_messages(&mut simulation)? - filler_count), (9 * 70, 9 * 70));
     Ok(())
 }
@@ -108,8 +115,8 @@ fn reports_admitted_messages_that_delivery_skips() -> TestResult {
     let mut simulation = start_group_with_table(7, 1_400)?;
     mute_lanes(&mut simulation, 5);
     offer_load(&mut simulation, 1..2, 60, 1)?;
-    offer_load(&mut simulation, 1..2, 2, 400)?;
-    simulation.run_for(Duration::from_secs(20))?;
+    offer_load(&mut simulation, 1..2, 1, ROUNDS_PER_LIFETIME * 3 / 4)?;
+    simulation.run_for(LIFETIME / 10)?;
     simulation.apply_fault(Fault::Pause(1))?;
     let admitted_count = offer_load(&mut simulation, 1..2, 10, 1)?;
     (5..7).try_for_each(|owner| fill_table(&mut simulation, owner, 600))?;

@@ -180,12 +180,16 @@ fn remove_member_across_view_change(seed: u64) -> Result<bool, stockade_simulato
 #[test]
 fn fetches_blocks_from_before_operators_lowered_the_lane_window() -> TestResult {
     let mut config = create_idle_config(4);
-    config.parameters = Parameters { block_interval_ms: 500, ..Parameters::for_new_group() };
+    config.parameters = Parameters {
+        block_interval_ms: 500,
+        provisioned_bytes_per_s: 32_000_000,
+        ..Parameters::for_new_group()
+    };
     let parameters = Parameters { lane_window_bytes: 512 << 10, ..config.parameters.clone() };
     let mut simulation = start_group(config)?;
     let tip = get_main_tip(&simulation, 3);
     let batches = seal_chain(&mut simulation, 3, tip, [30_000; 120]);
-    inject_batches(&mut simulation, 3, 0, &batches);
+    inject_backlog(&mut simulation, 3, 0, &batches)?;
     simulation.run_until(TIMEOUT, |simulation| get_main_tip(simulation, 3) == batches[119].to_tip())?;
     assert!(simulation.get_blocks().iter().any(|block| block.batches.len() >= 120));
     change_membership(&mut simulation, MembershipChange::SetParameters(parameters))?;

@@ -242,7 +242,7 @@ fn orders_a_backlog_beyond_a_window_that_operators_have_reduced() -> TestResult 
     let mut owner = Owner::take_over()?;
     let tip = owner.get_tips()[0];
     let chain = seal_chain(&mut owner.simulation, OWNER, tip, [30_000; 30]);
-    owner.send_batches(&chain[1..]);
+    inject_backlog(&mut owner.simulation, OWNER, 0, &chain[1..])?;
     let parameters = Parameters { lane_window_bytes: 512 << 10, ..create_wide_area_config(7).parameters };
     owner.simulation.apply_fault(Fault::ChangeMembership(MembershipChange::SetParameters(parameters)))?;
     wait_for_honest_members(&mut owner.simulation, |status| status.epoch == 1)?;

@@ -80,9 +80,7 @@ fn admits_a_load_of_a_sixth_of_the_deduplication_table_until_a_burst_has_expired
     check_load_after_burst(Duration::from_secs(30), 40);
 }
 
-/// Entries stay until their messages expire, and the burst and the later load together exceed the table.
 #[test]
-#[should_panic(expected = "messages were refused after the burst")]
 fn admits_a_load_of_half_of_the_deduplication_table_until_a_burst_has_expired() {
     check_load_after_burst(LIFETIME, 110);
 }
@@ -125,7 +123,6 @@ fn keeps_an_honest_leader_whose_statuses_queue_behind_its_symbols() {
 
 /// Otherwise only the leader holds the fragments, and every member requests them from it.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn keeps_fragments_that_are_decoded_after_their_block_is_final() {
     check_leader_on_slow_links(7, 25, 600);
 }

@@ -244,6 +244,20 @@ pub fn inject_batches(simulation: &mut Simulation, sender: HostId, receiver: Hos
     }
 }
 
+/// Injects `batches` within the sender's credit. The first one arrives last, so the receiver can order none earlier.
+pub fn inject_backlog(
+    simulation: &mut Simulation,
+    sender: HostId,
+    receiver: HostId,
+    batches: &[Batch],
+) -> TestResult {
+    for batches in batches.rchunks(4) {
+        simulation.run_for(Duration::from_millis(500))?;
+        inject_batches(simulation, sender, receiver, batches);
+    }
+    Ok(())
+}
+
 pub fn to_member_set(hosts: impl IntoIterator<Item = HostId>) -> MemberSet {
     hosts.into_iter().map(to_replica).collect()
 }

@@ -104,9 +104,7 @@ fn new_leader_completes_the_chain_of_a_slow_holder_from_resent_batches() -> Test
     Ok(())
 }
 
-/// Open, see `journal/bugs/new-leader-fetches-chain-from-one-holder.md`.
 #[test]
-#[should_panic(expected = "no block became final for")]
 fn orders_a_burst_within_30_seconds_at_100_kb_per_s_per_pair() {
     let stall = measure_burst_stall(22, 100_000).unwrap();
     assert!(stall < Duration::from_secs(30), "no block became final for {stall:?}");

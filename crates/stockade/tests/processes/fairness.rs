@@ -27,7 +27,6 @@ fn try_save_message(group: &Group, host: u8) -> bool {
 }
 
 #[test]
-#[ignore = "the lane's limit falls below the queue that it had admitted, which refuses light clients too"]
 fn greedy_client_gets_busy_instead_of_light_ones_and_doctor_names_it() {
     let group = Group::start("--parameter block_interval_ms=140 --parameter capacity_bytes_per_s=4500000");
     let arguments = "load --group group.toml --rate 1500 --payload-bytes 8000 --duration-s 600";

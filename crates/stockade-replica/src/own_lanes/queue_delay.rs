@@ -1,32 +1,29 @@
 //! Limits how long the batches of one of the replica's lanes wait for a proposal.
 //!
-//! Invariant: within the unmeasured limit, nothing is refused until a byte has waited for the target delay while the
-//! leader proposed other lanes. A burst that the group absorbs, slow commits and a view change therefore cause no
-//! refusal. From then on the lane may hold what was proposed during the last target delay, which keeps its share in use
-//! and the delay near the target.
-//! Load that has not risen did not cause the delay, so it may queue for [`MAX_STEADY_QUEUE`] while other lanes do.
-//! A refusal ends that exemption, until the load has been measured again without a limit.
+//! Invariant: the limit depends only on what the leader has proposed, so a refusal causes no further refusals. Until a
+//! byte has waited for the target delay while the leader proposed other lanes, the lane has no limit. A burst that the
+//! group absorbs, slow commits and a view change therefore cause no refusal. From then on the lane may hold what was
+//! proposed during the last target delay, which keeps its share in use and the delay near the target.
+//! A lane that gets less than its guarantee has not caused its delay, so it may hold [`MAX_STALL`] of that rate.
 //! Memory: one sample per [`MIN_SAMPLE_INTERVAL`] of the target delay.
 
 use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::Instant;
 
+use crate::Precedence;
+
 /// Added to the normal wait for a proposal to get the target delay.
 const DELAY_ALLOWANCE: Duration = Duration::from_millis(120);
 /// A longer time between two blocks is a stall, which is not caused by queueing.
 const MAX_GAP_INTERVALS: u32 = 4;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
-/// The limit ends this long after the last byte that the leader held back. A refusal does not extend it, because its
-/// client then pauses, which lowers the limit and causes the next refusal.
+/// The limit ends this long after the last byte that the leader held back.
 const LIMIT_LINGER: Duration = Duration::from_secs(1);
+/// A steady lane uses half of its guarantee, so this outlasts the replacement of a leader that holds its batches.
+const MAX_STALL: Duration = Duration::from_secs(1);
 /// A lane that is starved or nearly idle may still hold one full batch, which is what an overdue chain carries.
 const MIN_LIMIT_BYTES: u64 = stockade_types::MAX_BATCH_BODY_BYTES as u64;
-
-/// The load is steady while its mean over the first duration is within the ratio of its mean over the second one.
-const RATE_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
-const MAX_STEADY_RATIO: f64 = 1.25;
-const MAX_STEADY_QUEUE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 struct Sample {
@@ -36,32 +33,32 @@ struct Sample {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct QueueDelay {
+pub(super) struct QueueDelay {
     /// A clock that runs only while blocks are proposed.
     service_time: Duration,
     proposed_at: Instant,
     /// Only the first one can be older than the target delay.
     samples: VecDeque<Sample>,
+    /// What was proposed during the last target delay, and what the guarantee allows to wait.
     limit_bytes: u64,
+    guaranteed_bytes: u64,
+    /// The least that has waited since the limit began. It drains while the heaviest client is refused.
+    initial_bytes: u64,
     limited_until: Instant,
-    /// The bytes of admitted and refused messages since the last block.
-    offered_bytes: u64,
-    /// Offered bytes per second, recently and before the limit applied.
-    offered_rate: f64,
-    steady_rate: f64,
 }
 
 impl QueueDelay {
-    /// Records the state of the lane after a new block. `normal_wait` is the time from admission to proposal.
+    /// Records the state of the lane after a new block. `normal_wait` is the time from admission to proposal, and
+    /// `guaranteed_rate` the bytes per second that a correct leader currently orders from the lane.
     pub fn record_block(
         &mut self,
         now: Instant,
         (proposed_offset, waiting_bytes): (u64, u64),
         normal_wait: Duration,
         block_interval: Duration,
+        guaranteed_rate: u64,
     ) {
         let gap = now - std::mem::replace(&mut self.proposed_at, now);
-        self.update_rates(now, gap);
         self.service_time += gap.min(MAX_GAP_INTERVALS * block_interval);
         let service_time = self.service_time;
         if self.samples.back().is_none_or(|last| service_time - last.service_time >= MIN_SAMPLE_INTERVAL) {
@@ -76,7 +73,14 @@ impl QueueDelay {
             self.samples.pop_front();
         }
         let Some(oldest) = self.samples.front() else { return };
-        self.limit_bytes = proposed_offset.saturating_sub(oldest.proposed_offset).max(MIN_LIMIT_BYTES);
+        let proposed_bytes = proposed_offset.saturating_sub(oldest.proposed_offset);
+        self.limit_bytes = proposed_bytes.max(MIN_LIMIT_BYTES);
+        let [target_bytes, stall_bytes] = [normal_wait + DELAY_ALLOWANCE, MAX_STALL]
+            .map(|duration| (guaranteed_rate as f64 * duration.as_secs_f64()) as u64);
+        self.guaranteed_bytes =
+            if proposed_bytes < target_bytes / 2 { stall_bytes.max(target_bytes) } else { target_bytes };
+        self.initial_bytes =
+            if now < self.limited_until { self.initial_bytes.min(waiting_bytes) } else { waiting_bytes };
         let allowance = if now < self.limited_until { DELAY_ALLOWANCE / 3 } else { DELAY_ALLOWANCE };
         let mut overdue = self
             .samples
@@ -94,38 +98,14 @@ impl QueueDelay {
         (self.limit_bytes as f64 * duration.div_duration_f64(sampled_time.max(duration))) as u64
     }
 
-    fn update_rates(&mut self, now: Instant, elapsed: Duration) {
-        let offered_bytes = std::mem::take(&mut self.offered_bytes) as f64;
-        let update_mean = |rate: f64, duration: Duration| {
-            // The bytes count as spread over `elapsed`, so a stall does not look like a burst.
-            let age = elapsed.div_duration_f64(duration).max(f64::EPSILON);
-            rate * (-age).exp() - (-age).exp_m1() / age * offered_bytes / duration.as_secs_f64()
-        };
-        self.offered_rate = update_mean(self.offered_rate, RATE_DURATIONS[0]);
+    /// Returns the bytes that may wait for a proposal, which are at least `unmeasured_bytes` while the lane has no delay.
+    pub fn get_limit(&self, now: Instant, unmeasured_bytes: u64, precedence: Precedence) -> u64 {
+        let limit_bytes = self.limit_bytes.max(self.guaranteed_bytes);
         if now >= self.limited_until {
-            self.steady_rate = update_mean(self.steady_rate, RATE_DURATIONS[1]);
+            return precedence.scale_soft_limit(limit_bytes.max(unmeasured_bytes));
         }
-    }
-
-    /// Returns whether a lane in which `waiting_bytes` wait for a proposal admits a message of `size_bytes`. Before any
-    /// delay is measured, and beyond what was recently proposed, it holds at most `unmeasured_bytes`.
-    pub fn try_admit(
-        &mut self,
-        now: Instant,
-        size_bytes: u64,
-        waiting_bytes: u64,
-        unmeasured_bytes: u64,
-    ) -> bool {
-        self.offered_bytes += size_bytes;
-        let is_steady = self.offered_rate <= MAX_STEADY_RATIO * self.steady_rate
-            && (waiting_bytes as f64) < self.steady_rate * MAX_STEADY_QUEUE.as_secs_f64();
-        let is_refused = now < self.limited_until && waiting_bytes >= self.limit_bytes && !is_steady;
-        let is_admitted = !is_refused && waiting_bytes < self.limit_bytes.max(unmeasured_bytes);
-        if !is_admitted {
-            // A refused client pauses, so `offered_rate` understates the load from now on.
-            self.steady_rate = 0.0;
-        }
-        is_admitted
+        let excess_bytes = self.initial_bytes.min(unmeasured_bytes).saturating_sub(limit_bytes);
+        precedence.scale_soft_limit(limit_bytes + precedence.scale_soft_limit(excess_bytes) - excess_bytes)
     }
 }
 
@@ -144,6 +124,7 @@ mod tests {
     struct Model {
         queue: QueueDelay,
         now: Instant,
+        guaranteed_rate: u64,
         proposed_offset: u64,
         admitted_offsets: Vec<u64>,
     }
@@ -160,12 +141,9 @@ mod tests {
                 self.now = self.now + INTERVAL;
                 let mut offset = self.get_admitted_offset();
                 for _ in 0..rate {
-                    match self.queue.try_admit(
-                        self.now,
-                        MESSAGE_BYTES,
-                        offset - self.proposed_offset,
-                        UNMEASURED_BYTES,
-                    ) {
+                    match offset - self.proposed_offset
+                        < self.queue.get_limit(self.now, UNMEASURED_BYTES, Precedence::default())
+                    {
                         true => offset += MESSAGE_BYTES,
                         false => refused_count += 1,
                     }
@@ -176,7 +154,7 @@ mod tests {
                     self.proposed_offset =
                         (self.proposed_offset + capacity * MESSAGE_BYTES).min(*ready_offset);
                     let lane = (self.proposed_offset, offset - self.proposed_offset);
-                    self.queue.record_block(self.now, lane, NORMAL_WAIT, INTERVAL);
+                    self.queue.record_block(self.now, lane, NORMAL_WAIT, INTERVAL, self.guaranteed_rate);
                 }
             }
             (refused_count, (self.proposed_offset - first_offset) / MESSAGE_BYTES)
@@ -193,15 +171,27 @@ mod tests {
         }
     }
 
-    /// Other lanes take four fifths of this lane's throughput, as at an onset of filler.
+    /// The lane is guaranteed twice its rate, and the leader serves a fifth of its rate.
     #[test]
-    fn steady_load_is_refused_only_if_others_delay_it_for_over_a_second() {
-        for (interval_count, is_refusal_expected) in [(20, false), (50, true)] {
-            let mut model = Model::default();
+    fn refusals_end_with_the_backlog_that_caused_them() {
+        for (interval_count, is_refusal_expected) in [(50, false), (75, true)] {
+            let mut model = Model { guaranteed_rate: 2_500 * MESSAGE_BYTES, ..Model::default() };
             model.run_intervals(150, 50, 700);
-            let refused_count =
-                model.run_intervals(interval_count, 50, 10).0 + model.run_intervals(50, 50, 700).0;
+            let (refused_count, _) = model.run_intervals(interval_count, 50, 10);
             assert_eq!(refused_count > 0, is_refusal_expected, "interval_count={interval_count}");
+            model.run_intervals(3, 0, 700);
+            assert_eq!(model.run_intervals(50, 50, 100).0, 0, "interval_count={interval_count}");
+        }
+    }
+
+    #[test]
+    fn light_client_is_admitted_while_the_queue_of_an_onset_drains() {
+        let mut model = Model::default();
+        for _ in 0..300 {
+            model.run_intervals(1, 5_000, 100);
+            let waiting_bytes = model.get_admitted_offset() - model.proposed_offset;
+            let limit_bytes = model.queue.get_limit(model.now, UNMEASURED_BYTES, Precedence::MAX);
+            assert!(waiting_bytes < limit_bytes, "waiting_bytes={waiting_bytes}, limit_bytes={limit_bytes}");
         }
     }
 

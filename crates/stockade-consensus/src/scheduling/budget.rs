@@ -1,0 +1,215 @@
+//! Turns the [`Allocation`] into the bytes that the leader's next block may carry.
+//!
+//! Invariants:
+//! - Each main lane has a token bucket at its guaranteed rate, in real time. Batches within the tokens go first.
+//! - The other batches share what those leave of the limit. A stretched interval earns nothing of that, and at most one
+//!   normal commit time of it is not final. So slow hosts and links slow the lanes that exceed their guarantees.
+//! - The limit is the allocation's, or the same function of the rates at which batches arrive if that is higher. A burst
+//!   at most members thus raises it before any of the burst is final. A backlog counts only once, when it arrives.
+//!
+//! Memory: three values per member, and one per block that is not final.
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_types::{
+    BATCH_CHARGE_BYTES, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, Membership, ReplicaId,
+};
+
+use super::{
+    allocation::{Allocation, compute_bulk_rate, compute_limit, update_mean_rate},
+    cut::LaneQueue,
+};
+use crate::get_max_payload_bytes;
+
+/// A lane may use its guarantee of this long at once. It covers a batch that has missed a few blocks.
+const GUARANTEE_BURST: Duration = Duration::from_millis(200);
+/// The block intervals over which arrivals are averaged, and of the limit that one block spends on guarantees.
+const SMOOTHED_INTERVALS: u32 = 2;
+const FULL_BATCH_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES;
+
+/// What the leader knows when it proposes a block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BlockConditions<'a> {
+    pub now: Instant,
+    /// The block interval with its stretch, and without.
+    pub interval: Duration,
+    pub base_interval: Duration,
+    /// The blocks that are not final may carry this much of the limit beyond the guarantees.
+    pub window: Duration,
+    pub unfinalized_count: usize,
+    /// The level of the capacity's leaky bucket before the block.
+    pub backlog_bytes: u64,
+    pub allocation: &'a Allocation,
+    pub membership: &'a Membership,
+}
+
+/// What one block may carry.
+#[derive(Debug)]
+pub(super) struct BlockBudget {
+    /// For each queue, the number of batches that its guarantee covers.
+    pub guaranteed_counts: Vec<usize>,
+    /// For the main lanes' further batches. The bulk lanes get what is left of it.
+    pub spare_bytes: u64,
+    pub bulk_bytes: u64,
+}
+
+/// The state of one main lane.
+#[derive(Clone, Copy, Debug, Default)]
+struct LaneAccount {
+    token_bytes: u64,
+    /// The end of the newest batch that has arrived, and the mean bytes per second by which that advances.
+    arrived_offset: u64,
+    arrival_rate: f64,
+}
+
+#[derive(Debug)]
+pub(super) struct BlockPlanner {
+    accounts: [LaneAccount; MAX_MEMBERS],
+    planned_at: Instant,
+    /// The limit that the arrivals implied at that time.
+    arrival_limit_rate: u64,
+    /// What each block that is not final has carried beyond the guarantees, oldest first.
+    shared_bytes: VecDeque<u64>,
+}
+
+impl Default for BlockPlanner {
+    fn default() -> Self {
+        Self {
+            accounts: [LaneAccount::default(); _],
+            planned_at: Instant::default(),
+            arrival_limit_rate: 0,
+            shared_bytes: VecDeque::new(),
+        }
+    }
+}
+
+fn to_bytes(bytes_per_s: u64, duration: Duration) -> u64 {
+    (bytes_per_s as f64 * duration.as_secs_f64()) as u64
+}
+
+/// Returns the bytes per second for the bulk lanes, besides what the main lanes leave of `limit_rate`. Large messages are
+/// too rare for a median rate, so it follows their total rate while most members have one waiting.
+fn choose_bulk_rate(queues: &[LaneQueue], limit_rate: u64, conditions: &BlockConditions) -> u64 {
+    let BlockConditions { allocation, membership, .. } = conditions;
+    let parameters = &membership.epoch.parameters;
+    let min_rate = compute_bulk_rate(limit_rate, parameters);
+    match queues.iter().filter(|queue| queue.previous.lane.is_bulk()).count() {
+        0 => 0,
+        lane_count if 2 * lane_count <= membership.thresholds.member_count => min_rate,
+        _ => {
+            let rates =
+                membership.members.iter().map(|member| allocation.get_ordered_rate(LaneId::bulk_of(member)));
+            rates.sum::<u64>().min(parameters.capacity_bytes_per_s - limit_rate).max(min_rate)
+        }
+    }
+}
+
+impl BlockPlanner {
+    /// Returns the bytes per second that the leader orders from main lanes that wait.
+    pub fn get_limit(&self, allocation: &Allocation) -> u64 {
+        allocation.limit_bytes_per_s.max(self.arrival_limit_rate)
+    }
+
+    pub fn plan_block(&mut self, queues: &[LaneQueue], conditions: &BlockConditions) -> BlockBudget {
+        let BlockConditions { now, interval, base_interval, allocation, membership, .. } = *conditions;
+        let parameters = &membership.epoch.parameters;
+        let elapsed = (now - std::mem::replace(&mut self.planned_at, now)).max(base_interval / 2);
+        self.record_arrivals(queues, elapsed, conditions);
+        // The allocation can be that of an epoch with a higher capacity.
+        let limit_rate = self.get_limit(allocation).min(parameters.capacity_bytes_per_s);
+        let bulk_rate = choose_bulk_rate(queues, limit_rate, conditions);
+        let main_rate = limit_rate.min(parameters.capacity_bytes_per_s - bulk_rate);
+        let bulk_bytes = to_bytes(bulk_rate, base_interval).min(get_max_payload_bytes(parameters) / 2);
+        let max_main_bytes = get_max_payload_bytes(parameters) - bulk_bytes;
+
+        let max_guaranteed_bytes = to_bytes(limit_rate, SMOOTHED_INTERVALS * interval).min(max_main_bytes);
+        let guaranteed_counts = self.select_guaranteed_batches(queues, allocation, max_guaranteed_bytes);
+        let guaranteed_bytes: u64 =
+            queues.iter().zip(&guaranteed_counts).map(|(queue, &count)| queue.get_bytes(count)).sum();
+        let used_rate = (guaranteed_bytes as f64 / interval.as_secs_f64()) as u64;
+        let spare_bytes = to_bytes(main_rate.saturating_sub(used_rate), base_interval)
+            .min(max_main_bytes.saturating_sub(guaranteed_bytes));
+
+        self.shared_bytes.drain(..self.shared_bytes.len().saturating_sub(conditions.unfinalized_count));
+        let window_bytes = to_bytes(main_rate + bulk_rate, conditions.window);
+        let free_bytes = window_bytes.saturating_sub(self.shared_bytes.iter().sum());
+        let fraction = (free_bytes as f64 / (spare_bytes + bulk_bytes).max(1) as f64).min(1.0);
+        let [spare_bytes, bulk_bytes] =
+            [spare_bytes, bulk_bytes].map(|size_bytes| (size_bytes as f64 * fraction) as u64);
+        BlockBudget { guaranteed_counts, spare_bytes, bulk_bytes }
+    }
+
+    /// Adds the tokens of `elapsed`, and derives the limit from the batches that arrived meanwhile.
+    fn record_arrivals(&mut self, queues: &[LaneQueue], elapsed: Duration, conditions: &BlockConditions) {
+        let (mut arrived_bytes, mut token_reserves) = ([0; MAX_MEMBERS], [0; MAX_MEMBERS]);
+        for queue in queues.iter().filter(|queue| !queue.previous.lane.is_bulk()) {
+            let (lane, waiting_bytes) = (queue.previous.lane, queue.get_bytes(queue.batches.len()));
+            let index = lane.get_owner().to_index();
+            let (account, end_offset) = (&mut self.accounts[index], queue.previous.offset + waiting_bytes);
+            // A lane that has waited collects tokens until its batch fits, however low its rate is.
+            token_reserves[index] =
+                if account.arrived_offset > queue.previous.offset { FULL_BATCH_BYTES } else { 0 };
+            arrived_bytes[index] =
+                end_offset.saturating_sub(account.arrived_offset.max(queue.previous.offset));
+            account.arrived_offset = account.arrived_offset.max(end_offset);
+        }
+        let duration = SMOOTHED_INTERVALS * conditions.base_interval;
+        let update_account = |member: ReplicaId| {
+            let (index, rate) = (member.to_index(), conditions.allocation.get_guaranteed_rate(member));
+            let account = &mut self.accounts[index];
+            let depth_bytes = to_bytes(rate, GUARANTEE_BURST.max(SMOOTHED_INTERVALS * conditions.interval));
+            account.token_bytes = account
+                .token_bytes
+                .saturating_add(to_bytes(rate, elapsed))
+                .min(depth_bytes + token_reserves[index]);
+            account.arrival_rate =
+                update_mean_rate(account.arrival_rate, arrived_bytes[index], elapsed, duration);
+            account.arrival_rate as u64
+        };
+        self.arrival_limit_rate =
+            compute_limit(conditions.membership.members.iter().map(update_account), conditions.membership);
+    }
+
+    /// Returns the number of each queue's batches that are within its tokens. Beyond `max_bytes` in all, the lanes that
+    /// took longest to earn theirs wait for the next block, so that lanes which save tokens cannot make one block large.
+    fn select_guaranteed_batches(
+        &self,
+        queues: &[LaneQueue],
+        allocation: &Allocation,
+        max_bytes: u64,
+    ) -> Vec<usize> {
+        let count_batches = |queue: &LaneQueue, max_bytes: u64| match queue.previous.lane {
+            lane if lane.is_bulk() => 0,
+            lane => queue
+                .count_batches_within(max_bytes.min(self.accounts[lane.get_owner().to_index()].token_bytes)),
+        };
+        let mut indexes: Vec<_> = (0..queues.len()).collect();
+        indexes.sort_by_cached_key(|&index| {
+            let (queue, owner) = (&queues[index], queues[index].previous.lane.get_owner());
+            queue.get_bytes(count_batches(queue, u64::MAX)) * 1_000
+                / allocation.get_guaranteed_rate(owner).max(1)
+        });
+        let (mut counts, mut used_bytes) = (vec![0; queues.len()], 0);
+        for index in indexes {
+            if used_bytes >= max_bytes {
+                break;
+            }
+            counts[index] = count_batches(&queues[index], (max_bytes - used_bytes).max(FULL_BATCH_BYTES));
+            used_bytes += queues[index].get_bytes(counts[index]);
+        }
+        counts
+    }
+
+    /// Records what the planned block carries beyond the guarantees.
+    pub fn record_shared_bytes(&mut self, size_bytes: u64) {
+        self.shared_bytes.push_back(size_bytes);
+    }
+
+    /// Spends the tokens for `size_bytes` that a block orders. Bytes from the spare part spend them too, but leave no debt.
+    pub fn record_ordered_bytes(&mut self, lane: LaneId, size_bytes: u64) {
+        if !lane.is_bulk() {
+            let account = &mut self.accounts[lane.get_owner().to_index()];
+            account.token_bytes = account.token_bytes.saturating_sub(size_bytes);
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! Chooses the batches of a block: the guaranteed ones, then the other main lanes' and the bulk lanes' in equal shares.
+//!
+//! Invariants:
+//! - Beyond their guarantees, the waiting lanes of one kind get equal bytes over time (start-time fair queueing).
+//! - A body holds at most its budget and one batch of each kind, and the excess is taken from the next budgets. A large
+//!   message therefore travels with several blocks, and the last of them orders it.
+//! - A large message that lacks space accumulates it. No other is ordered until the capacity's backlog has drained for
+//!   it, and younger messages leave the oldest one space to travel.
+//!
+//! Memory: O(lanes).
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    sync::Arc,
+};
+
+use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, ReplicaId};
+
+use super::{
+    Allocation,
+    budget::{BlockConditions, BlockPlanner},
+};
+use crate::{get_hard_backlog_limit, tuning::MAX_ADVANCE_BYTES};
+
+/// The batches that a block could order for one lane.
+#[derive(Debug)]
+pub(crate) struct LaneQueue {
+    pub previous: LaneTip,
+    /// The chain above `previous`, within one window. It ends at a message boundary.
+    pub batches: Vec<Arc<Batch>>,
+    /// The batches are scheduled like a single one, and are not larger than one.
+    pub is_indivisible: bool,
+    /// The counts of batches that a block may order, in ascending order. An owner can split a message into thousands
+    /// of fragments, so a turn must not scan them.
+    boundaries: Vec<usize>,
+}
+
+impl LaneQueue {
+    pub fn new(previous: LaneTip, batches: Vec<Arc<Batch>>, is_indivisible: bool) -> Self {
+        let is_boundary =
+            |&count: &usize| count == 0 || (!is_indivisible && batches[count - 1].is_message_boundary());
+        Self {
+            previous,
+            boundaries: (0..batches.len()).filter(is_boundary).collect(),
+            batches,
+            is_indivisible,
+        }
+    }
+
+    /// Returns the charged bytes of the first `count` batches.
+    pub(super) fn get_bytes(&self, count: usize) -> u64 {
+        count.checked_sub(1).map_or(0, |index| self.batches[index].header.offset - self.previous.offset)
+    }
+
+    /// Returns the greatest count that ends at a message boundary within `max_bytes`.
+    pub(super) fn count_batches_within(&self, max_bytes: u64) -> usize {
+        if self.get_bytes(self.batches.len()) <= max_bytes {
+            return self.batches.len();
+        }
+        let is_within = |&count: &usize| count < self.batches.len() && self.get_bytes(count) <= max_bytes;
+        self.boundaries[..self.boundaries.partition_point(is_within)].last().copied().unwrap_or(0)
+    }
+
+    /// Returns the least count from `count` on that ends at a message boundary.
+    fn round_up(&self, count: usize) -> usize {
+        let index = self.boundaries.partition_point(|&boundary| boundary < count);
+        self.boundaries.get(index).map_or(self.batches.len(), |&boundary| boundary.min(self.batches.len()))
+    }
+}
+
+/// What a block does for one [`LaneQueue`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct LaneChoice {
+    /// The indexes of the batches that travel with the block.
+    pub carried: std::ops::Range<usize>,
+    /// The block orders this many batches.
+    pub ordered_count: usize,
+}
+
+/// The fair queue of the main lanes or of the bulk lanes.
+#[derive(Clone, Copy, Debug, Default)]
+struct FairQueue {
+    virtual_time: u64,
+    /// What the last block carried beyond its budget.
+    excess_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct CutScheduler {
+    planner: BlockPlanner,
+    fair_queues: [FairQueue; 2],
+    /// The virtual time at which each lane's last scheduled bytes end.
+    finish_times: [u64; MAX_LANES],
+    /// Each lane's newest batch that has travelled.
+    carried_tips: [Option<LaneTip>; MAX_LANES],
+    /// The tip before a large message that did not fit the capacity's backlog.
+    awaiting_backlog_space: Option<LaneTip>,
+    /// The tips before the messages that did not fit [`MAX_ADVANCE_BYTES`], oldest first; at most one per lane.
+    awaiting_advance_space: VecDeque<LaneTip>,
+}
+
+impl Default for CutScheduler {
+    fn default() -> Self {
+        Self {
+            planner: BlockPlanner::default(),
+            fair_queues: Default::default(),
+            finish_times: [0; MAX_LANES],
+            carried_tips: [None; MAX_LANES],
+            awaiting_backlog_space: None,
+            awaiting_advance_space: VecDeque::new(),
+        }
+    }
+}
+
+/// The choices for one block, and the space that they leave.
+struct Cut<'a> {
+    queues: &'a [LaneQueue],
+    choices: Vec<LaneChoice>,
+    free_backlog_bytes: u64,
+    /// The part of that which is left to the guarantees of the next blocks.
+    reserved_bytes: u64,
+    /// The size of the messages that have begun to travel.
+    advance_bytes: u64,
+    /// The queue whose message has waited longest to begin.
+    oldest_index: Option<usize>,
+}
+
+impl Cut<'_> {
+    /// Orders the first `count` batches of the queue at `index`, if the capacity's backlog has `reserved_bytes` to spare.
+    fn try_order(&mut self, index: usize, count: usize, reserved_bytes: u64) -> bool {
+        let (queue, choice) = (&self.queues[index], &mut self.choices[index]);
+        let added_bytes = queue.get_bytes(count) - queue.get_bytes(choice.ordered_count);
+        let is_within_backlog = added_bytes + reserved_bytes <= self.free_backlog_bytes;
+        if is_within_backlog {
+            self.free_backlog_bytes -= added_bytes;
+            (choice.carried.end, choice.ordered_count) = (choice.carried.end.max(count), count);
+        }
+        is_within_backlog
+    }
+
+    fn get_carried_bytes(&self) -> u64 {
+        let get_bytes = |(queue, choice): (&LaneQueue, &LaneChoice)| {
+            queue.get_bytes(choice.carried.end) - queue.get_bytes(choice.carried.start)
+        };
+        self.queues.iter().zip(&self.choices).map(get_bytes).sum()
+    }
+
+    /// Returns the space that the queue at `index` must leave for the oldest message to travel.
+    fn get_oldest_bytes(&self, index: usize) -> u64 {
+        (self.oldest_index.filter(|&oldest| oldest != index && self.choices[oldest].carried.end == 0))
+            .map_or(0, |oldest| self.queues[oldest].get_bytes(self.queues[oldest].round_up(1)))
+    }
+}
+
+impl CutScheduler {
+    /// See [`BlockPlanner::get_limit`].
+    pub fn get_limit(&self, allocation: &Allocation) -> u64 {
+        self.planner.get_limit(allocation)
+    }
+
+    /// Records that the last choices for `owner`'s lanes did not travel.
+    pub fn discard_choices(&mut self, owner: ReplicaId) {
+        LaneId::both_of(owner).iter().for_each(|lane| self.carried_tips[lane.to_index()] = None);
+    }
+
+    /// Returns one choice per queue.
+    pub fn choose_batches(&mut self, queues: &[LaneQueue], conditions: &BlockConditions) -> Vec<LaneChoice> {
+        let (budget, mut cut) =
+            (self.planner.plan_block(queues, conditions), self.start_cut(queues, conditions));
+        for (index, &count) in budget.guaranteed_counts.iter().enumerate() {
+            cut.try_order(index, count, 0);
+        }
+        let guaranteed_bytes = cut.get_carried_bytes();
+        let unused_bytes = self.share_bytes(&mut cut, false, budget.spare_bytes);
+        self.share_bytes(&mut cut, true, budget.bulk_bytes + unused_bytes);
+        self.planner.record_shared_bytes(cut.get_carried_bytes() - guaranteed_bytes);
+        for (queue, choice) in queues.iter().zip(&cut.choices) {
+            self.planner.record_ordered_bytes(queue.previous.lane, queue.get_bytes(choice.ordered_count));
+            self.carried_tips[queue.previous.lane.to_index()] =
+                choice.carried.end.checked_sub(1).map(|index| queue.batches[index].to_tip());
+        }
+        cut.choices
+    }
+
+    /// Returns a cut that carries nothing, and whose choices start after the batches that have travelled.
+    fn start_cut<'a>(&mut self, queues: &'a [LaneQueue], conditions: &BlockConditions) -> Cut<'a> {
+        let create_choice = |queue: &LaneQueue| {
+            let tip = self.carried_tips[queue.previous.lane.to_index()];
+            let count = queue
+                .batches
+                .iter()
+                .position(|batch| Some(batch.to_tip()) == tip)
+                .map_or(0, |index| index + 1);
+            LaneChoice { carried: count..count, ordered_count: 0 }
+        };
+        let choices: Vec<_> = queues.iter().map(create_choice).collect();
+        let find_queue = |tip: LaneTip| queues.iter().position(|queue| queue.previous == tip);
+        self.awaiting_backlog_space.take_if(|tip| find_queue(*tip).is_none());
+        self.awaiting_advance_space
+            .retain(|&tip| find_queue(tip).is_some_and(|index| choices[index].carried.end == 0));
+        let parameters = &conditions.membership.epoch.parameters;
+        let get_advance_bytes =
+            |(queue, choice): (&LaneQueue, &LaneChoice)| queue.get_bytes(queue.round_up(choice.carried.end));
+        Cut {
+            free_backlog_bytes: get_hard_backlog_limit(parameters).saturating_sub(conditions.backlog_bytes),
+            reserved_bytes: 2 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000,
+            advance_bytes: queues.iter().zip(&choices).map(get_advance_bytes).sum(),
+            oldest_index: self.awaiting_advance_space.front().and_then(|&tip| find_queue(tip)),
+            queues,
+            choices,
+        }
+    }
+
+    /// Divides `budget_bytes` among the bulk lanes or the main lanes, and returns the bytes that they do not need.
+    fn share_bytes(&mut self, cut: &mut Cut, is_bulk: bool, budget_bytes: u64) -> u64 {
+        let FairQueue { mut virtual_time, excess_bytes: mut used_bytes } =
+            self.fair_queues[usize::from(is_bulk)];
+        let lanes = cut.queues.iter().map(|queue| queue.previous.lane).enumerate();
+        let mut turns: BinaryHeap<_> = (lanes.filter(|(_, lane)| lane.is_bulk() == is_bulk))
+            .map(|(index, lane)| Reverse((self.finish_times[lane.to_index()].max(virtual_time), index)))
+            .collect();
+        while let Some(Reverse((start_time, index))) = turns.pop() {
+            let Some(added_bytes) = self.take_turn(cut, index, budget_bytes.saturating_sub(used_bytes))
+            else {
+                continue;
+            };
+            used_bytes += added_bytes;
+            virtual_time = start_time;
+            self.finish_times[cut.queues[index].previous.lane.to_index()] = start_time + added_bytes;
+            turns.push(Reverse((start_time + added_bytes, index)));
+        }
+        self.fair_queues[usize::from(is_bulk)] =
+            FairQueue { virtual_time, excess_bytes: used_bytes.saturating_sub(budget_bytes) };
+        budget_bytes.saturating_sub(used_bytes)
+    }
+
+    /// Orders the next message of the queue at `index`, or carries its next fragment if the rest exceeds `free_bytes`.
+    /// Returns the carried bytes, or `None` if the queue gets no further turn in this block.
+    fn take_turn(&mut self, cut: &mut Cut, index: usize, free_bytes: u64) -> Option<u64> {
+        let (queue, LaneChoice { carried, ordered_count }) = (&cut.queues[index], cut.choices[index].clone());
+        let message_end = queue.round_up(ordered_count + 1);
+        let message_bytes = queue.get_bytes(message_end) - queue.get_bytes(ordered_count);
+        let uncarried_bytes = queue.get_bytes(message_end).saturating_sub(queue.get_bytes(carried.end));
+        if ordered_count == queue.batches.len() || (free_bytes == 0 && uncarried_bytes > 0) {
+            return None;
+        }
+        if queue.is_indivisible || message_end <= carried.end + 1 || uncarried_bytes <= free_bytes {
+            let is_bulk = queue.previous.lane.is_bulk();
+            if is_bulk && self.awaiting_backlog_space.is_some_and(|tip| tip.lane != queue.previous.lane) {
+                return None;
+            }
+            if !cut.try_order(index, message_end, cut.reserved_bytes) {
+                if is_bulk && ordered_count == 0 {
+                    self.awaiting_backlog_space = Some(queue.previous);
+                }
+                return None;
+            }
+            return Some(uncarried_bytes);
+        }
+        if carried.end == ordered_count {
+            if cut.advance_bytes + cut.get_oldest_bytes(index) + message_bytes > MAX_ADVANCE_BYTES {
+                if carried.end == 0 && !self.awaiting_advance_space.contains(&queue.previous) {
+                    self.awaiting_advance_space.push_back(queue.previous);
+                }
+                return None;
+            }
+            cut.advance_bytes += message_bytes;
+        }
+        cut.choices[index].carried.end += 1;
+        Some(queue.get_bytes(carried.end + 1) - queue.get_bytes(carried.end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stockade_types::{Instant, MAX_PAYLOAD_BYTES, Message, Parameters, testing::TestGroup};
+
+    use super::*;
+    use crate::LaneWriter;
+
+    /// Every other lane always has its next message. The largest one arrives after 10 blocks.
+    #[test]
+    fn smaller_messages_do_not_overtake_the_largest_one_for_ever() {
+        const INTERVAL: Duration = Duration::from_millis(40);
+        let group = TestGroup::with_parameters(
+            40,
+            Parameters { capacity_bytes_per_s: 4_500_000, ..Default::default() },
+        );
+        let (membership, group_id) = (&group.membership, group.membership.group_id);
+        let create_queue = |index: usize| {
+            let tips = LaneId::both_of(ReplicaId::from_index(index)).map(LaneTip::empty);
+            let payload =
+                vec![0; if index == 39 { MAX_PAYLOAD_BYTES } else { 150_000 + 61_000 * (index % 7) }];
+            let mut writer = LaneWriter::new(group_id, group.keys[index].clone(), 0, 0, tips);
+            writer.queue_message(Message::new(group_id, b"", 0, &payload).unwrap());
+            LaneQueue::new(tips[1], writer.seal_fragments(tips[1]).unwrap(), false)
+        };
+        let queues: Vec<_> = (0..40).map(create_queue).collect();
+        let (mut scheduler, allocation) = (CutScheduler::default(), &Allocation::new(membership));
+        let is_ordered = (0..500).any(|height| {
+            let conditions = BlockConditions {
+                now: Instant(0) + INTERVAL * height,
+                interval: INTERVAL,
+                base_interval: INTERVAL,
+                window: 2 * INTERVAL,
+                unfinalized_count: 0,
+                backlog_bytes: 0,
+                allocation,
+                membership,
+            };
+            let choices = scheduler.choose_batches(&queues[..if height < 10 { 39 } else { 40 }], &conditions);
+            for (index, _) in choices.iter().enumerate().filter(|(_, choice)| choice.ordered_count > 0) {
+                scheduler.discard_choices(ReplicaId::from_index(index));
+            }
+            choices.get(39).is_some_and(|choice| choice.ordered_count > 0)
+        });
+        assert!(is_ordered, "the largest message was not ordered within 500 blocks");
+    }
+}
