@@ -49,6 +49,11 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
         replica: ReplicaId,
     ) -> impl Future<Output = Result<Answer<Self::Output, Self::Claim>, ReplicaFailure>> + Send;
 
+    /// Returns the member that is asked first, if one is known to have the answer.
+    fn get_first_replica(&self) -> Option<ReplicaId> {
+        None
+    }
+
     /// Called after each new claim, which is the last. Each claim is from another member.
     fn evaluate_claims(claims: &[Self::Claim], thresholds: &Thresholds) -> Option<Self::Output>;
 
@@ -134,9 +139,11 @@ struct RoundCalls<Q: Query> {
 }
 
 impl<Q: Query> RoundCalls<Q> {
-    fn new(group: &Group, membership: &Membership) -> Self {
-        let (mut unasked, last_replica) = (shuffle_members(membership), *lock(&group.last_replica));
-        unasked.sort_by_key(|&replica| Q::PREFERS_LAST_REPLICA && Some(replica) == last_replica);
+    fn new(group: &Group, membership: &Membership, query: &Q) -> Self {
+        let last_replica = lock(&group.last_replica).filter(|_| Q::PREFERS_LAST_REPLICA);
+        let (mut unasked, first_replica) =
+            (shuffle_members(membership), query.get_first_replica().or(last_replica));
+        unasked.sort_by_key(|&replica| Some(replica) == first_replica);
         Self { tasks: JoinSet::new(), unasked }
     }
 
@@ -165,7 +172,7 @@ async fn run_round<Q: Query>(
     query: &Q,
     hedging: Hedging,
 ) -> RoundResult<Q> {
-    let (mut calls, thresholds) = (RoundCalls::new(group, membership), &membership.thresholds);
+    let (mut calls, thresholds) = (RoundCalls::new(group, membership, query), &membership.thresholds);
     let (mut claims, mut failures) = (Vec::new(), Failures::default());
     let mut hedge_at = Instant::now() + hedging.delay;
     while claims.len() < Q::get_max_claim_count(thresholds) {

@@ -16,7 +16,7 @@ use stockade_types::{
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
+    Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure, SavedMessage,
     connections::Stub,
     epochs::EPOCH_CHECK_LIFETIME,
     group::Group,
@@ -146,9 +146,10 @@ impl Group {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct ResultQuery {
     index: u64,
+    first_replica: Option<ReplicaId>,
 }
 
 impl Query for ResultQuery {
@@ -185,6 +186,10 @@ impl Query for ResultQuery {
         Ok(Answer::Proven(ProvenResult { result, proof }))
     }
 
+    fn get_first_replica(&self) -> Option<ReplicaId> {
+        self.first_replica
+    }
+
     fn evaluate_claims(_claims: &[Infallible], _thresholds: &Thresholds) -> Option<ProvenResult> {
         None
     }
@@ -201,12 +206,27 @@ impl Client {
         Ok(self.wait_for_proven_result(index).await?.result)
     }
 
-    /// Like [`Self::wait_for_result`], with the proof. A recovery can give an index to another message, so compare
-    /// `proof.inclusion.message_id` with that of the receipt.
+    /// Like [`Self::wait_for_result`], with the proof.
     pub async fn wait_for_proven_result(&self, index: u64) -> Result<ProvenResult, ClientError> {
+        self.run_result_query(ResultQuery { index, first_replica: None }).await
+    }
+
+    /// Like [`Self::wait_for_proven_result`] for a message that this client has saved. It first asks the member that sent
+    /// the receipt, and fails if a recovery has given the index to another message.
+    pub async fn wait_for_saved_result(&self, saved: &SavedMessage) -> Result<ProvenResult, ClientError> {
+        let proven = self
+            .run_result_query(ResultQuery { index: saved.index, first_replica: Some(saved.replica) })
+            .await?;
+        let is_kept = proven.proof.inclusion.message_id == saved.message_id;
+        is_kept
+            .then_some(proven)
+            .ok_or(ClientError::HistoryReplaced { height: saved.height, next_index: saved.index + 1 })
+    }
+
+    async fn run_result_query(&self, query: ResultQuery) -> Result<ProvenResult, ClientError> {
         let (group, deadline) = (&self.group, Instant::now() + self.group.config.submit_timeout);
         loop {
-            let proven = run_query(group, ResultQuery { index }, deadline - Instant::now()).await?;
+            let proven = run_query(group, query, deadline - Instant::now()).await?;
             let summary = proven.proof.proof.summary;
             let is_verified =
                 group.get_cached_proof(summary.height).is_some_and(|known| known.summaries[0] == summary);

@@ -1,5 +1,5 @@
-//! The service that every member embeds in a scenario with `[artifacts]`. It has no state, publishes artifacts at a
-//! fixed interval, and records when those of the other members arrive.
+//! The service that every member embeds in a scenario with `[artifacts]` or [`[results]`](crate::result_service). It has no
+//! state, publishes artifacts at a fixed interval, and records when those of the other members arrive.
 //!
 //! Each line of the arrival log is `ORIGIN PUBLISHED_UNIX_MS ARRIVED_UNIX_MS`.
 
@@ -17,12 +17,12 @@ use std::{
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use stockade_node::{
-    Application, ArtifactEvent, ArtifactKind, ArtifactPriority, NodeConfig, ServiceBlock, ServiceError,
-    ServiceHandle, run_service,
+    Application, ArtifactEvent, ArtifactKind, ArtifactPriority, BlockOutcome, NodeConfig, ServiceBlock,
+    ServiceError, ServiceHandle, run_service,
 };
 use stockade_types::ReplicaId;
 
-use crate::{clock::get_unix_ms, scenario::check_range};
+use crate::{clock::get_unix_ms, result_service::ResultLoad, scenario::check_range};
 
 const KIND_ID: u16 = 1;
 /// An artifact is overwritten after this many intervals, so one that takes longer counts as lost.
@@ -107,8 +107,8 @@ pub fn read_arrivals(directory: &Path) -> anyhow::Result<Vec<Arrival>> {
         .collect())
 }
 
-#[derive(Default)]
 struct StatelessApplication {
+    results: Option<ResultLoad>,
     applied_height: AtomicU64,
 }
 
@@ -117,9 +117,12 @@ impl Application for StatelessApplication {
         Ok(self.applied_height.load(Ordering::Relaxed))
     }
 
-    fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
         self.applied_height.store(block.height, Ordering::Relaxed);
-        Ok(())
+        let load = self.results.iter().filter(|load| load.bytes > 0);
+        let results =
+            load.flat_map(|load| block.messages.iter().map(|message| load.compute_result(message.get_id())));
+        Ok(BlockOutcome { results: results.collect(), ..BlockOutcome::default() })
     }
 
     fn create_snapshot(&self, _height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
@@ -143,8 +146,12 @@ pub(crate) fn start_service(
     id: ReplicaId,
 ) -> anyhow::Result<Option<(Arc<dyn Application>, ServiceHandle)>> {
     let settings_path = config_path.with_file_name(SETTINGS_FILE_NAME);
+    let results = ResultLoad::read_settings(config_path)?;
+    let has_results = results.is_some();
+    let application: Arc<dyn Application> =
+        Arc::new(StatelessApplication { results, applied_height: AtomicU64::default() });
     if !settings_path.exists() {
-        return Ok(None);
+        return Ok(has_results.then(|| (application, ServiceHandle::default())));
     }
     let load: ArtifactLoad = serde_json::from_slice(&fs::read(settings_path)?)?;
     let log = File::options().create(true).append(true).open(config_path.with_file_name(ARRIVAL_LOG_NAME))?;
@@ -159,7 +166,7 @@ pub(crate) fn start_service(
             }
         }
     });
-    Ok(Some((Arc::new(StatelessApplication::default()), handle)))
+    Ok(Some((application, handle)))
 }
 
 #[derive(clap::Args)]
@@ -173,7 +180,7 @@ pub struct ServiceArguments {
 pub fn run_member(arguments: &ServiceArguments) -> anyhow::Result<()> {
     let config = NodeConfig::read_from(&arguments.config)?;
     let (application, handle) = start_service(&arguments.config, config.replica)?.with_context(|| {
-        format!("{SETTINGS_FILE_NAME} is missing beside --config {}", arguments.config.display())
+        format!("the settings of the service are missing beside --config {}", arguments.config.display())
     })?;
     Ok(run_service(&config, application, &handle)?)
 }

@@ -12,6 +12,7 @@ mod parallel;
 pub mod peak;
 pub mod ports;
 pub mod report;
+pub mod result_service;
 pub mod runner;
 pub mod scenario;
 pub mod search;

@@ -28,7 +28,7 @@ enum Command {
     /// A hostile member, which `run` starts
     #[command(hide = true)]
     Adversary(adversary::AdversaryArguments),
-    /// An honest member with the embedded service of `[artifacts]`, which `run` starts
+    /// An honest member with the embedded service of `[artifacts]` or `[results]`, which `run` starts
     #[command(hide = true)]
     Member(artifact_service::ServiceArguments),
     /// The link emulator, which `run` starts and controls through standard input

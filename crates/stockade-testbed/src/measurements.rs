@@ -127,6 +127,8 @@ pub struct GroupMeasurements {
     pub views: BTreeSet<(u64, u64)>,
     /// From the publication of an artifact at an honest member to its arrival at another.
     pub artifact_latency: DurationHistogram,
+    /// From a receipt to its proven result.
+    pub result_latency: DurationHistogram,
     pub adversaries: Vec<AdversaryResult>,
     /// Violations that the host could establish by itself.
     pub violations: Vec<(Promise, String)>,
@@ -325,6 +327,7 @@ impl GroupMeasurements {
         other.leaders.into_iter().for_each(|observed| self.record_leader(observed));
         self.views.extend(other.views);
         self.artifact_latency.add_histogram(&other.artifact_latency);
+        self.result_latency.add_histogram(&other.result_latency);
         self.adversaries.extend(other.adversaries);
         self.violations.extend(other.violations);
         self.invalid_causes.extend(other.invalid_causes);

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use stockade_client::{ClientError, LogMessage, ProvenResult, SubmitOptions};
@@ -113,13 +113,10 @@ pub async fn run_submit(arguments: SubmitArguments) -> anyhow::Result<()> {
             "the message is saved with index {index}; to ask again, add --nonce={nonce} --expires-at-ms {expires_at_ms}"
         );
         let proven = client
-            .wait_for_proven_result(index)
+            .wait_for_saved_result(&saved)
             .await
             .with_context(|| format!("--wait-for-result: {retry}"))?;
-        ensure!(
-            proven.proof.inclusion.message_id == message_id,
-            "a recovery has given index {index} to another message"
-        );
+
         result["result"] = BASE64_STANDARD.encode(&proven.result).into();
         result["result_proof"] = BASE64_STANDARD.encode(encode(&proven.proof)).into();
         text += &format!("\nThe proven result is {}", format_preview(&proven.result));

@@ -112,6 +112,9 @@ pub struct GroupReport {
     /// 0 without `[artifacts]`.
     pub artifact_p50_ms: f64,
     pub artifact_p99_ms: f64,
+    /// 0 without `[results]`.
+    pub result_p50_ms: f64,
+    pub result_p99_ms: f64,
     pub peak_disk_bytes: u64,
     pub peak_log_bytes: u64,
     /// Views are sampled once a second, so shorter ones may be missing.
@@ -259,6 +262,8 @@ fn create_group_report(scenario: &Scenario, group: usize, run_set: RunSet<'_>) -
         longest_receipt_gap_ms: run.get_longest_gap_ms(measured),
         artifact_p50_ms: measurements.artifact_latency.get_quantile_ms(0.5),
         artifact_p99_ms: measurements.artifact_latency.get_quantile_ms(0.99),
+        result_p50_ms: measurements.result_latency.get_quantile_ms(0.5),
+        result_p99_ms: measurements.result_latency.get_quantile_ms(0.99),
         peak_disk_bytes: replicas().map(|replica| replica.disk_bytes).max().unwrap_or(0),
         peak_log_bytes: replicas().map(|replica| replica.log_bytes).max().unwrap_or(0),
         view_change_count: measurements.views.iter().filter(|&&(_, view)| view > 0).count() as u64,

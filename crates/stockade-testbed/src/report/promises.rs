@@ -173,6 +173,7 @@ fn check_expectations(scenario: &Scenario, run_set: RunSet<'_>, report: &GroupRe
         };
         for (name, value, limit) in [
             ("max_artifact_p99_ms", report.artifact_p99_ms, expect.max_artifact_p99_ms),
+            ("max_result_p99_ms", report.result_p99_ms, expect.max_result_p99_ms),
             ("max_p99_ms", p99_ms, expect.max_p99_ms),
             ("max_cpu_cores_per_replica", cpu_cores, expect.max_cpu_cores_per_replica),
             (

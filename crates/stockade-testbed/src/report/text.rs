@@ -173,7 +173,13 @@ fn describe_group(report: &Report, group: &GroupReport) -> impl Iterator<Item = 
     let leaders: Vec<_> = (leaders.iter().take(MAX_LIST_ROWS))
         .map(|observed| format!("leader {} from {} s", observed.leader, observed.second))
         .collect();
-    [summary, artifacts, leaders.join(", "), sanctions.join(", "), counters.join(", ")]
+    let results = report.scenario.results.as_ref().map_or(String::new(), |_| {
+        format!(
+            "results after their receipts: p50 {:.0} ms, p99 {:.0} ms",
+            group.result_p50_ms, group.result_p99_ms
+        )
+    });
+    [summary, artifacts, results, leaders.join(", "), sanctions.join(", "), counters.join(", ")]
         .into_iter()
         .filter(|line| !line.is_empty())
 }

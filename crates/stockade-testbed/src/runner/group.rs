@@ -140,9 +140,10 @@ impl Group {
                 directory.join(format!("replica-{id}")),
                 &run.options.stockade_binary,
             );
-            if let Some(artifacts) = &scenario.artifacts {
+            if scenario.has_service() {
                 fs::create_dir_all(&replica.directory)?;
-                artifacts.write_settings(&replica.directory)?;
+                scenario.artifacts.iter().try_for_each(|load| load.write_settings(&replica.directory))?;
+                scenario.results.iter().try_for_each(|load| load.write_settings(&replica.directory))?;
                 let binary = run.options.testbed_binary.clone();
                 replica.set_command_line(vec![
                     binary.into(),

@@ -18,6 +18,7 @@ use stockade_client::{
     load::{MessageOutcome, ScheduledMessage, start_load},
 };
 use stockade_types::{Digest, ReplicaId};
+use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
     Timeline,
@@ -31,8 +32,8 @@ use super::{
 use crate::{
     emulator::Network,
     histogram::DurationHistogram,
-    measurements::{LoadBin, LoadMeasurements, find_bin},
-    scenario::Scenario,
+    measurements::{LoadBin, LoadMeasurements, Promise, find_bin},
+    scenario::{Interval, Scenario},
 };
 
 /// Clients connect this long before the first message.
@@ -207,6 +208,30 @@ pub(crate) fn create_schedule(
     }))
 }
 
+/// Waits for the result of each saved message, and times it if it is marked as measured.
+async fn read_results(
+    group: Arc<Group>,
+    mut saved_messages: mpsc::UnboundedReceiver<(Client, SavedMessage, bool)>,
+) {
+    let mut reads = JoinSet::new();
+    while let Some((client, saved, is_measured)) = saved_messages.recv().await {
+        let group = group.clone();
+        reads.spawn(async move {
+            let Some(results) = &group.run.scenario.results else { return };
+            match results.time_result(&client, &saved).await {
+                Err(error) => group.record_violation(Promise::Durability, error.to_string()),
+                Ok(_) if !is_measured => {}
+                Ok(Some(latency)) => {
+                    lock(&group.measurements).result_latency.record_us(latency.as_micros() as u64)
+                }
+                Ok(None) => lock(&group.measurements).result_latency.record_infinite(),
+            }
+        });
+        while reads.try_join_next().is_some() {}
+    }
+    reads.join_all().await;
+}
+
 /// Returns once every message has its outcome.
 pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow::Result<()> {
     let (scenario, entries) = (&group.run.scenario, &group.placement.layout.entries);
@@ -217,7 +242,11 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
     let submit_timeout = Duration::from_secs_f64(scenario.load.timeout_s);
     let config =
         ClientConfig { submit_timeout, message_lifetime: submit_timeout * 3 / 4, ..ClientConfig::default() };
-    let mut loads = Vec::new();
+    let (mut loads, (saved_sender, saved_messages)) = (Vec::new(), mpsc::unbounded_channel());
+    let result_reads = tokio::spawn(read_results(group.clone(), saved_messages));
+    let Interval { start_s, end_s } =
+        scenario.get_attack_interval().unwrap_or(scenario.get_measured_interval());
+    let read_share = scenario.results.as_ref().map_or(0.0, |results| results.read_percent / 100.0);
     for (index, client_share) in
         compute_zipf_shares(client_count, scenario.load.client_skew).into_iter().enumerate()
     {
@@ -225,15 +254,26 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
         let seed =
             scenario.derive_seed(&format!("load of {}", local_shares[0].0), group.placement.index, index);
         let shares = local_shares.iter().map(|&(id, share)| (id, share * client_share)).collect();
-        let (origin_s, group) = (timeline.get_time_s(), group.clone());
+        let (origin_s, group, reader, saved_sender) =
+            (timeline.get_time_s(), group.clone(), client.clone(), saved_sender.clone());
         loads.push(start_load(&client, create_schedule(scenario, shares, seed, origin_s)?, move |message| {
-            lock(&group.load).record_outcome(origin_s + message.scheduled.offset.as_secs_f64(), message);
+            let scheduled_s = origin_s + message.scheduled.offset.as_secs_f64();
+            lock(&group.load).record_outcome(scheduled_s, message);
+            if let Some(saved) =
+                message.outcome.result.as_ref().ok().filter(|_| rand::random_bool(read_share))
+            {
+                saved_sender
+                    .send((reader.clone(), saved.clone(), (start_s..end_s).contains(&(scheduled_s as u64))))
+                    .ok();
+            }
         }));
     }
     timeline.sleep_until(scenario.duration_s).await;
     for load in &loads {
         load.wait_until_finished().await;
     }
+    drop(saved_sender);
+    result_reads.await?;
     lock(&group.load).write_error.take().map_or(Ok(()), Err).context("cannot write the receipt journal")
 }
 

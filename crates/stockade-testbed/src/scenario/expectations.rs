@@ -38,6 +38,8 @@ pub struct Expectations {
     pub max_receipt_gap_ms: Option<u64>,
     /// Of the artifacts between honest members. One that never arrives counts as infinite.
     pub max_artifact_p99_ms: Option<f64>,
+    /// From a receipt to its proven result. One that never arrives counts as infinite.
+    pub max_result_p99_ms: Option<f64>,
     /// Whether busy replies must occur (true) or must not (false).
     pub busy_replies: Option<bool>,
     /// A state that every hostile member must have reached in the attack run; a harsher one also counts.
@@ -69,6 +71,7 @@ impl Default for Expectations {
             max_cpu_cores_per_replica: None,
             max_receipt_gap_ms: None,
             max_artifact_p99_ms: None,
+            max_result_p99_ms: None,
             busy_replies: None,
             hostile_state: None,
             allow_honest_demotion: false,

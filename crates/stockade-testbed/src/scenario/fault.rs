@@ -183,8 +183,8 @@ impl Fault {
             &FaultKind::ClockOffset { offset_s } => check_range("offset_s", offset_s, -1e9, 1e9),
             FaultKind::Upgrade { .. } => {
                 ensure!(
-                    scenario.hostile.is_none() && scenario.artifacts.is_none(),
-                    "{kind} excludes [hostile] and [artifacts], whose members run the testbed's own binary"
+                    scenario.hostile.is_none() && !scenario.has_service(),
+                    "{kind} excludes [hostile], [artifacts] and [results], whose members run the testbed's own binary"
                 );
                 Ok(())
             }

@@ -27,6 +27,7 @@ use crate::{
     adversary::{plan::SILENT_STRATEGY, validate_strategy},
     artifact_service::ArtifactLoad,
     emulator::Network,
+    result_service::ResultLoad,
 };
 
 const MAX_DURATION_S: f64 = 86_400.0;
@@ -63,6 +64,7 @@ pub struct Scenario {
     pub archives: Selection,
     pub load: Load,
     pub artifacts: Option<ArtifactLoad>,
+    pub results: Option<ResultLoad>,
     pub hostile: Option<Hostile>,
     pub faults: Vec<Fault>,
     pub windows: Vec<Window>,
@@ -92,6 +94,7 @@ impl Default for Scenario {
             archives: OneOrMany(Vec::new()),
             load: Load::default(),
             artifacts: None,
+            results: None,
             hostile: None,
             faults: Vec::new(),
             windows: Vec::new(),
@@ -193,6 +196,11 @@ pub(crate) fn check_range(name: &str, value: f64, minimum: f64, maximum: f64) ->
 }
 
 impl Scenario {
+    /// Returns whether the members embed a service.
+    pub fn has_service(&self) -> bool {
+        self.artifacts.is_some() || self.results.is_some()
+    }
+
     /// Reads the file at `path` and applies each `KEY=VALUE` of `overrides`.
     pub fn read_from(path: &Path, overrides: &[String]) -> anyhow::Result<Self> {
         let read_scenario = || Self::from_toml(&read_text_file(path, MAX_TOML_FILE_BYTES)?, overrides);
@@ -301,6 +309,7 @@ impl Scenario {
             "archives needs config.snapshots.retention_s; without it every member keeps the whole log"
         );
         self.artifacts.iter().try_for_each(ArtifactLoad::validate)?;
+        self.results.iter().try_for_each(ResultLoad::validate)?;
         for (index, phase) in self.load.phases.iter().enumerate() {
             self.check_times(&format!("load.phases.{index}"), phase.start_s, Some(phase.end_s))?;
         }

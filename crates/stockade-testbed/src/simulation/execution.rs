@@ -130,7 +130,7 @@ impl<'a> LoadDriver<'a> {
 
 pub fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcome> {
     let group = Group { scenario, layout: GroupLayout::new(scenario, 0, None)? };
-    ensure!(scenario.artifacts.is_none(), "[artifacts] needs real processes; use `run`");
+    ensure!(!scenario.has_service(), "[artifacts] and [results] need real processes; use `run`");
     let result = SharedResult::default();
     let mut simulation = group.start_simulation(kind, &result)?;
     let traffic = Rc::new(RefCell::new(vec![Traffic::default(); group.layout.members.len()]));
