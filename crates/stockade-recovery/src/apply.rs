@@ -13,6 +13,7 @@ use crate::{
     import::{ImportOptions, import_backup},
     locked_disk::LockedDisk,
     report::UsableSnapshot,
+    results::restore_proven_results,
     sign::may_have_voted,
     snapshots::{delete_snapshots_above, verify_snapshots},
 };
@@ -221,6 +222,8 @@ pub fn apply_plan(
     application.prepare_log(disk)?;
 
     let disk = LockedDisk::open(&member.storage)?;
+    // An interrupted copy is repeated, since the closing block is not stored yet.
+    restore_proven_results(backup, &member.storage.directory, &backup.reader)?;
     application.append_blocks(&disk)?;
     // A proven-faulty member keeps its incarnation, so only a rejoin can give it a new signing state.
     let is_new_incarnation = entry.incarnation == epoch;

@@ -29,6 +29,7 @@ mod rebuild;
 mod recovery;
 mod report;
 mod restore;
+mod results;
 mod sign;
 mod snapshots;
 mod state_check;
@@ -54,6 +55,7 @@ pub use report::BackupReport;
 pub use restore::{
     RestoreReport, restore_backup, restore_member_backup, restore_stateless_backup, restore_trusted_backup,
 };
+pub use results::StoredLog;
 pub use sign::sign_plan;
 pub use stateless_backup::{OpenedBackup, StatelessBackup};
 pub use unverified::{UnverifiedPart, UnverifiedPolicy};

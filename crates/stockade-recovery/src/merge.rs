@@ -21,6 +21,7 @@ use crate::{
     output_directory::check_output_directory,
     plan::select_backup,
     proven_log::{LogSource, ProvenLog, rank_damage},
+    results::collect_proven_results,
     snapshots::{copy_snapshots, verify_snapshots},
     state_selection::StateSelection,
 };
@@ -124,6 +125,7 @@ impl Merge<'_> {
                 && self.sources.iter().any(|source| source.unread_ends.is_start_unread),
             is_end_unread: self.sources.iter().any(|source| source.unread_ends.is_end_unread),
         };
+        collect_proven_results(self.sources, output_directory, target.group_id)?;
         write_description(output_directory, target.group_id, None, unread_ends)
     }
 

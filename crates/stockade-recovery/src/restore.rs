@@ -17,6 +17,7 @@ use crate::{
     locked_disk::LockedDisk,
     proven_log::{LogSource, ProvenLog},
     report::UsableSnapshot,
+    results::restore_proven_results,
     unverified::list_unverified_blocks,
 };
 
@@ -32,8 +33,8 @@ pub struct RestoreReport {
     /// The heights that the backup holds, and the directory does not. They are above its newest block or older
     /// than its `retention_s`, or nothing proves them.
     pub omitted_ranges: HeightRanges,
-    /// The number of blocks whose results were copied. `None` unless the backup is trusted.
-    pub result_block_count: Option<u64>,
+    /// The number of blocks whose results were copied. Unless the backup is trusted, those are only the proven ones.
+    pub result_block_count: u64,
 }
 
 /// Restores `backup` into the data directory of `target`, unless that takes an [`crate::UnverifiedPart`]. A repetition succeeds,
@@ -146,7 +147,7 @@ fn add_missing_blocks(
     Ok(heights)
 }
 
-/// Copies the results of a trusted backup, since they have no proof. `added_ranges` is `None` if the directory was empty.
+/// Copies the results: all of a trusted backup, and otherwise the proven ones. `added_ranges` is `None` if the directory was empty.
 fn finish_restore(
     backup: &Backup,
     target: &StorageConfig,
@@ -155,12 +156,16 @@ fn finish_restore(
 ) -> Result<RestoreReport, RecoveryError> {
     let disk = LockedDisk::open(target)?;
     let held_ranges = disk.storage.reader.get_held_ranges();
-    let results = (policy == UnverifiedPolicy::Allow)
-        .then(|| copy_results(&backup.directory, &target.directory, disk.storage.reader.get_stored_height()))
-        .transpose()
-        .add_context("copy the results in", &backup.directory)?;
+    let reader = &disk.storage.reader;
+    let result_block_count = match policy {
+        UnverifiedPolicy::Refuse => restore_proven_results(backup, &target.directory, reader)?,
+        UnverifiedPolicy::Allow => {
+            let report = copy_results(&backup.directory, &target.directory, reader.get_stored_height());
+            report.add_context("copy the results in", &backup.directory)?.copied_block_count
+        }
+    };
     Ok(RestoreReport {
-        result_block_count: results.map(|results| results.copied_block_count),
+        result_block_count,
         was_empty: added_ranges.is_none(),
         added_ranges: added_ranges.unwrap_or_else(|| held_ranges.clone()),
         omitted_ranges: backup.reader.get_held_ranges().compute_difference(&held_ranges),

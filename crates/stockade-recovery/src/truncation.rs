@@ -14,6 +14,7 @@ use crate::{
     backup::write_description,
     import::{install_log, select_staged_heights, stage_blocks},
     output_directory::check_output_directory,
+    results::collect_proven_results,
     snapshots::{read_manifests, verify_snapshots},
 };
 
@@ -118,6 +119,7 @@ impl Backup {
         self.copy_usable_snapshots(&import.staging.directory, last_height, |_| true)?;
         install_log(import, &log, &heights)?;
         let unread_ends = UnreadEnds { is_end_unread: false, ..self.unread_ends };
+        collect_proven_results(&[self], output_directory, target.group_id)?;
         write_description(output_directory, target.group_id, None, unread_ends)?;
         let get_rank =
             |epochs: &EpochChain| (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number);

@@ -4,10 +4,10 @@
 //! - Entries are appended in ascending order of height, and never rewritten.
 //! - Only the newest segment has entries that are not durable. After a failed sync nothing more becomes durable.
 //!
-//! Memory: 24 bytes per segment. One file stays open, and each read opens at most one more.
+//! Memory: 24 bytes per segment, and [`MAX_RECENT_ENTRIES`] entries. One file stays open, and each read opens at most one more.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs::{self, File},
     io,
     ops::RangeInclusive,
@@ -24,6 +24,9 @@ use crate::{
     files::{self, FileKind},
     segment::{FIRST_BODY_OFFSET, SLOT_COUNT, Segment, StoredBlock},
 };
+
+/// Nearly all reads and signatures are of the newest blocks, and would each search the slots.
+const MAX_RECENT_ENTRIES: usize = if cfg!(test) { 4 } else { 256 };
 
 #[derive(Clone, Copy)]
 struct SegmentSize {
@@ -51,6 +54,8 @@ struct State {
     last_height: u64,
     /// That entry, unless the newest segment has no intact one.
     last_entry: Option<Entry>,
+    /// The newest entries of `tail` that this process has appended, oldest first.
+    recent_entries: VecDeque<Entry>,
     /// The entries up to this height are durable.
     durable_height: u64,
 }
@@ -109,6 +114,7 @@ impl AppendedSegments {
         let last_height = last_entry.map_or(first_height, |entry| entry.get_height());
         let mut state = self.state.lock();
         state.last_entry = last_entry;
+        state.recent_entries.clear();
         (state.tail, state.last_height, state.durable_height) = (tail, last_height, last_height);
         Ok(())
     }
@@ -176,6 +182,17 @@ impl AppendedSegments {
         let (state, mut blocks) = (self.state.lock(), Vec::new());
         if heights.is_empty() || *heights.start() > state.last_height {
             return Ok(blocks);
+        }
+        let is_recent =
+            state.recent_entries.front().is_some_and(|oldest| oldest.get_height() <= *heights.start());
+        if let Some(Tail { segment, .. }) = state.tail.as_ref().filter(|_| is_recent) {
+            let first_position =
+                state.recent_entries.partition_point(|entry| entry.get_height() < *heights.start());
+            let entries = state
+                .recent_entries
+                .range(first_position..)
+                .take_while(|entry| entry.get_height() <= *heights.end());
+            return Ok(entries.map(|&entry| StoredBlock { segment: segment.clone(), entry }).collect());
         }
         let covering = state.segments.range(..=heights.start()).next_back().map_or(0, |(&first, _)| first);
         let first_heights =
@@ -251,6 +268,10 @@ impl AppendedSegments {
         });
         (state.used_bytes, state.last_height) = (state.used_bytes + size_bytes, height);
         state.last_entry = Some(entry);
+        if state.recent_entries.len() == MAX_RECENT_ENTRIES {
+            state.recent_entries.pop_front();
+        }
+        state.recent_entries.push_back(entry);
         Ok(())
     }
 
@@ -263,6 +284,7 @@ impl AppendedSegments {
         let tail = Tail { segment, slot_count: 0, durable_count: 0, end_offset: FIRST_BODY_OFFSET };
         let mut state = self.state.lock();
         state.segments.insert(first_height, SegmentSize { size_bytes: 0, slot_count: None });
+        state.recent_entries.clear();
         Ok(state.tail.insert(tail).clone())
     }
 

@@ -25,7 +25,7 @@ mod store;
 mod tests;
 
 pub use buffer::ResultBuffer;
-pub use copy::{ResultCopyReport, copy_results};
+pub use copy::{ResultCopyReport, copy_proven_results, copy_results};
 pub use prover::{ProvenResults, ResultLog, ResultProver, SignerGoal};
 pub use reconciler::{ReconcilerContext, ResultClaims, ResultReconciler};
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};

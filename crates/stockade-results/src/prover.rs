@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stockade_types::{
     BlockResultProof, BlockResults, DeliverySummary, Digest, EpochChain, FORMAT_VERSION, Inclusion,
     MerkleTree, ReplicaId, ResultCertificate, ResultProof, ResultStatement, SecretKey, Signature,
-    compute_result_leaf, is_bug_planted,
+    is_bug_planted,
 };
 
 use crate::{
@@ -191,11 +191,9 @@ impl ResultProver {
                 return Some(None);
             };
             let message_ids = self.log.read_message_ids(block.height)?;
-            let (mut messages, mut leaves) = ((block.first_index..).zip(&message_ids), Vec::new());
-            stored.visit_results(|result| {
-                leaves.extend(messages.next().map(|(index, &id)| compute_result_leaf(index, id, result)));
-            })?;
-            let tree = Some(MerkleTree::from_leaves(leaves)).filter(|tree| tree.get_root() == proof.root)?;
+            let tree = stored
+                .build_tree(block.first_index, &message_ids)
+                .filter(|tree| tree.get_root() == proof.root)?;
             let rests_on_retired_keys = proof.certificate.rests_on_retired_keys(&epochs);
             let proven =
                 Arc::new(ProvenResults { proof: proof.into(), message_ids, tree, rests_on_retired_keys });

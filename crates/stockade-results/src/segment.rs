@@ -14,7 +14,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
-use stockade_types::MAX_RESULT_BYTES;
+use stockade_types::{Digest, MAX_RESULT_BYTES, MerkleTree, compute_result_leaf};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -236,7 +236,7 @@ impl StoredBlock {
     }
 
     /// Passes each result to `visit_result`. Returns `None` at the first damaged one.
-    pub fn visit_results(&self, mut visit_result: impl FnMut(&[u8])) -> Option<()> {
+    fn visit_results(&self, mut visit_result: impl FnMut(&[u8])) -> Option<()> {
         let mut positions = 0..self.entry.result_count;
         while !positions.is_empty() {
             let chunk = self.read_chunk(positions.clone(), VISITED_BYTES_PER_READ)?;
@@ -244,6 +244,16 @@ impl StoredBlock {
             chunk.iter().for_each(|result| visit_result(result));
         }
         Some(())
+    }
+
+    /// Returns the tree of the results' leaves, unless they are damaged or not one per message.
+    pub fn build_tree(&self, first_index: u64, message_ids: &[Digest]) -> Option<MerkleTree> {
+        let (mut messages, mut leaves) = ((first_index..).zip(message_ids), Vec::new());
+        (self.entry.result_count as usize == message_ids.len()).then_some(())?;
+        self.visit_results(|result| {
+            leaves.extend(messages.next().map(|(index, &id)| compute_result_leaf(index, id, result)))
+        })?;
+        Some(MerkleTree::from_leaves(leaves))
     }
 
     pub fn has_intact_body(&self) -> bool {

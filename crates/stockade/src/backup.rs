@@ -287,7 +287,9 @@ fn print_restore_report(
              without a proof; keep the backup"
         );
     }
-    text.extend(report.result_block_count.map(|count| format!("\nCopied the results of {count} blocks")));
+    if report.result_block_count > 0 {
+        text += &format!("\nCopied the results of {} blocks", report.result_block_count);
+    }
     let mut result = json!(report);
     (result["data_directory"], result["height"]) = (json!(directory), height.into());
     format.print_result(&result, text)

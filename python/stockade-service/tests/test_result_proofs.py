@@ -112,9 +112,11 @@ def test_results_are_proven_with_current_keys_after_three_rotations(group):
 def test_proof_of_an_abandoned_block_does_not_verify_after_a_recovery(group):
     kept = submit_for_result(group, 0)
     backup = group.directory / "backup"
+    wait_until("a certificate is stored", lambda: list(group.get_path(0, "data/results").glob("*.certificates")))
     run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
     abandoned = [submit_for_result(group, 0) for _ in range(6)]
     group.recover_from_backup(backup)
+    assert all(list(group.get_path(replica, "data/results").glob("*.inserted")) for replica in REPLICAS)
     run_command("group", "update", "--group", group.group_file)
     assert verify_document(group, {name: kept[name] for name in ("result", "result_proof")})["valid"]
     for reply in abandoned:

@@ -143,12 +143,14 @@ impl ServiceGateway {
         proof_need: ProofNeed,
         run_read: impl Fn(ResultRead) -> F,
     ) -> Result<ResultSection, E> {
-        let Results { store, reader, changes, .. } = &*self.results;
+        let Results { store, reader, changes, arrivals, .. } = &*self.results;
         let (index, needs_proof) = (indexes.start, proof_need != ProofNeed::None);
         let (mut changes, mut state, mut demand) = (changes.subscribe(), None, DemandProgress::default());
+        let mut arrivals = arrivals.subscribe();
         let wait = async {
             loop {
                 changes.mark_unchanged();
+                arrivals.mark_unchanged();
                 let attachment = self.check_results()?;
                 let applied_height = *attachment.as_ref().unwrap_or(&0);
                 let is_readable = match state {
@@ -193,8 +195,10 @@ impl ServiceGateway {
                 } else if matches!(state, Some(ResultState::Unsynced(_))) {
                     self.results.request_sync();
                 }
-                let timeout = if is_readable { PROOF_POLL_INTERVAL } else { CALL_TIMEOUT };
-                tokio::time::timeout(timeout, changes.changed()).await.ok();
+                match is_readable {
+                    true => _ = tokio::time::timeout(PROOF_POLL_INTERVAL, arrivals.changed()).await,
+                    false => changes.changed().await.expect("the gateway keeps the sender"),
+                }
             }
         };
         let outcome = tokio::time::timeout(CALL_TIMEOUT, wait).await;

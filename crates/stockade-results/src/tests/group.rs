@@ -405,6 +405,30 @@ fn fetched_results_are_compared_with_a_replay_copied_and_pruned() {
 }
 
 #[test]
+fn untrusted_copy_has_only_the_results_that_a_certificate_proves() {
+    let mut group = Group::new(|index, _| Some(u8::from(index == 6)));
+    group.run_for(5);
+    let get_directory =
+        |group: &Group, index: usize| group.members[index].replica.directory.path().to_owned();
+    let (honest, forged) = (get_directory(&group, 1), get_directory(&group, 6));
+    // The forged source has results of rule 1 under the certified entries, with matching checksums.
+    let certificates = format!("{RESULT_DIRECTORY}/{:020}.certificates", 1);
+    std::fs::copy(honest.join(&certificates), forged.join(&certificates)).unwrap();
+    let (forger, block) = (&group.members[6].replica, group.log.read_summary(1).unwrap());
+    let stored = forger.store.find_entry(&block).unwrap().unwrap();
+    let root = forger.create_buffer(&block, 0).compute_root().unwrap();
+    stored.segment.write_entry(0, &crate::entry::Entry { root, ..stored.entry }).unwrap();
+    forger.create_buffer(&block, 1).write_body(root, &stored.segment.file, stored.entry.body_offset).unwrap();
+
+    group.members[0] = group.create_member(0, |_| None);
+    let target = get_directory(&group, 0);
+    let copy_from = |source| copy_proven_results(source, &target, &*group.log, &group.keys.epochs).unwrap();
+    assert_eq!([&forged, &honest, &honest].map(|source| copy_from(source)), [0, 32, 0]);
+    group.restart_members();
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+}
+
+#[test]
 fn recent_signatures_prove_a_block_beside_forged_ones() {
     let group = Group::new(|index, _| Some(u8::from(index == 1)));
     let (prover, block) = (&group.members[0].prover, group.log.read_summary(39).unwrap());

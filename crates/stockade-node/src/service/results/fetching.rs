@@ -166,7 +166,7 @@ impl FetchThread {
             };
         }
         if !demands.is_empty() {
-            results.changes.send_replace(());
+            results.arrivals.send_replace(());
         }
         if was_empty && !results.store.is_empty() {
             results.request_sync();

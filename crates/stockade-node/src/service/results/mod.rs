@@ -5,7 +5,6 @@
 //! Memory: [`MAX_RESULTLESS_RANGES`] and [`MAX_STATED_RUNS`] ranges, and [`MAX_UNSIGNED_BLOCKS`] summaries.
 
 mod fetching;
-mod log;
 mod reads;
 
 use std::{
@@ -23,6 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use stockade_recovery::StoredLog;
 use stockade_replica::{ResultGroup, ServiceInput};
 use stockade_results::{RESULT_DIRECTORY, ResultProver, ResultStore, SignerGoal};
 use stockade_storage::Reader;
@@ -31,11 +31,8 @@ use stockade_types::{
 };
 use tokio::sync::watch;
 
+use self::fetching::{FetchEvent, FetchQueue, FetchThread};
 pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
-use self::{
-    fetching::{FetchEvent, FetchQueue, FetchThread},
-    log::StoredLog,
-};
 use super::{HeldResults, ServiceSetupError, lock, progress::Progress, spawn_thread};
 use crate::{NodeConfig, driver::Notifier};
 
@@ -63,8 +60,10 @@ pub(super) struct Results {
     progress: Arc<Progress>,
     notifier: Notifier,
     pub data_directory: PathBuf,
-    /// Marked after each applied block, and whenever a result or a proof that a client awaits may have arrived.
+    /// Marked after each applied block and each sync.
     pub changes: watch::Sender<()>,
+    /// Marked when signatures or results that a client awaits may have arrived from the peers.
+    pub arrivals: watch::Sender<()>,
     /// The indexes of the newest messages that the service has applied without results.
     resultless_indexes: Mutex<HeightRanges>,
     /// The log may be pruned below this height, though it frees only whole segments.
@@ -109,6 +108,7 @@ impl Results {
             notifier,
             data_directory: storage.directory,
             changes: watch::Sender::default(),
+            arrivals: watch::Sender::default(),
             resultless_indexes: Mutex::default(),
             prunable_height: AtomicU64::default(),
             expired_height: AtomicU64::default(),
@@ -163,12 +163,7 @@ impl Results {
         for block in blocks.iter().filter(|_| !self.progress.is_disputed()) {
             if let Some(signature) = self.prover.sign_block(block)? {
                 let height = block.height;
-                self.prover.add_signature(
-                    self.progress.get_delivered_height(),
-                    self.prover.replica,
-                    height,
-                    signature,
-                );
+                self.add_signatures(self.prover.replica, [(height, signature)]);
                 self.notifier.send_service_input(ServiceInput::ResultSignature { height, signature });
             }
         }
@@ -257,10 +252,10 @@ impl Results {
         }
     }
 
-    pub fn add_signatures(&self, peer: ReplicaId, signatures: Vec<(u64, Signature)>) {
+    pub fn add_signatures(&self, peer: ReplicaId, signatures: impl IntoIterator<Item = (u64, Signature)>) {
         for (height, signature) in signatures {
             if self.prover.add_signature(self.progress.get_delivered_height(), peer, height, signature) {
-                self.changes.send_replace(());
+                self.arrivals.send_replace(());
             }
         }
     }
