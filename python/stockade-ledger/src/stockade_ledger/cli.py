@@ -5,13 +5,16 @@ import json
 import os
 import sqlite3
 import sys
+import tomllib
 from pathlib import Path
 
 from nacl.signing import SigningKey
-from stockade_client import Client, ClientOptions, InvalidQueryError, Profile, StockadeError
+from stockade_client import Client, ClientOptions, Group, InvalidQueryError, Message, Profile, StockadeError
 from stockade_service import REJECTION_PREFIX, run_service
 
+from .bridge import EPOCH_PREFIX, SOURCE_EPOCH_QUERY, BridgedLedger, compute_export_account, encode_import
 from .ledger import (
+    ACCEPTED,
     ACCOUNT_BYTES,
     ACTIVATION_RECIPIENT,
     INACTIVE_VERSION,
@@ -45,10 +48,10 @@ def read_key(path: Path) -> SigningKey:
     return SigningKey(bytes.fromhex(text.removeprefix(KEY_PREFIX)))
 
 
-def create_client(arguments: argparse.Namespace) -> Client:
+def create_client(arguments: argparse.Namespace, group: Path | None = None) -> Client:
     profile = Profile.load_from(
         arguments.profile,
-        group=arguments.group,
+        group=group or arguments.group,
         tls_ca_file=arguments.tls_ca_file,
         tls_certificate_file=arguments.tls_certificate_file,
         tls_key_file=arguments.tls_key_file,
@@ -66,7 +69,33 @@ def generate_key(arguments: argparse.Namespace) -> None:
 
 
 def serve_ledger(arguments: argparse.Namespace) -> None:
-    run_service(Ledger(arguments.issuer, arguments.database), arguments.socket, arguments.database)
+    ledger = Ledger(arguments.issuer, arguments.database)
+    if arguments.source_group:
+        ledger = BridgedLedger(arguments.issuer, Group.read_file(arguments.source_group), arguments.database)
+    run_service(ledger, arguments.socket, arguments.database)
+
+
+def print_export_account(arguments: argparse.Namespace) -> None:
+    print(compute_export_account(Group.read_file(arguments.target_group).group_id, arguments.to).hex())
+
+
+def import_transfer(arguments: argparse.Namespace) -> None:
+    with create_client(arguments, arguments.source_group) as source, create_client(arguments) as client:
+        exports = source.read_messages(arguments.index, 1, results=True)
+        if not exports or exports[0].result != ACCEPTED:
+            raise ValueError(f"--index {arguments.index} is not an accepted transfer of --source-group")
+        epoch_proofs = tomllib.loads(arguments.source_group.read_text("utf-8-sig")).get("epochs", [])
+        if len(epoch_proofs) < source.group.get_newest_epoch().number:
+            raise ValueError(
+                f"--source-group is outdated; run `stockade group update --group {arguments.source_group}`"
+            )
+        for entry in epoch_proofs[int(client.query_service(SOURCE_EPOCH_QUERY).result) :]:
+            client.submit_message(EPOCH_PREFIX + bytes.fromhex(entry["proof"]))
+        export = Message(exports[0].payload, exports[0].nonce, exports[0].expires_at_ms)
+        receipt = client.submit_message(encode_import(arguments.to, export, exports[0].encode_result_proof()))
+        result = client.wait_for_result(receipt)
+    print(result.decode())
+    sys.exit(result.startswith(REJECTION_PREFIX))
 
 
 def print_balance(arguments: argparse.Namespace) -> None:
@@ -126,6 +155,7 @@ def create_parser() -> argparse.ArgumentParser:
     serve.add_argument(
         "--issuer", type=parse_account, required=True, help=f"starts with {SUPPLY}; the same on every replica"
     )
+    serve.add_argument("--source-group", type=Path, help="accept imports from this group; the same on every replica")
     serve.set_defaults(run=serve_ledger)
 
     balance = commands.add_parser("balance", parents=[client], help="print an account's balance and next sequence")
@@ -138,6 +168,21 @@ def create_parser() -> argparse.ArgumentParser:
     transfer.add_argument("--amount", type=parse_count, required=True)
     transfer.add_argument("--sequence", type=parse_count, help="default: the sender's next one")
     transfer.set_defaults(run=submit_transfer)
+
+    export_account = commands.add_parser("export-account", help="print the account that pays --to in another group")
+    export_account.add_argument("--target-group", type=Path, required=True, help="that group's file")
+    export_account.add_argument("--to", type=parse_account, required=True)
+    export_account.set_defaults(run=print_export_account)
+
+    imports = commands.add_parser(
+        "import",
+        parents=[client],
+        help="credit another group's transfer to an export account; exits with 1 if rejected",
+    )
+    imports.add_argument("--source-group", type=Path, required=True, help="that group's file")
+    imports.add_argument("--index", type=parse_count, required=True, help="of the transfer in that group")
+    imports.add_argument("--to", type=parse_account, required=True, help="as for export-account")
+    imports.set_defaults(run=import_transfer)
 
     activate = commands.add_parser(
         "activate", parents=[client], help="enable `transfer` in an upgraded group; earlier ledgers then diverge"

@@ -42,6 +42,7 @@ INACTIVE_VERSION = (
 )
 SIGNATURE_BYTES = 64
 SUPPLY = 1_000_000_000
+ACCEPTED = b"accepted"
 
 
 class Transfer(NamedTuple):
@@ -112,6 +113,13 @@ def read_account(database: sqlite3.Connection, account: bytes) -> tuple[int, int
     return row or (0, 0)
 
 
+def credit_account(database: sqlite3.Connection, account: bytes, amount: int) -> None:
+    database.execute(
+        "INSERT INTO accounts VALUES (?, ?, 0) ON CONFLICT DO UPDATE SET balance = balance + excluded.balance",
+        (account, amount),
+    )
+
+
 class Ledger(Service):
     # Nothing reads the view. It stays because databases have it, and the objects of `schema` are fixed.
     schema = """
@@ -180,11 +188,8 @@ class Ledger(Service):
         if not 1 <= amount <= balance:
             raise RejectionError(f"amount {amount} is not from 1 to the balance {balance}")
         database.execute("REPLACE INTO accounts VALUES (?, ?, ?)", (sender, balance - amount, sequence + 1))
-        database.execute(
-            "INSERT INTO accounts VALUES (?, ?, 0) ON CONFLICT DO UPDATE SET balance = balance + excluded.balance",
-            (recipient, amount),
-        )
-        return b"accepted"
+        credit_account(database, recipient, amount)
+        return ACCEPTED
 
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
         version_2_fields = {}

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from .ports import reserve_base_port
-from .wait import TIMEOUT_S
+from .wait import TIMEOUT_S, wait_until
 
 REPOSITORY = Path(__file__).parents[4]
 # `cargo test --workspace --no-run` builds the default. Another build can confirm that a regression test fails on it.
@@ -100,3 +100,21 @@ class Launcher:
     def call_api(self, replica: int, path: str, body: object = None) -> tuple[int, Any]:
         """Like `send_request`, at the API of `replica`."""
         return send_request(self.base_port + replica, path, body)
+
+    def rotate_key(self, replica: int) -> None:
+        """Give `replica` a new key in a group of four, restart it with that key, and update the group file."""
+        key_path = self.get_path(replica, "new.key")
+        public_key = json.loads(run_command("keygen", "--json", "--output-file", key_path))["public_key"]
+        proposer, *approvers = (other for other in range(4) if other != replica)
+        epoch = self.call_api(proposer, "/v1/status")[1]["epoch"]
+        options = ["--json", "--config", self.get_config_path(proposer), "--rekey", f"{replica},{public_key}"]
+        proposal_id = json.loads(run_command("member", "propose", *options))["id"]
+        for approver in approvers:
+            run_command("member", "approve", "--config", self.get_config_path(approver), proposal_id)
+        wait_until("the epoch has started", lambda: self.call_api(proposer, "/v1/status")[1]["epoch"] > epoch)
+        self.kill_process("replica", replica)
+        run_command("group", "update", "--group", self.group_file)
+        key_path.replace(self.get_path(replica, "replica.key"))
+        run_command("replica", "adopt-key", "--config", self.get_config_path(replica))
+        self.start_replica(replica)
+        wait_until("the replica is ready", lambda: self.call_api(replica, "/readyz")[0] == 200)
