@@ -4,9 +4,11 @@ import base64
 import json
 import subprocess
 
+import grpc
 import pytest
 import stockade_client
 from stockade_client import Client, VerificationError, verify_result
+from stockade_client.stockade_pb2 import Page, ReadRequest
 from stockade_test_support import BINARY, run_command, wait_until
 from test_stored_results import REPLICAS, Group
 
@@ -29,24 +31,6 @@ def verify_document(group, document, *options):
     command = [BINARY, "verify", "--json", "--group", group.group_file, *options, "-"]
     process = subprocess.run(command, input=json.dumps(document), capture_output=True, text=True)
     return json.loads(process.stdout) if process.returncode == 0 else process.stderr
-
-
-def rotate_key(group, replica):
-    key_path, config_path = group.get_path(replica, "new.key"), group.get_config_path(replica)
-    public_key = json.loads(run_command("keygen", "--json", "--output-file", key_path))["public_key"]
-    proposer, *approvers = (other for other in REPLICAS if other != replica)
-    epoch = group.call_api(proposer, "/v1/status")[1]["epoch"]
-    options = ["--json", "--config", group.get_config_path(proposer), "--rekey", f"{replica},{public_key}"]
-    proposal_id = json.loads(run_command("member", "propose", *options))["id"]
-    for approver in approvers:
-        run_command("member", "approve", "--config", group.get_config_path(approver), proposal_id)
-    wait_until("the epoch has started", lambda: group.call_api(proposer, "/v1/status")[1]["epoch"] > epoch)
-    group.kill_process("replica", replica)
-    run_command("group", "update", "--group", group.group_file)
-    key_path.replace(group.get_path(replica, "replica.key"))
-    run_command("replica", "adopt-key", "--config", config_path)
-    group.start_replica(replica)
-    wait_until("the replica is ready", lambda: group.call_api(replica, "/readyz")[0] == 200)
 
 
 def test_verify_accepts_each_reply_with_a_result_and_no_changed_one(group):
@@ -98,7 +82,7 @@ def test_false_service_gets_no_proof_and_its_member_still_returns_the_receipt():
 def test_results_are_proven_with_current_keys_after_three_rotations(group):
     old_reply = submit_for_result(group, 0)
     for replica in (0, 1, 2):
-        rotate_key(group, replica)
+        group.rotate_key(replica)
     epochs = stockade_client.Group.read_file(group.group_file)
     with pytest.raises(VerificationError, match="not retired"):
         verify_result(epochs, b"1", base64.b64decode(old_reply["result_proof"]))
@@ -123,3 +107,15 @@ def test_proof_of_an_abandoned_block_does_not_verify_after_a_recovery(group):
         error = verify_document(group, {name: reply[name] for name in ("result", "result_proof")})
         assert "outside epoch" in error or "not an ancestor" in error, error
     assert verify_document(group, submit_for_result(group, 1))["result"] == "Mg=="
+
+
+def test_page_that_ends_before_a_lacking_result_equals_the_page_of_its_messages(group):
+    """A subscription reads a page again by its message count once a slow reader has lost its buffer."""
+    submit_for_result(group, 0)
+    group.save_message("wait")
+    wait_until("the log has both messages", lambda: group.call_api(0, "/v1/status")[1]["message_count"] == 2)
+    with grpc.insecure_channel(f"127.0.0.1:{group.base_port}", [("grpc.enable_http_proxy", 0)]) as channel:
+        read_page = channel.unary_unary("/stockade.v1.Stockade/Read", ReadRequest.SerializeToString, Page.FromString)
+        shortened, limited = (read_page(ReadRequest(limit=limit, results=True)) for limit in (0, 1))
+    assert [section.results.results for section in shortened.sections] == [[b"1"]]
+    assert shortened == limited

@@ -7,5 +7,6 @@ mod result_stream;
 mod results;
 mod router;
 mod service;
+mod shared_pages;
 
 pub use router::{GrpcRouter, get_library_buffer_bytes, get_required_role, is_bidirectional, is_monitoring};

@@ -5,13 +5,18 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use prost::Message as _;
 use stockade_proto::{self as proto, ErrorCode};
 use stockade_types::encode;
 use tonic::Status;
 
-use super::{caller::PageStream, results::encode_results};
+use super::{
+    caller::PageStream,
+    results::encode_results,
+    shared_pages::{EncodedPage, MAX_SHARED_PAGE_BYTES, SharedPages},
+};
 use crate::{
     api::{
         limits::{ApiError, Charge, ClientQuota},
@@ -26,30 +31,35 @@ use crate::{
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Pause of a subscription whose client has too many unsent bytes.
 const SUBSCRIPTION_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A subscriber that is further behind reads its own pages, under its own quota.
+const MAX_SHARED_LAG_BLOCKS: u64 = 16;
 
-/// Returns a length-prefixed gRPC message.
-fn encode_page(page: &proto::Page) -> Vec<u8> {
-    let length = page.encoded_len();
+fn encode_page(page: &proto::Page) -> EncodedPage {
+    let (length, last_section) = (page.encoded_len(), page.sections.last());
     let mut message = Vec::with_capacity(5 + length);
     message.push(0);
     message.extend((length as u32).to_be_bytes());
     page.encode(&mut message).expect("a Vec grows as needed");
-    message
+    EncodedPage {
+        bytes: message.into(),
+        message_count: page.sections.iter().map(|section| section.messages.len() as u32).sum(),
+        last_height: last_section.map_or(0, |section| section.height),
+        ends_with_whole_block: last_section.is_some_and(|section| section.siblings.is_empty()),
+    }
 }
 
-fn count_messages(page: &proto::Page) -> u32 {
-    page.sections.iter().map(|section| section.messages.len() as u32).sum()
-}
-
+/// Reads and encodes the page on a read thread.
 async fn read_whole_page(
     service: &ServiceCalls,
     client: &Arc<ClientQuota>,
     request: proto::ReadRequest,
     max_bytes: usize,
-) -> Result<proto::Page, ApiError> {
+) -> Result<EncodedPage, ApiError> {
     let mode = ReadMode::from_allow_stale(request.allow_stale);
     let read = |results: Option<ResultSource>| {
-        let read = move |history: &History, _| read_page(history, request, results.as_ref(), max_bytes);
+        let read = move |history: &History, _| {
+            Ok(encode_page(&read_page(history, request, results.as_ref(), max_bytes)?))
+        };
         service.reads.read_large(client, mode, read)
     };
     service.read_with_results((client, mode), request.from_index, get_proof_need(request), read).await
@@ -67,45 +77,115 @@ pub async fn stream_first_message(
         async move {
             let page = read_whole_page(&service, &client, request, usize::MAX).await?;
             // An empty page would claim the end of the log without a read barrier.
-            (count_messages(&page) > 0)
-                .then(|| encode_page(&page))
-                .ok_or_else(WindowedPage::create_empty_page_error)
+            (page.message_count > 0).then(|| page.bytes).ok_or_else(WindowedPage::create_empty_page_error)
         }
     });
     let trailers = stream::iter([Err(Status::ok(""))]);
     Ok(page.await?.chunks.map(|chunk| chunk.map_err(Status::from)).chain(trailers).boxed())
 }
 
+struct Subscription {
+    service: ServiceCalls,
+    shared_pages: Arc<SharedPages>,
+    client: Arc<ClientQuota>,
+    /// Selects the page after the one in `buffer`.
+    request: proto::ReadRequest,
+    /// The page that is being sent, and the request that selects exactly it.
+    buffer: Option<(PageBuffer, proto::ReadRequest)>,
+    /// The height of the previous page's last block, if other subscribers' pages can end at the same message.
+    aligned_height: Option<u64>,
+    _charge: Charge,
+}
+
 pub fn subscribe_to_pages(
     service: ServiceCalls,
+    shared_pages: Arc<SharedPages>,
     client: Arc<ClientQuota>,
     request: proto::ReadRequest,
 ) -> Result<PageStream, ApiError> {
-    let charge = client.subscriptions.try_charge(1)?;
-    let pages = stream::try_unfold(
-        (service, client, request, None, charge),
-        async |(service, client, mut request, buffer, charge)| {
-            // The request selects exactly the page in the buffer.
-            let (mut buffer, page_request) = match buffer {
-                Some(buffer) => buffer,
-                None => {
-                    let (page, page_charge) = wait_for_page(&service, &client, request).await?;
-                    let page_request = proto::ReadRequest { limit: count_messages(&page), ..request };
-                    request.from_index += u64::from(page_request.limit);
-                    (PageBuffer::new(client.clone(), encode_page(&page), page_charge), page_request)
-                }
-            };
-            loop {
-                if let Some(chunk) = buffer.take_chunk() {
-                    let buffer = (!buffer.is_empty()).then_some((buffer, page_request));
-                    return Ok(Some((chunk, (service, client, request, buffer, charge))));
-                }
-                let (page, page_charge) = load_page(&service, &client, page_request, PageSize::Exact).await?;
-                buffer.reload_page(encode_page(&page), page_charge)?;
+    let _charge = client.subscriptions.try_charge(1)?;
+    let subscription =
+        Subscription { service, shared_pages, client, request, buffer: None, aligned_height: None, _charge };
+    let chunks = stream::try_unfold(subscription, async |mut subscription| {
+        Ok(Some((subscription.take_chunk().await?, subscription)))
+    });
+    Ok(chunks.boxed())
+}
+
+impl Subscription {
+    async fn take_chunk(&mut self) -> Result<Bytes, ApiError> {
+        let (mut buffer, page_request) = match self.buffer.take() {
+            Some(buffer) => buffer,
+            None => {
+                let (page, charge) = self.wait_for_page().await?;
+                let page_request = proto::ReadRequest { limit: page.message_count, ..self.request };
+                self.request.from_index += u64::from(page.message_count);
+                (PageBuffer::new(self.client.clone(), page.bytes, charge), page_request)
             }
-        },
-    );
-    Ok(pages.boxed())
+        };
+        loop {
+            if let Some(chunk) = buffer.take_chunk() {
+                self.buffer = (!buffer.is_empty()).then_some((buffer, page_request));
+                return Ok(chunk);
+            }
+            let (page, charge) =
+                load_page(&self.service, &self.client, page_request, PageSize::Exact).await?;
+            buffer.reload_page(page.bytes, charge)?;
+        }
+    }
+
+    /// Returns the next messages, or an empty page after `HEARTBEAT_INTERVAL` and a read barrier. A replica that cannot
+    /// pass a barrier sends nothing while it gets blocks, and otherwise ends the stream: silence looks like a slow link.
+    async fn wait_for_page(&mut self) -> Result<(EncodedPage, Charge), ApiError> {
+        let (progress, request) = (&self.service.reads.progress, self.request);
+        let mode = ReadMode::from_allow_stale(request.allow_stale);
+        progress.wait_for_lease(mode).await?;
+        let mut head = progress.subscribe_to_head();
+        let is_caught_up = {
+            let head = head.borrow();
+            head.message_count == request.from_index
+                || self.aligned_height.is_some_and(|height| height + MAX_SHARED_LAG_BLOCKS >= head.height)
+        };
+        let wait_for_heartbeat = async {
+            loop {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                let result = progress.wait_for_log_end(mode).await;
+                if result.is_ok() || !progress.get_node_status().is_delivering() {
+                    return result;
+                }
+            }
+        };
+        let has_messages = tokio::select! {
+            _ = head.wait_for(|head| head.message_count > request.from_index) => true,
+            result = wait_for_heartbeat => result.map(|_| false)?,
+        };
+        if is_caught_up
+            && has_messages
+            && let Some((page, charge)) = self.load_shared_page().await?
+        {
+            // The page may have been read before the lease ended.
+            progress.wait_for_lease(mode).await?;
+            self.aligned_height = Some(page.last_height);
+            return Ok((page, charge));
+        }
+        let (page, charge) = load_page(&self.service, &self.client, request, PageSize::Fitting).await?;
+        self.aligned_height = page.ends_with_whole_block.then_some(page.last_height);
+        Ok((page, charge))
+    }
+
+    /// Returns `None` if the page is not shared, or does not fit the client's limits.
+    async fn load_shared_page(&self) -> Result<Option<(EncodedPage, Charge)>, ApiError> {
+        let (service, request) = (self.service.clone(), self.request);
+        // Proofs and results can double the size of the messages.
+        let read = |quota| async move {
+            read_whole_page(&service, &quota, request, MAX_SHARED_PAGE_BYTES / 2).await
+        };
+        let page = self.shared_pages.read_page(request, read).await.transpose()?;
+        Ok(page.filter(|page| can_buffer(&self.client, page, PageSize::Fitting)).and_then(|page| {
+            let charge = self.client.subscription_bytes.try_charge(page.bytes.len()).ok()?;
+            Some((page, charge))
+        }))
+    }
 }
 
 /// Returns `None` if `request` asks for no results.
@@ -120,7 +200,11 @@ pub fn read_page(
     max_bytes: usize,
 ) -> Result<proto::Page, ApiError> {
     let mut page = history.read_page(request.from_index, request.limit as usize, max_bytes)?;
+    let section_count = page.sections.len();
     let results = results.map(|source| source.read_page_results(&mut page, max_bytes)).transpose()?;
+    if page.sections.len() < section_count {
+        history.shorten_proof(&mut page);
+    }
     let mut results = results.into_iter().flatten().map(|section| encode_results(&[section], false));
     let sections = page.sections.into_iter().map(|Section { block, first_leaf_index, messages }| {
         let leaf_indexes = first_leaf_index as u32..(first_leaf_index + messages.len()) as u32;
@@ -143,32 +227,6 @@ pub fn read_page(
     Ok(proto::Page { first_index: request.from_index, sections: sections.collect(), block_proof })
 }
 
-/// Returns the next messages, or an empty page after `HEARTBEAT_INTERVAL` and a read barrier. A replica that cannot
-/// pass a barrier sends nothing while it gets blocks, and otherwise ends the stream: silence looks like a slow link.
-async fn wait_for_page(
-    service: &ServiceCalls,
-    client: &Arc<ClientQuota>,
-    request: proto::ReadRequest,
-) -> Result<(proto::Page, Charge), ApiError> {
-    let (reads, mode) = (&service.reads, ReadMode::from_allow_stale(request.allow_stale));
-    reads.progress.wait_for_lease(mode).await?;
-    let mut head = reads.progress.subscribe_to_head();
-    let wait_for_heartbeat = async {
-        loop {
-            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-            let result = reads.progress.wait_for_log_end(mode).await;
-            if result.is_ok() || !reads.progress.get_node_status().is_delivering() {
-                return result;
-            }
-        }
-    };
-    tokio::select! {
-        _ = head.wait_for(|head| head.message_count > request.from_index) => {}
-        result = wait_for_heartbeat => result.map(drop)?,
-    }
-    load_page(service, client, request, PageSize::Fitting).await
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PageSize {
     /// As many messages as fit.
@@ -178,10 +236,10 @@ enum PageSize {
 }
 
 /// A page that cannot be shortened needs only a window.
-fn can_buffer(client: &ClientQuota, page: &proto::Page, size: PageSize) -> bool {
-    let size_bytes = page.encoded_len();
+fn can_buffer(client: &ClientQuota, page: &EncodedPage, size: PageSize) -> bool {
+    let size_bytes = page.bytes.len();
     choose_window_bytes(client, size_bytes).is_ok_and(|window_bytes| {
-        window_bytes == size_bytes || size == PageSize::Exact || count_messages(page) <= 1
+        window_bytes == size_bytes || size == PageSize::Exact || page.message_count <= 1
     })
 }
 
@@ -191,7 +249,7 @@ async fn load_page(
     client: &Arc<ClientQuota>,
     request: proto::ReadRequest,
     size: PageSize,
-) -> Result<(proto::Page, Charge), ApiError> {
+) -> Result<(EncodedPage, Charge), ApiError> {
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
     let (budget, mut required_bytes) = (&client.subscription_bytes, 0);
     loop {
@@ -209,7 +267,7 @@ async fn load_page(
             }
             result => {
                 let page = result?;
-                required_bytes = page.encoded_len().min(budget.get_limit());
+                required_bytes = page.bytes.len().min(budget.get_limit());
                 if let Ok(charge) = budget.try_charge(required_bytes) {
                     return Ok((page, charge));
                 }

@@ -81,7 +81,7 @@ impl GrpcRouter {
         };
         let services = vec![
             box_service(
-                StockadeServer::new(GrpcService(api.clone()))
+                StockadeServer::new(GrpcService::new(api.clone()))
                     .max_decoding_message_size(proto::MAX_REQUEST_BYTES),
             ),
             box_service(

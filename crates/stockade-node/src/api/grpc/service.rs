@@ -13,6 +13,7 @@ use super::{
     pages::{get_proof_need, read_page, stream_first_message, subscribe_to_pages},
     result_stream::ResultStream,
     results::encode_results,
+    shared_pages::SharedPages,
 };
 use crate::api::{
     limits::ApiError,
@@ -31,16 +32,23 @@ fn encode_ranges(ranges: &HeightRanges) -> Vec<proto::HeightRange> {
         .collect()
 }
 
-pub struct GrpcService(pub Arc<Api>);
+pub struct GrpcService {
+    api: Arc<Api>,
+    shared_pages: Arc<SharedPages>,
+}
 
 impl GrpcService {
+    pub fn new(api: Arc<Api>) -> Self {
+        Self { shared_pages: Arc::new(SharedPages::new(&api.config)), api }
+    }
+
     async fn read_block_response(
         &self,
         caller: &Caller,
         request: proto::BlockRangeRequest,
     ) -> GrpcResult<proto::BlockResponse> {
         let proto::BlockRangeRequest { height, descendant_count, allow_stale, allow_uncertified } = request;
-        let (reads, mode) = (&self.0.reads, ReadMode::from_allow_stale(allow_stale));
+        let (reads, mode) = (&self.api.reads, ReadMode::from_allow_stale(allow_stale));
         let range = if allow_uncertified {
             reads.read_block_or_summaries(&caller.client, mode, height, descendant_count).await?
         } else {
@@ -68,13 +76,16 @@ impl Stockade for GrpcService {
         let (caller, proto::Submission { payload, nonce, expires_at_ms, wait_for_result, .. }) =
             split_request(request);
         if wait_for_result {
-            self.0.service.check_service()?;
+            self.api.service.check_service()?;
         }
         caller.meter.release_received();
         // The copy lets the request's buffer be freed while the call waits.
         let nonce = nonce.map(Vec::from);
-        let SavedMessage { receipt, nonce, expires_at_ms, is_late } =
-            self.0.submissions.save_message(&caller.client, payload, nonce.as_deref(), expires_at_ms).await?;
+        let SavedMessage { receipt, nonce, expires_at_ms, is_late } = self
+            .api
+            .submissions
+            .save_message(&caller.client, payload, nonce.as_deref(), expires_at_ms)
+            .await?;
         let mut response = proto::SubmitResponse {
             message_id: proto::encode_digests(&[receipt.inclusion.message_id]),
             index: receipt.inclusion.index,
@@ -86,7 +97,8 @@ impl Stockade for GrpcService {
             ..Default::default()
         };
         if wait_for_result {
-            match self.0.service.wait_for_result(&caller.client, ReadMode::Confirmed, response.index).await {
+            match self.api.service.wait_for_result(&caller.client, ReadMode::Confirmed, response.index).await
+            {
                 Ok(answer) => {
                     let proof = answer.proof.map(|proof| encode(&proof)).unwrap_or_default();
                     (response.result, response.result_proof) = (answer.result, proof.into());
@@ -109,7 +121,7 @@ impl Stockade for GrpcService {
             input.and_then(|input| input.into_inner().ok()).expect("the router inserts the only reference");
         let heartbeat =
             request.metadata().get(proto::HEARTBEAT_HEADER).filter(|value| *value == "1").cloned();
-        let (submissions, client) = (self.0.submissions.clone(), split_request(request).0.client);
+        let (submissions, client) = (self.api.submissions.clone(), split_request(request).0.client);
         let mut response = Response::new(ResultStream::new(submissions, client, reader, heartbeat.is_some()));
         if let Some(value) = heartbeat {
             response.metadata_mut().insert(proto::HEARTBEAT_HEADER, value);
@@ -128,18 +140,18 @@ impl Stockade for GrpcService {
                 }
                 Ok(page)
             };
-            self.0.reads.read_fitting_page(&caller.client, mode, read, proto::Page::encoded_len)
+            self.api.reads.read_fitting_page(&caller.client, mode, read, proto::Page::encoded_len)
         };
         let (from_index, proof_need) = (request.from_index, get_proof_need(request));
         match self
-            .0
+            .api
             .service
             .read_with_results((&caller.client, mode), from_index, proof_need, read_with)
             .await
         {
             Err(error) if WindowedPage::is_needed(&error) => {
                 let chunks =
-                    stream_first_message(self.0.service.clone(), caller.client.clone(), request).await?;
+                    stream_first_message(self.api.service.clone(), caller.client.clone(), request).await?;
                 let mut response = Response::new(proto::Page::default());
                 response.extensions_mut().insert(StreamOutput::new(Mutex::new(chunks)));
                 Ok(response)
@@ -150,7 +162,7 @@ impl Stockade for GrpcService {
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> GrpcResult<Self::SubscribeStream> {
         let (Caller { client, .. }, request) = split_request(request);
-        let pages = subscribe_to_pages(self.0.service.clone(), client, request)?;
+        let pages = subscribe_to_pages(self.api.service.clone(), self.shared_pages.clone(), client, request)?;
         let mut response = Response::new(stream::empty().boxed());
         response.extensions_mut().insert(StreamOutput::new(Mutex::new(pages)));
         Ok(response)
@@ -163,7 +175,7 @@ impl Stockade for GrpcService {
             let ids = history.read_ids(request.from_index, request.limit as usize)?;
             if ids.is_empty() { evidence.map(|()| ids) } else { Ok(ids) }
         };
-        let ids = self.0.reads.read_large(&caller.client, mode, read).await?;
+        let ids = self.api.reads.read_large(&caller.client, mode, read).await?;
         Ok(Response::new(proto::IdPage { message_ids: proto::encode_digests(&ids) }))
     }
 
@@ -177,9 +189,15 @@ impl Stockade for GrpcService {
             |state: MessageState| proto::LookupResponse { state: state.into(), ..Default::default() };
         Ok(Response::new(
             match self
-                .0
+                .api
                 .reads
-                .lookup_message(&caller.client, mode, &*self.0.submissions, message_id, request.expires_at_ms)
+                .lookup_message(
+                    &caller.client,
+                    mode,
+                    &*self.api.submissions,
+                    message_id,
+                    request.expires_at_ms,
+                )
                 .await?
             {
                 Lookup::Saved(receipt) => proto::LookupResponse {
@@ -197,7 +215,7 @@ impl Stockade for GrpcService {
 
     async fn get_status(&self, request: Request<proto::StatusRequest>) -> GrpcResult<proto::StatusResponse> {
         split_request(request).0.client.unsent_bytes.check_capacity(0, 100)?;
-        let document = self.0.status.build_status();
+        let document = self.api.status.build_status();
         let status = &document.status;
         Ok(Response::new(proto::StatusResponse {
             replica: status.replica.to_index() as u32,
@@ -234,17 +252,17 @@ impl Stockade for GrpcService {
     async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {
         let (caller, request) = split_request(request);
         if request.is_confirmation_required {
-            self.0.progress.wait_for_epoch_if_started(request.from_epoch).await?;
+            self.api.progress.wait_for_epoch_if_started(request.from_epoch).await?;
         }
         caller.client.unsent_bytes.check_capacity(0, 100)?;
         let proofs = self
-            .0
+            .api
             .governance
             .list_epoch_proofs(request.from_epoch)
             .into_iter()
             .map(|(_, encoding)| encoding)
             .collect();
-        let epochs = &self.0.progress.get_node_status().epochs;
+        let epochs = &self.api.progress.get_node_status().epochs;
         let (genesis, newest_epoch) =
             (encode(&epochs.get_genesis().epoch).into(), epochs.get_newest().epoch.number);
         let signing_id = proto::encode_digests(&[epochs.get_newest().signing_id]);
@@ -257,7 +275,7 @@ impl Stockade for GrpcService {
     ) -> GrpcResult<proto::EvidenceResponse> {
         let (caller, _) = split_request(request);
         Ok(Response::new(proto::EvidenceResponse {
-            json: self.0.governance.encode_evidence(&caller.client).await?,
+            json: self.api.governance.encode_evidence(&caller.client).await?,
         }))
     }
 
@@ -267,15 +285,15 @@ impl Stockade for GrpcService {
     ) -> GrpcResult<proto::ProposalsResponse> {
         split_request(request).0.client.unsent_bytes.check_capacity(0, 100)?;
         Ok(Response::new(proto::ProposalsResponse {
-            json: encode_json(&self.0.governance.build_proposals()),
+            json: encode_json(&self.api.governance.build_proposals()),
         }))
     }
 
     async fn get_result(&self, request: Request<proto::ResultRequest>) -> GrpcResult<proto::ResultResponse> {
         let (caller, request) = split_request(request);
         let mode = ReadMode::from_allow_stale(request.allow_stale);
-        let answer = self.0.service.wait_for_result(&caller.client, mode, request.index).await?;
-        let membership = self.0.progress.get_node_status().epochs.get_newest().clone();
+        let answer = self.api.service.wait_for_result(&caller.client, mode, request.index).await?;
+        let membership = self.api.progress.get_node_status().epochs.get_newest().clone();
         Ok(Response::new(proto::ResultResponse {
             height: answer.height,
             result: answer.result,
@@ -291,7 +309,7 @@ impl Stockade for GrpcService {
     ) -> GrpcResult<proto::ResultsResponse> {
         let (caller, request) = split_request(request);
         let mode = ReadMode::from_allow_stale(request.allow_stale);
-        let runs = self.0.service.read_listed_results(&caller.client, mode, request.indexes.into()).await?;
+        let runs = self.api.service.read_listed_results(&caller.client, mode, request.indexes.into()).await?;
         let blocks =
             runs.chunk_by(|left, right| left.height == right.height).map(|runs| encode_results(runs, true));
         Ok(Response::new(proto::ResultsResponse { blocks: blocks.collect() }))
@@ -301,7 +319,7 @@ impl Stockade for GrpcService {
         let (caller, request) = split_request(request);
         let mode = ReadMode::from_allow_stale(request.allow_stale);
         let answer =
-            self.0.service.query_service(&caller.client, mode, request.query, request.min_height).await?;
+            self.api.service.query_service(&caller.client, mode, request.query, request.min_height).await?;
         Ok(Response::new(proto::QueryResponse { height: answer.height, result: answer.result }))
     }
 
@@ -310,7 +328,7 @@ impl Stockade for GrpcService {
         request: Request<proto::RecordRequest>,
     ) -> GrpcResult<proto::RecordResponse> {
         let (caller, request) = split_request(request);
-        self.0.governance.submit_record(&caller.client, request.record).await?;
+        self.api.governance.submit_record(&caller.client, request.record).await?;
         Ok(Response::new(proto::RecordResponse {}))
     }
 }

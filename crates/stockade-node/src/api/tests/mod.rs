@@ -12,6 +12,7 @@ mod lease;
 mod limits;
 mod protocols;
 mod receipts;
+mod subscriptions;
 
 use std::{
     collections::{BTreeMap, HashMap},

@@ -276,6 +276,17 @@ impl History {
         Ok(Page { sections, proof: Some(proof) })
     }
 
+    /// Gives `page`, whose last sections were removed, the proof that a read of its remaining messages has.
+    pub fn shorten_proof(&self, page: &mut Page) {
+        let (Some(proof), Some(last)) = (&mut page.proof, page.sections.last()) else { return };
+        let last_height = last.block.summary.height;
+        if let Ok(shorter) = self.reader.read_block_proof(last_height) {
+            proof.summaries.retain(|summary| summary.height < last_height);
+            proof.summaries.extend(shorter.summaries);
+            proof.certificate = shorter.certificate;
+        }
+    }
+
     fn read_section(
         &self,
         height: u64,

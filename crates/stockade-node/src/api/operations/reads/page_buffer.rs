@@ -66,7 +66,8 @@ pub fn choose_window_bytes(client: &ClientQuota, remaining_bytes: usize) -> Resu
 }
 
 struct Window {
-    bytes: Vec<u8>,
+    /// Can be shared with other subscribers.
+    bytes: Bytes,
     /// The offset of `bytes` in the page.
     start: usize,
     loaded_at: Instant,
@@ -82,13 +83,13 @@ struct Content {
 }
 
 impl Content {
-    fn load_window(&mut self, client: &ClientQuota, mut page: Vec<u8>, start: usize, charge: Charge) {
+    fn load_window(&mut self, client: &ClientQuota, mut page: Bytes, start: usize, charge: Charge) {
         let remaining_bytes = page.len() - start;
         let size_bytes =
             choose_window_bytes(client, remaining_bytes).unwrap_or(MIN_WINDOW_BYTES).min(remaining_bytes);
         if size_bytes < page.len() {
             self.digest.get_or_insert_with(|| hash_page(&page));
-            page = page[start..][..size_bytes].to_vec();
+            page = Bytes::copy_from_slice(&page[start..][..size_bytes]);
         }
         let (now, _charges) = (Instant::now(), [charge, client.unsent_bytes.force_charge(size_bytes)]);
         self.window = Some(Window { bytes: page, start, loaded_at: now, used_at: now, _charges });
@@ -125,7 +126,7 @@ pub struct PageBuffer {
 
 impl PageBuffer {
     /// `charge` is that of `page` to the client's `subscription_bytes`. The caller has checked [`choose_window_bytes`].
-    pub fn new(client: Arc<ClientQuota>, page: Vec<u8>, charge: Charge) -> Self {
+    pub fn new(client: Arc<ClientQuota>, page: Bytes, charge: Charge) -> Self {
         let (size_bytes, mut content) = (page.len(), Content::default());
         content.load_window(&client, page, 0, charge);
         Self {
@@ -163,7 +164,7 @@ impl PageBuffer {
     }
 
     /// Fails unless `page` equals the one whose first chunks are already sent.
-    pub fn reload_page(&mut self, page: Vec<u8>, charge: Charge) -> Result<(), ApiError> {
+    pub fn reload_page(&mut self, page: Bytes, charge: Charge) -> Result<(), ApiError> {
         let mut content = lock(&self.content);
         if content.digest != Some(hash_page(&page)) {
             return Err(ApiError::new(
@@ -178,10 +179,10 @@ impl PageBuffer {
 }
 
 async fn read_window(
-    read: impl Future<Output = Result<Vec<u8>, ApiError>>,
+    read: impl Future<Output = Result<impl Into<Bytes>, ApiError>>,
     client: &ClientQuota,
-) -> Result<(Vec<u8>, Charge), ApiError> {
-    let page = read.await?;
+) -> Result<(Bytes, Charge), ApiError> {
+    let page: Bytes = read.await?.into();
     choose_window_bytes(client, page.len()).map(|_| (page, client.subscription_bytes.force_charge(0)))
 }
 
@@ -203,7 +204,7 @@ impl WindowedPage {
     }
 
     /// `read` returns the same encoding each time.
-    pub async fn start<Read: Future<Output = Result<Vec<u8>, ApiError>> + Send>(
+    pub async fn start<Read: Future<Output = Result<impl Into<Bytes>, ApiError>> + Send>(
         client: Arc<ClientQuota>,
         read: impl Fn() -> Read + Send + Sync + 'static,
     ) -> Result<Self, ApiError> {
@@ -235,7 +236,7 @@ mod tests {
         let client = quotas.get_address_client([127, 0, 0, host].into());
         PageBuffer::new(
             client.clone(),
-            vec![0; page_bytes],
+            vec![0; page_bytes].into(),
             client.subscription_bytes.force_charge(page_bytes),
         )
     }
