@@ -108,7 +108,9 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 
 | Entry | Status |
 |---|---|
-| [Stored results](stored-results.md) | |
+| [Result proofs](result-proofs.md) | |
+| [Shared subscription pages](shared-pages.md) | |
+| [Stored results](stored-results.md) | Its rule for syncing and its append-only store are superseded by [result-proofs](result-proofs.md) |
 | [Service results and divergence](service-results.md) | Its results in memory are superseded by [stored-results](stored-results.md) |
 | [Service-defined artifacts](service-artifacts.md) | |
 | [A conformance check for gRPC services](service-conformance.md) | |

@@ -107,15 +107,6 @@ A model tester replaced the four disks of a pruning group within 35 s, at `reten
 The count is by index. By height, the empty blocks around a gap look like missing results, and an idle group would never pass.
 Scanning the slots for gaps reads 4 MiB per 8,192 blocks, so each entry names the start of its run instead.
 
-## For proofs, streams and followers
+## Later changes
 
-None of this is built.
-
-- **Statement.** A member signs `(height, window size, head)` under the signing id, with its status. A proof is the leaf's Merkle path, the links from its block to the signed height, and `f + 1` signatures.
-  With the shortest chain it has at most 63 links. A member whose head is unknown, for up to 64 blocks after an upgrade, a restore or a gap, can sign the block's own link, which depends on no other block.
-  So any `f + 1` members that hold a block's results have a statement in common.
-- **Binding.** A leaf has the index and the message id, and a link has the summary digest, so a proof needs no receipt, and nothing of an abandoned history verifies.
-- **Storage.** Signatures arrive after the entry, and entries are never rewritten. They belong in a file beside each segment, with one set for the last block of each window.
-- **Paths** are computed from a block's body, as receipts are from its ids. Streams read a body in order.
-- **Fetching.** With proofs, a member or a follower can take results from any one peer. That cures the two remaining losses: a restored member lacks the earlier results, and a damaged one has no repair.
-  The store must then accept proven entries below its end. `copy_results` already adds whole segments there.
+[Result proofs](result-proofs.md) added signatures and the fetch from peers. Members now sync each block's results at once, and the store accepts proven results below its end.

@@ -1,4 +1,7 @@
-"""Times the client's calls against a running group with at least 10,000 messages: `python benchmark.py GROUP_FILE`."""
+"""Times the client's calls against a running group with at least 10,000 messages: `python benchmark.py GROUP_FILE`.
+
+With `--results`, it times the reads of proven results instead. Their service must have applied those messages.
+"""
 
 import random
 import statistics
@@ -27,8 +30,8 @@ def time_calls(name: str, message_count: int, call: Callable[[], object]) -> Non
     print(f"{name:<28} {rate:>9.0f} messages/s  p50 {p50_ms:>8.2f} ms  CPU {cpu_us:>8.1f} us/message")
 
 
-def replay_history(client: Client) -> None:
-    with client.subscribe(0) as subscription:
+def replay_history(client: Client, results: bool = False) -> None:
+    with client.subscribe(0, results=results) as subscription:
         list(islice(subscription, HISTORY_LENGTH))
 
 
@@ -45,6 +48,14 @@ def run_benchmark(client: Client) -> None:
     time_calls("submit of 2 MiB", 1, lambda: client.submit_message(large_payload))
 
 
+def run_result_benchmark(client: Client) -> None:
+    indexes = range(HISTORY_LENGTH)
+    time_calls("result of 1", 1, lambda: client.wait_for_result(random.choice(indexes)))
+    time_calls("results in order", HISTORY_LENGTH, lambda: [client.wait_for_result(index) for index in indexes])
+    time_calls("results in one call", HISTORY_LENGTH, lambda: client.wait_for_proven_results(indexes))
+    time_calls("replay with results", HISTORY_LENGTH, lambda: replay_history(client, results=True))
+
+
 if __name__ == "__main__":
     with Client(sys.argv[1]) as benchmark_client:
-        run_benchmark(benchmark_client)
+        (run_result_benchmark if "--results" in sys.argv else run_benchmark)(benchmark_client)

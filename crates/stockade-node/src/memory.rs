@@ -16,7 +16,8 @@ use crate::{ApiConfig, ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BY
 const BASE_BYTES: u64 = 64 << 20;
 /// Headers and batches that are buffered during catch-up.
 const CATCH_UP_BYTES: u64 = 32 << 20;
-/// The results of one block, the responses to the other calls, and the queued queries of a service.
+/// The results of one block, the fetched results and cached proofs, the responses to the other calls, and the queued
+/// queries of a service.
 const SERVICE_BYTES: u64 = 56 << 20;
 /// Further API connections, up to `api.max_connections`, get only memory that nothing else needs.
 const MIN_CONNECTIONS: usize = 256;

@@ -31,6 +31,7 @@ pub struct ResultBuffer {
     spill_file: Option<File>,
     spilled_bytes: u64,
     tail: Vec<u8>,
+    max_tail_bytes: usize,
 }
 
 impl ResultBuffer {
@@ -48,14 +49,20 @@ impl ResultBuffer {
             spill_file,
             spilled_bytes,
             tail,
+            max_tail_bytes: MAX_BUFFERED_BYTES,
         }
+    }
+
+    /// Lowers the size beyond which the results go to the file.
+    pub(crate) fn limit_memory(self, max_bytes: usize) -> Self {
+        Self { max_tail_bytes: max_bytes.min(MAX_BUFFERED_BYTES), ..self }
     }
 
     /// Adds the result of the next message.
     pub fn push_result(&mut self, result: &[u8]) -> io::Result<()> {
         if let Some(&message_id) = self.message_ids.get(self.result_count) {
             let result = &result[..result.len().min(MAX_RESULT_BYTES + 1)];
-            if self.tail.len() + result.len() > MAX_BUFFERED_BYTES {
+            if self.tail.len() + result.len() > self.max_tail_bytes {
                 self.spill_tail()?;
             }
             self.tail.extend_from_slice(result);

@@ -213,7 +213,8 @@ fn results_are_pruned_with_their_blocks() {
     // A segment of 1 MiB has 16 results.
     let max_segment_count = (message_count - first_index) as usize / 16 + 2;
     wait_until("the expired segments are deleted", || {
-        directory.read_dir().unwrap().count() <= max_segment_count
+        let paths = directory.read_dir().unwrap().map(|file| file.unwrap().path());
+        paths.filter(|path| path.extension().unwrap() != "certificates").count() <= max_segment_count
     });
     for index in first_index..message_count {
         let (status, reply) = counters.group.get(0, &format!("/v1/results/{index}"));

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a block comes from one holder, and is stored only if it has the certified root. A holder that sends wrong
 //! results, or less than a full response, is not asked again in this transfer.
-//! Memory: one response, and one [`ResultBuffer`] for a block that needs several.
+//! Memory: one response, and one [`ResultBuffer`] of that size for a block that needs several.
 
 use std::{fs::File, io};
 
@@ -16,7 +16,7 @@ use crate::{
     ResultBuffer, ResultProver,
     entry::Entry,
     segment::count_charged_bytes,
-    serving::{BlockChunk, FULL_RESPONSE_BYTES},
+    serving::{BlockChunk, FULL_RESPONSE_BYTES, MAX_RESPONSE_BYTES},
 };
 
 /// The first results of the block at `height`, from `holder`.
@@ -125,7 +125,9 @@ impl Transfer {
 
 fn create_buffer(prover: &ResultProver, target: &Target) -> Option<ResultBuffer> {
     let message_ids = prover.log.read_message_ids(target.summary.height)?;
-    Some(ResultBuffer::new(prover.store.get_data_directory(), target.summary.first_index, message_ids))
+    let buffer =
+        ResultBuffer::new(prover.store.get_data_directory(), target.summary.first_index, message_ids);
+    Some(buffer.limit_memory(MAX_RESPONSE_BYTES))
 }
 
 fn store_blocks(

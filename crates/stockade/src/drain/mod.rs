@@ -120,8 +120,7 @@ impl DrainResult {
         self.needed_results.as_ref().filter(|indexes| !indexes.is_empty() && self.answer_count > 0).map(|indexes| {
             format!(
                 "--discard-disk would lose the results at the indexes {indexes}: fewer than f + 1 other ready members keep \
-                 them for as long, and a new disk does not fetch them. Wait until they are older than snapshots.retention_s, \
-                 or back up this replica and restore it on the new disk with --allow-unverified-state"
+                 them for as long. Wait until they have fetched them, or back up this replica and restore it on the new disk"
             )
         }),
     ];

@@ -48,8 +48,8 @@ pub async fn check_history(
         if !indexes.is_empty() {
             warnings.push(format!(
                 "replica {replica} states that it has the results at the indexes {indexes}, which fewer than f + 1 remaining \
-                 members keep for as long, and which no member fetches. Back it up, and restore that on a member that lacks \
-                 them with --allow-unverified-state"
+                 members keep for as long. Wait until they have fetched them, or back it up, and restore that on a member \
+                 that lacks them"
             ));
         }
         let ranges = list_sole_ranges(history, &copies);

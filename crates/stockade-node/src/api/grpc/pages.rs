@@ -77,7 +77,7 @@ pub async fn stream_first_message(
         async move {
             let page = read_whole_page(&service, &client, request, usize::MAX).await?;
             // An empty page would claim the end of the log without a read barrier.
-            (page.message_count > 0).then(|| page.bytes).ok_or_else(WindowedPage::create_empty_page_error)
+            (page.message_count > 0).then_some(page.bytes).ok_or_else(WindowedPage::create_empty_page_error)
         }
     });
     let trailers = stream::iter([Err(Status::ok(""))]);
