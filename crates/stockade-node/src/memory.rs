@@ -88,10 +88,11 @@ impl MemoryBudget {
         budget.transport_bytes += send_bytes;
         budget.total_queue_bytes =
             (send_bytes < link_count * link_bytes).then(|| (send_bytes - reserve_bytes) as usize);
-        // The other half is left to a service's artifacts.
-        let spare_bytes = config.max_memory_bytes.saturating_sub(budget.get_total_bytes()) / 2;
-        let extra_count = (spare_bytes / api.get_connection_bytes())
-            .min((config.api.max_connections - api.max_connections) as u64);
+        let spare_count =
+            config.max_memory_bytes.saturating_sub(budget.get_total_bytes()) / api.get_connection_bytes();
+        let missing_count = (config.api.max_connections - api.max_connections) as u64;
+        // A limit that was chosen for fewer connections may have been meant for a service's artifacts, so they keep half.
+        let extra_count = if missing_count <= spare_count { missing_count } else { spare_count / 2 };
         budget.max_connections += extra_count as usize;
         budget.api_bytes += extra_count * api.get_connection_bytes();
         budget

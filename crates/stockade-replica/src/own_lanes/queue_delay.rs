@@ -42,8 +42,8 @@ pub(super) struct QueueDelay {
     /// What was proposed during the last target delay, and what the guarantee allows to wait.
     limit_bytes: u64,
     guaranteed_bytes: u64,
-    /// The least that has waited since the limit began. It drains while the heaviest client is refused.
-    initial_bytes: u64,
+    /// What waits because an earlier limit was higher. It drains while the heaviest client is refused.
+    inherited_bytes: u64,
     limited_until: Instant,
 }
 
@@ -74,13 +74,14 @@ impl QueueDelay {
         }
         let Some(oldest) = self.samples.front() else { return };
         let proposed_bytes = proposed_offset.saturating_sub(oldest.proposed_offset);
+        let earlier_bytes = self.inherited_bytes.max(self.limit_bytes).max(self.guaranteed_bytes);
         self.limit_bytes = proposed_bytes.max(MIN_LIMIT_BYTES);
         let [target_bytes, stall_bytes] = [normal_wait + DELAY_ALLOWANCE, MAX_STALL]
             .map(|duration| (guaranteed_rate as f64 * duration.as_secs_f64()) as u64);
         self.guaranteed_bytes =
             if proposed_bytes < target_bytes / 2 { stall_bytes.max(target_bytes) } else { target_bytes };
-        self.initial_bytes =
-            if now < self.limited_until { self.initial_bytes.min(waiting_bytes) } else { waiting_bytes };
+        self.inherited_bytes =
+            if now < self.limited_until { earlier_bytes.min(waiting_bytes) } else { waiting_bytes };
         let allowance = if now < self.limited_until { DELAY_ALLOWANCE / 3 } else { DELAY_ALLOWANCE };
         let mut overdue = self
             .samples
@@ -104,7 +105,7 @@ impl QueueDelay {
         if now >= self.limited_until {
             return precedence.scale_soft_limit(limit_bytes.max(unmeasured_bytes));
         }
-        let excess_bytes = self.initial_bytes.min(unmeasured_bytes).saturating_sub(limit_bytes);
+        let excess_bytes = self.inherited_bytes.saturating_sub(limit_bytes);
         precedence.scale_soft_limit(limit_bytes + precedence.scale_soft_limit(excess_bytes) - excess_bytes)
     }
 }
@@ -192,6 +193,24 @@ mod tests {
             let waiting_bytes = model.get_admitted_offset() - model.proposed_offset;
             let limit_bytes = model.queue.get_limit(model.now, UNMEASURED_BYTES, Precedence::MAX);
             assert!(waiting_bytes < limit_bytes, "waiting_bytes={waiting_bytes}, limit_bytes={limit_bytes}");
+        }
+    }
+
+    #[test]
+    fn light_client_is_admitted_after_the_limit_has_fallen_below_its_queue() {
+        let (mut queue, interval) = (QueueDelay::default(), Duration::from_millis(40));
+        let (mut now, mut proposed_offset, mut waiting_bytes) = (Instant::default(), 0, 100_000);
+        // The lane first gets a tenth of its guarantee, and then all of it.
+        for block_bytes in [4_000; 50].into_iter().chain([40_000; 50]) {
+            now = now + interval;
+            proposed_offset += block_bytes;
+            waiting_bytes -= block_bytes;
+            queue.record_block(now, (proposed_offset, waiting_bytes), interval, interval, 1_000_000);
+            waiting_bytes = waiting_bytes.max(queue.get_limit(now, 100_000, Precedence::default()));
+            assert!(
+                waiting_bytes < queue.get_limit(now, 100_000, Precedence::from_percent(80)),
+                "at {now:?}"
+            );
         }
     }
 

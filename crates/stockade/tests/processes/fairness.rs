@@ -23,7 +23,11 @@ fn try_save_message(group: &Group, host: u8) -> bool {
     write!(stream, "{head}\r\n\r\n{body}").unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
-    response.starts_with("HTTP/1.1 200")
+    let is_saved = response.starts_with("HTTP/1.1 200");
+    if !is_saved {
+        eprintln!("refused: {}", response.lines().last().unwrap_or_default());
+    }
+    is_saved
 }
 
 #[test]
