@@ -59,6 +59,8 @@ so the testbed marked them invalid. The packet counts are reliable, and the rest
 | Results that nobody reads | 172,800 | 129, of which 5 on the threads that sync, sign and fetch | |
 | Every result is read with its proof | 183,900 | 155, of which 23 more in the API | 138 and 369 ms |
 
+With 13 members on the same saturated machine, a result followed its receipt by 93 ms at p50 and 175 ms at p99. The target is a p99 of 150 ms. The floor is one link's 50 ms plus the wait for a commit vote, of up to 40 ms.
+
 The last row makes one call per message beside its submission. In an earlier run it cost 55% more than a service without results. Two changes followed together: an arriving signature wakes only
 the reads that wait for a proof, and the newest 256 entries stay in memory.
 

@@ -162,7 +162,8 @@ def test_consecutive_results_are_read_ahead(shared_group, client, create_mocked_
         return pb.ResultsResponse(blocks=blocks)
 
     requests, keys = [], read_keys(shared_group, (0, 1, 2))
-    reader = create_mocked_client({"GetResults": handle_results})
+    # Every member is mocked, since the others would answer a hedged call with `not_found`.
+    reader = create_mocked_client({"GetResults": handle_results}, range(4))
     assert [reader.wait_for_result(index) for index in range(300)] == [b"%d" % index for index in range(300)]
     assert requests[0] == [0] and len(requests) < 30
     assert [proven.result for proven in reader.wait_for_proven_results([9, 2, 9])] == [b"9", b"2", b"9"]

@@ -35,7 +35,10 @@ def verify_document(group, document, *options):
 
 def test_verify_accepts_each_reply_with_a_result_and_no_changed_one(group):
     first, second = submit_for_result(group, 0), submit_for_result(group, 1)
-    page = group.call_api(2, "/v1/messages?results=true&proofs=true")[1]["messages"]
+    page = []
+    # A page ends before a result whose proof this replica does not have yet.
+    while len(page) < 2:
+        page += group.call_api(2, f"/v1/messages?results=true&proofs=true&from_index={len(page)}")[1]["messages"]
     submitted = json.loads(run_command("submit", "--group", group.group_file, "--json", "--wait-for-result", "add"))
     streamed = json.loads(run_command("subscribe", "--group", group.group_file, "--json", "--results", "--count", 1))
     documents = [first, second, *page, group.call_api(3, "/v1/results/1")[1], submitted, streamed]
