@@ -1,4 +1,5 @@
 mod adversaries;
 mod emulator;
+mod findings;
 mod scenarios;
 mod targets;
