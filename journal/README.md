@@ -97,7 +97,11 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 |---|---|
 | [The API server](api.md) | |
 | [Layers of the API](api-layers.md) | |
-| [Memory that API clients can cause](api-memory.md) | |
+| [Memory that API clients can cause](api-memory.md) | Continued by [api-connections](api-connections.md) |
+| [Ten thousand connections](api-connections.md) | |
+| [Refusing the heaviest client](fair-admission.md) | |
+| [Read barriers without blocks](read-quorum.md) | |
+| [Late members and silent connections](client-failover.md) | |
 | [Readiness and negative answers](health.md) | |
 | [Answers without a proof](negative-answers.md) | |
 | [The client's hedging and cost](client.md) | |

@@ -19,5 +19,6 @@ That alone delayed the first small message at 15 kB/s from 114 s to 149 s, so a 
 
 **Test.** `subscription_receives_a_message_whose_transfer_takes_30_seconds` and `test_subscription_receives_a_message_whose_transfer_takes_ten_stall_timeouts`.
 
-**Open.** The only archive of pruned history still gets 24 s per message, and the subscription then fails as `unavailable`.
-Expected failure: `subscription_receives_a_message_whose_transfer_from_the_only_archive_takes_30_seconds`.
+**The only archive** of pruned history still got 24 s per message. Rust now waits, up to 192 s, while the connection receives 11 kB/s. Python cannot see bytes, so it doubles the timeout of an archive that
+has opened the stream. A hostile member can therefore hold a Python subscriber of pruned history for 6 minutes instead of 72 s.
+Tests: `subscription_receives_a_message_whose_transfer_from_the_only_archive_takes_30_seconds` and `test_subscription_receives_a_slow_message_of_the_only_archive`.

@@ -7,6 +7,6 @@ Found by a model tester of the documented promises. One address kept 70 channels
 **Fix.** Beyond half of the budget, a connection gets a graceful GOAWAY if at least 16 of its charged streams, and at least half, have ended. All 7,000 calls then got receipts, as did 8,000 on 16 channels.
 Letting a client exceed its own budget was rejected, because it would take the memory of other clients.
 
-**Still open.** A connection whose charge does not fit is still closed. That needs about 240 connections of one client, or replaced connections that long streams keep open.
+A connection whose charge did not fit was still closed, until [limits paused reading instead](../api-connections.md).
 
 **Test.** `earlier_bursts_on_other_connections_cost_no_reply`, seen failing without the GOAWAY.

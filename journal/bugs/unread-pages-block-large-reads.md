@@ -24,6 +24,11 @@ and none beside eight. Its socket buffers held only 400 kB of each page, so `TCP
 
 **Test.** `client_reads_a_large_message_beside_slowly_read_pages_of_other_clients`. On real processes the wait is 8 to 9 s after four, five or eight such requests.
 
-**Open.** New slow requests can take the room as it is released. A replica cannot tell them from correct clients on slow links, so it would have to send a message without holding it in memory.
-A minimum rate was not built, since five slow readers would then close each other's connections without end.
-Expected failure: `client_reads_a_large_message_while_unsent_pages_of_others_fill_the_limit`.
+## Windows
+
+New slow requests could take the room as it was released, and a replica cannot tell them from correct clients on slow links. A message that does not fit is now sent from a window of half the client's capacity,
+which is 128 KiB within the reserve, and is read again for each window. Spilling to a file was rejected, since it needs descriptors and disk space. An unread response is now cancelled alone, without its connection.
+
+**Cost.** Up to about 20 reads of a message of 2 MiB while the limit is contended. By arithmetic, some 40 stalled clients still fill the reserve until `send_timeout_ms`.
+
+**Test.** `client_reads_a_large_message_while_unsent_pages_of_others_fill_the_limit` and `large_message_is_read_and_subscribed_to_beside_twenty_slow_readers`.

@@ -58,6 +58,8 @@ pub struct MeteredStream<S> {
     allowance_bytes: usize,
     /// Whether this turn has read anything, so that the next one may have a new allowance.
     has_read: bool,
+    /// Whether the newest read found bytes, so that more requests may wait in the socket.
+    is_input_pending: bool,
     /// The bytes received since a turn last began with every request body read.
     pinned_charge: Charge,
 }
@@ -74,6 +76,7 @@ impl<S> MeteredStream<S> {
             is_write_blocked: false,
             allowance_bytes: 0,
             has_read: false,
+            is_input_pending: false,
             pinned_charge: budget.force_charge(0),
             connection,
         }
@@ -146,7 +149,8 @@ impl<S> MeteredStream<S> {
         if self.streams.has_too_many_resets() {
             self.connection.start_draining();
         }
-        if self.streams.is_oversized()
+        if !self.is_input_pending
+            && self.streams.is_oversized()
             && self.connection.client.http2_bytes.is_used_beyond(REPLACEMENT_PERCENT)
         {
             self.connection.request_replacement();
@@ -165,10 +169,6 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             this.begin_turn();
         }
         let max_bytes = this.limit_read_bytes();
-        if this.streams.count_free_entries() == 0 {
-            // Requests wait in the socket, so the burst has not ended.
-            this.connection.record_busy();
-        }
         this.drain_if_due();
         let is_charged = this.pinned_charge.get_amount() > 0 || this.streams.is_oversized();
         this.connection.is_read_paused.store(max_bytes == 0, Relaxed);
@@ -180,7 +180,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             return Poll::Pending;
         }
         let start = buffer.filled().len();
-        ready!(Pin::new(&mut (&mut this.inner).take(max_bytes as u64)).poll_read(context, buffer))?;
+        let result = Pin::new(&mut (&mut this.inner).take(max_bytes as u64)).poll_read(context, buffer);
+        this.is_input_pending = result.is_ready();
+        ready!(result)?;
         this.record_received(&buffer.filled()[start..]);
         Poll::Ready(Ok(()))
     }

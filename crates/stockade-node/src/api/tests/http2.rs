@@ -107,9 +107,13 @@ async fn burst_of_calls_whose_streams_do_not_fit_gets_busy() {
     assert_is_busy(&calls.next().await.flatten().expect("no block is delivered"));
     server.lock_replica().is_delivering = true;
     let failures: Vec<_> = calls.collect().await;
-    failures.iter().flatten().for_each(assert_is_busy);
+    // A graceful GOAWAY can cross calls, which the replica then never sees. This gRPC library does not repeat them.
+    let has_crossed_goaway = |status: &&tonic::Status| {
+        ["GoAway(b\"\", NO_ERROR", "Error(Canceled"].iter().any(|text| format!("{status:?}").contains(text))
+    };
+    failures.iter().flatten().filter(|status| !has_crossed_goaway(status)).for_each(assert_is_busy);
     let saved_count = failures.iter().filter(|failure| failure.is_none()).count();
-    assert_eq!(server.lock_replica().indexes.len(), saved_count);
+    assert_eq!(server.lock_replica().indexes.len(), saved_count, "a saved message lost its reply");
     assert!(saved_count > 0);
 }
 

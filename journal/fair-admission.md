@@ -1,0 +1,40 @@
+# Refusing the heaviest client
+
+## Problem
+
+Beside one client that offered 2.4 times the capacity, 40 light clients had 25.5% of their messages refused. The API divided `lane_window_bytes` among the clients,
+but the replica refused much earlier, at a queueing delay, and did not know the client.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The replica publishes its limits, and the API divides them | Not built. The limits change with every block, so the API would act on old ones, and each new limit would need a rule in both places |
+| Two classes, within and beyond an equal share | Not built. A lone client is within its share, and uses up the headroom. Counting the clients rewards having many addresses |
+| A precedence from 0 to 100 with each submission (chosen) | Every limit refuses 0 first, and keeps headroom for the rest. The replica needs no client identity, and the API no knowledge of the limits |
+
+The precedence falls with the client's usage per weight, relative to the heaviest client's. Usage counts saved and waiting messages, so refused ones cost nothing, and backlogged clients
+converge to equal usage. Small messages, large ones and deduplication entries are counted separately. The lane share and the table share of the API are deleted.
+
+## What failed
+
+| Step | Light clients refused |
+|---|---|
+| Before | 25.5% |
+| Precedence, with the earlier admission | 2.8% |
+| With the admission by allocation | 0 of 4,000; but 10 or 20 of 400 in two of four runs that begin at the overload's onset |
+| Headroom above the queue of the onset | Two of 12 such runs had refusals |
+| Headroom above the queue whenever the limit falls | None of 12 had more than 1% |
+
+Twice a limit is no headroom if that limit has just fallen to a quarter. All runs had four members on a shared machine.
+
+A linear precedence gave weights of 1, 1 and 3 the rates 1,283, 1,121 and 2,594 in a model, since a small difference in precedence is less than one batch.
+The curve is now steep at both ends, and the rates are within an eighth of 1,000, 1,000 and 3,000.
+A client that starts to flood has saved nothing, so the heaviest current submitter also counts as the reference.
+
+**Cost.** Light clients share the greedy client's queue: their p99 was 693 ms, against 206 alone. A client with many addresses or certificates counts as many.
+
+## Narrow load
+
+With 13 members and 16,000 messages/s meant for one entry replica, that replica replied `busy` to 2,027 of 192,000 messages, and the Rust client saved all of them through the others.
+Its congestion windows needed no change.
