@@ -48,6 +48,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [The replica's threads, wake-ups and allocator](event-loop.md) | |
 | [CPU of the coded data path](coded-path-cpu.md) | |
 | [Packets, system calls and wake-ups at long block intervals](wakeups-on-small-hosts.md) | |
+| [Waking when a quorum is due](planned-wakeups.md) | |
+| [Large bodies on several threads](parallel-bodies.md) | |
 | [Small hosts and the leader's budget](small-hosts.md) | Its budget is superseded by [budget-controller](budget-controller.md) |
 | [CPU per replica at 40 members](cpu.md) | Measured before [coded-data-path](coded-data-path.md) |
 | [Floods and filler at 40 members](floods.md) | Measured before [coded-data-path](coded-data-path.md) |

@@ -37,6 +37,9 @@ around 89 kB, so a slice had 4.5 symbols on average, and now has 3.75.
 The measurements are single runs of 32 and 40 s, before results were signed and before the proposal shrank. By the tables, the single copy saves 51 packets
 and 22 kB by itself, the layout 28 packets and 22 kB, and the shorter statuses 35 kB. Those also make the space for the longer symbols.
 
+Three later runs on an otherwise idle VM, with [planned reads](planned-wakeups.md), had 200 to 202 packets and 209 kB, or 2.35 times the body. That meets the requirement of 230 and 2.8,
+and misses the goal of 180 and 2.2. With 1% loss and 13 members silent, p99 was 287, 279 and 285 ms, against 289, 277 and 295 with neither.
+
 ## Decisions
 
 **The layout starts from the packets.** A slice has the fewest symbols that each fit a packet beside a status of 145 B: up to 1,216 B instead of 960.
