@@ -61,8 +61,8 @@ status at 1,460 or with IPv6. Taking the smallest MTU would let one member add a
 transport splits a symbol into two packets. Its loss on that link then doubles.
 
 **A commit vote has one copy on a link without loss.** A lost prepare vote delays the whole group when `f` members are silent, since all 702 honest links are needed.
-A lost commit vote delays one receiver, until the next block's certificate. The second copy returns at the first loss, for 4,096 packets. So at any loss rate about one
-single copy in 4,096 is lost at most, which with `f` silent delays 0.6% of a replica's blocks by one interval. At 1% loss two copies fail in 0.26% of them.
+A lost commit vote delays one receiver, until the next block's certificate. The other copies return at the first loss, for 4,096 packets. So at any loss rate about one
+single copy in 4,096 is lost at most, which with `f` silent delays 0.6% of a replica's blocks by one interval.
 Links with 0.1% loss keep two copies, so they gain only the layout: about 232 packets.
 
 **Hashes of 64 bits.** A relay must find a second preimage of one of about 250 nodes before the honest slices arrive, which is 2^56 hashes in a tenth of a second.
@@ -82,6 +82,8 @@ Success would cost one repair, since full digests verify what is decoded. The 16
 
 - **The first version reserved 153 B for the status.** Symbols then fell to 1,152 B from 129 symbols on, which gave 13 members 12 packets per slice instead of 11.
   A frame tag for a credit header with only its serial number removed the last 7 bytes.
+- **Two copies of a commit vote at 1% loss.** With `f` silent they fail for 0.26% of a replica's blocks at 40 members, and for 0.66% at 100. In simulation the worst
+  entry replica's p99 then rose by 5 and 13%. A lossy link has three again. The three runs with loss above still had two.
 - **The guess that 40 members would need three packets per slice.** Three hold a body of 85 kB, and most reference bodies are just above that.
 - **Two simulator tests failed, and both had passed by their seed.** Over 12 seeds, the build before this change failed one of them 8 times and the other once.
   The second one's load had the period of the blocks, so its phase decided between 257 and 298 ms. It now takes the mean over four phases.

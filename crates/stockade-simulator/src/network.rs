@@ -30,7 +30,7 @@ pub const CHANNELS: [Channel; 9] = [
 /// Frame bytes in a packet at an MTU of 1500.
 const PACKET_PAYLOAD_BYTES: usize = MAX_DATAGRAM_FRAME_BYTES;
 /// Above this loss, the transport sends a third copy of a cumulative frame.
-const HEAVY_LOSS_PROBABILITY: f64 = 12.0 / 512.0;
+const MAX_RARE_LOSS_PROBABILITY: f64 = 4.0 / 2048.0;
 /// The transport's coding of a protected frame: two parity shards, and one more above each of these shard counts.
 const PROTECTED_SHARD_BYTES: usize = 1086;
 const PARITY_STEPS: [usize; 4] = [3, 11, 25, 44];
@@ -165,7 +165,9 @@ impl Network {
             let parity_count = match channel {
                 Channel::Datagram => 0,
                 Channel::Duplicated => 2,
-                Channel::Cumulative => 1 + usize::from(self.config.loss_probability > HEAVY_LOSS_PROBABILITY),
+                Channel::Cumulative => {
+                    1 + usize::from(self.config.loss_probability > MAX_RARE_LOSS_PROBABILITY)
+                }
                 _ => {
                     packet_count = frame.len().div_ceil(PROTECTED_SHARD_BYTES).max(1);
                     2 + PARITY_STEPS.partition_point(|&step| step < packet_count)

@@ -14,7 +14,7 @@ pub(crate) const LOSSLESS_WINDOW_PACKETS: u64 = 4096;
 /// about as rarely as three copies at 1.6% loss.
 pub(crate) const LOSS_WINDOW_PACKETS: u64 = 2048;
 pub(crate) const MAX_RARE_LOSSES: u64 = 4;
-/// Every channel has its highest redundancy while over [`MAX_NORMAL_LOSSES`] of this many packets are lost.
+/// A protected frame has more parity while over [`MAX_NORMAL_LOSSES`] of this many packets are lost.
 pub(crate) const PARITY_WINDOW_PACKETS: u64 = 512;
 const MAX_NORMAL_LOSSES: u64 = 12;
 
@@ -59,9 +59,8 @@ impl Redundancy {
     /// Returns the number of packets that carry a frame of [`Channel::Duplicated`] or [`Channel::Cumulative`].
     pub fn get_copy_count(&self, channel: Channel) -> usize {
         match channel {
-            _ if self.heavy_loss.is_exceeded => MAX_COPY_COUNT,
-            Channel::Cumulative => 1 + usize::from(self.any_loss.is_exceeded),
-            _ => 2 + usize::from(self.normal_loss.is_exceeded),
+            Channel::Cumulative if !self.any_loss.is_exceeded => 1,
+            _ => MAX_COPY_COUNT - usize::from(!self.normal_loss.is_exceeded),
         }
     }
 
@@ -89,7 +88,7 @@ mod tests {
     #[test]
     fn single_copies_are_rarely_lost_at_any_loss_rate() {
         for (packets_per_loss, expected_copy_count) in
-            [(20, 3), (100, 2), (1_000, 2), (4_100, 2), (10_000, 2), (150_000, 1), (u64::MAX, 1)]
+            [(20, 3), (100, 3), (1_000, 2), (4_100, 2), (10_000, 2), (150_000, 1), (u64::MAX, 1)]
         {
             let (loss_share, copy_count) = measure_single_copy_losses(packets_per_loss);
             assert!(

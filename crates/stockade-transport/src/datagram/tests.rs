@@ -106,13 +106,14 @@ fn write_status(path: &mut DatagramPath, channel: Channel) -> Send {
 }
 
 #[test]
-fn cumulative_frame_has_a_second_copy_for_one_window_after_a_loss() {
+fn cumulative_frame_has_further_copies_for_one_window_after_a_loss() {
     let mut path = create_path();
     let single = write_status(&mut path, Cumulative);
     assert_eq!((single.len(), read_frames(&single).len()), (1, 1));
     path.feedback.lost_packets += 1;
     while path.feedback.sent_packets <= LOSSLESS_WINDOW_PACKETS {
-        assert_eq!(write_status(&mut path, Cumulative).len(), 2);
+        let expected_count = if path.feedback.sent_packets < LOSS_WINDOW_PACKETS { 3 } else { 2 };
+        assert_eq!(write_status(&mut path, Cumulative).len(), expected_count);
     }
     assert_eq!(write_status(&mut path, Cumulative).len(), 1);
     assert_eq!(write_sends(&[(Cumulative, 300), (Duplicated, 100)], 1472)[0].len(), 3);
