@@ -4,6 +4,18 @@ Found by a model tester of the clients, on real processes with one of four membe
 
 **Cause.** Read from the code, not traced. The other callers' queries use up a replica's query time, so it refuses a query for an exact height as `busy`. The client then repeats the round at any height, which uses more query time and rarely agrees.
 
-**Open.** A Python client that kept asking for exact heights, with a doubling random margin, was worse: 86 of 200 failed, since the heights moved too far ahead of the log.
+**Fix.** A service can answer about 20 such queries at one height, so the cure is fewer of them at once. Each client lets eight queries ask for an exact height at a time; the first round of a query is not limited.
+After `busy` at an exact height, a query asks for one that is 25 to 75 blocks later, instead of starting again.
 
-**Test.** `test_busy_exact_round_is_not_followed_by_a_round_at_any_height` is expected to fail. It shows the repeated round, not the timeouts.
+| Python, 200 queries from 100 callers, one run each | Failed | Time |
+|---|---|---|
+| Before | 32 | 48 s |
+| Exact heights with a doubling random margin | 86 | |
+| Exact heights, one or two margins later | 45 | 52 s |
+| Exact heights, 25 to 75 blocks later | 15 | 56 s |
+| Eight whole queries at a time, which would also slow cheap ones | 0 | 10 s |
+| The fix | 0 | 14 s |
+
+Callers in separate processes share no limit, and get only the fourth row.
+
+**Test.** `test_busy_exact_round_is_not_followed_by_a_round_at_any_height` and `test_at_most_eight_queries_ask_for_an_exact_height_at_a_time`.

@@ -14,7 +14,7 @@ use stockade_types::{
     BlockProof, BlockRef, DeliverySummary, Digest, EpochChain, EpochChainError, EpochProof, Membership,
     RECOVERY_VIEW, ReceiptError, ReplicaId,
 };
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 use tonic::{Response, Status};
 
 use crate::{
@@ -26,6 +26,8 @@ use crate::{
     retired_keys::ClosingAncestors,
 };
 
+/// The service queries that may ask for an exact height at a time.
+const MAX_EXACT_QUERIES: usize = 8;
 const MAX_CACHED_PROOFS: usize = 1024;
 /// Longer summary chains, which only pages have, are not cached.
 const MAX_CACHED_SUMMARIES: usize = 32;
@@ -43,6 +45,7 @@ pub(crate) struct Group {
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
     pub connections: Connections,
+    pub exact_query_permits: Arc<Semaphore>,
     /// The digests of the result certificates whose signatures are verified.
     pub result_certificates: Arc<Mutex<BTreeSet<Digest>>>,
     /// The member that last answered a query that prefers it.
@@ -59,6 +62,7 @@ impl Group {
             epoch_check: Arc::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
+            exact_query_permits: Arc::new(Semaphore::new(MAX_EXACT_QUERIES)),
             connections: Connections::default(),
             result_certificates: Arc::default(),
             last_replica: Mutex::default(),
@@ -74,6 +78,7 @@ impl Group {
             epoch_check: self.epoch_check.clone(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
+            exact_query_permits: self.exact_query_permits.clone(),
             connections: Connections::default(),
             result_certificates: self.result_certificates.clone(),
             last_replica: Mutex::default(),

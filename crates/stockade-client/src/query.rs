@@ -75,6 +75,14 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
     /// Adjusts the query, before each round, to what the client has learned about the log.
     fn prepare_round(&mut self, _group: &Group) {}
 
+    /// Returns when the next round may start.
+    fn wait_for_turn(&mut self, _group: &Group) -> impl Future<Output = ()> + Send {
+        std::future::ready(())
+    }
+
+    /// Receives the failures of a round without a result.
+    fn record_failures(&mut self, _failures: &Failures) {}
+
     /// Adjusts the query after a round without a result, and returns the pause before the next one.
     fn prepare_retry(&mut self, _claims: &[Self::Claim], _thresholds: &Thresholds) -> Duration {
         ROUND_DELAY
@@ -238,6 +246,9 @@ pub(crate) async fn run_query<Q: Query>(
 ) -> Result<Q::Output, ClientError> {
     let (started_at, mut is_link_slow) = (Instant::now(), false);
     loop {
+        let _ =
+            tokio::time::timeout(timeout.saturating_sub(started_at.elapsed()), query.wait_for_turn(group))
+                .await;
         let membership = group.get_membership();
         query.prepare_round(group);
         let is_epoch_unchanged = || group.is_newest_epoch(&membership);
@@ -298,6 +309,7 @@ pub(crate) async fn run_query<Q: Query>(
                         if !may_converge || started_at.elapsed() >= timeout {
                             return Err(failures.to_error(&membership));
                         }
+                        query.record_failures(&failures);
                         tokio::time::sleep(query.prepare_retry(&claims, thresholds)).await;
                     }
                     continue;

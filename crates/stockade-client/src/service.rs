@@ -2,13 +2,14 @@
 //!
 //! Invariant: an answer has no proof, so it is returned only if `f + 1` members give the same bytes.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_types::{ReplicaId, Thresholds};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
-    Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
+    Client, ClientError, ErrorCode, FailureKind, Failures, ReplicaFailure,
     connections::Stub,
     group::Group,
     proto,
@@ -19,6 +20,8 @@ use crate::{
 /// until every member passes its read barrier before that height.
 const MIN_HEIGHT_MARGIN: u64 = 4;
 const MAX_HEIGHT_MARGIN: u64 = 2048;
+/// How much later a query asks after members had no time for it at the exact height. The range spreads the callers.
+const BUSY_HEIGHT_DELAYS: RangeInclusive<u64> = 25..=75;
 
 /// What a correct member's service has answered.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +39,9 @@ struct StateQuery {
     is_default_height: bool,
     requested_height: u64,
     height_margin: u64,
+    /// Of the previous round.
+    busy_count: usize,
+    permit: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 pub(crate) const SERVICE_REFUSAL_CODES: &[ErrorCode] =
@@ -109,6 +115,12 @@ impl Query for StateQuery {
 
     /// A value that changes often differs between heights. A service below `min_height` answers at exactly it.
     fn prepare_retry(&mut self, claims: &[QueryResult], thresholds: &Thresholds) -> Duration {
+        let is_exact = self.requested_height > self.min_height;
+        if is_exact && (claims.len() + 1..=claims.len() + self.busy_count).contains(&thresholds.quorum) {
+            self.requested_height =
+                self.requested_height.saturating_add(rand::random_range(BUSY_HEIGHT_DELAYS));
+            return Duration::ZERO;
+        }
         if claims.len() < thresholds.quorum {
             self.requested_height = self.min_height;
             return ROUND_DELAY;
@@ -116,12 +128,30 @@ impl Query for StateQuery {
         let mut heights: Vec<_> = claims.iter().map(|claim| claim.height).collect();
         heights.sort_unstable();
         let reached_height = heights[heights.len() - thresholds.one_honest];
-        if self.requested_height > self.min_height {
+        if is_exact {
             let round_block_count = self.height_margin.saturating_add(reached_height - self.requested_height);
             self.height_margin = round_block_count.saturating_mul(2).min(MAX_HEIGHT_MARGIN);
         }
         self.requested_height = reached_height.saturating_add(self.height_margin);
         Duration::ZERO
+    }
+
+    /// A service answers few queries at one height, so more rounds at once would all fail.
+    async fn wait_for_turn(&mut self, group: &Group) {
+        if self.permit.is_some() || self.requested_height == self.min_height {
+            return;
+        }
+        let mut permit = group.exact_query_permits.clone().try_acquire_owned().ok();
+        if permit.is_none() {
+            // The height is outdated after the wait.
+            self.requested_height = self.min_height;
+            permit = group.exact_query_permits.clone().acquire_owned().await.ok();
+        }
+        self.permit = permit.map(Arc::new);
+    }
+
+    fn record_failures(&mut self, failures: &Failures) {
+        self.busy_count = failures.count_refusals(ErrorCode::Busy);
     }
 }
 
@@ -142,6 +172,8 @@ impl Client {
             is_default_height,
             requested_height: min_height,
             height_margin: MIN_HEIGHT_MARGIN,
+            busy_count: 0,
+            permit: None,
         };
         run_query(&self.group, query, self.group.config.submit_timeout).await
     }

@@ -3,12 +3,14 @@
 import itertools
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from test_lying_replicas import abort_call
 
 from stockade_client import NotFoundError, UnavailableError, queries
 from stockade_client import stockade_pb2 as pb
+from stockade_client.services import StateQuery
 
 
 def create_service(result=None, applied_height=0, ignores_min_height=False):
@@ -107,7 +109,6 @@ def test_support_of_a_query_needs_the_answers_of_all_but_f_members(create_mocked
         create_mocked_client(create_service(), range(2), timeout_s=3).is_query_supported(b"key")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_busy_exact_round_is_not_followed_by_a_round_at_any_height(create_mocked_client):
     def handle_query(forward, request, context):
         requested_heights.append(request.min_height)
@@ -120,3 +121,25 @@ def test_busy_exact_round_is_not_followed_by_a_round_at_any_height(create_mocked
     handlers[3] = {"Query": lambda _forward, _request, context: abort_call(context, "unavailable", "stopped")}
     create_mocked_client(handlers, range(4)).query_service(b"height")
     assert requested_heights.count(0) == 1, requested_heights
+
+
+def test_at_most_eight_queries_ask_for_an_exact_height_at_a_time(create_mocked_client, monkeypatch):
+    def ask_replica(query, connections, replica, timeout_s):
+        if query._requested_height > query._min_height:
+            exact_queries.add(query)
+            time.sleep(0.1)
+            counts.append(sum(item not in finished_queries for item in exact_queries.copy()))
+        return ask(query, connections, replica, timeout_s)
+
+    def release_permit(query):
+        finished_queries.add(query)
+        release(query)
+
+    exact_queries, finished_queries, counts = set(), set(), []
+    ask, release = StateQuery.ask_replica, StateQuery.release_permit
+    monkeypatch.setattr(StateQuery, "ask_replica", ask_replica)
+    monkeypatch.setattr(StateQuery, "release_permit", release_permit)
+    client = create_mocked_client({item: create_service(applied_height=10 + item) for item in range(4)}, range(4))
+    with ThreadPoolExecutor(30) as executor:
+        assert len(list(executor.map(client.query_service, [b"height"] * 30))) == 30
+    assert len(exact_queries) == 30 and max(counts) <= 8

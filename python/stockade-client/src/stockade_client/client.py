@@ -260,7 +260,11 @@ class Client:
             summary = self._connections.newest_summary
             min_height = summary.height if summary else 0
         check_range("min_height", min_height, 0, 2**63)
-        return self._run_query(StateQuery(query, min_height, is_default_height))
+        state_query = StateQuery(query, min_height, is_default_height)
+        try:
+            return self._run_query(state_query)
+        finally:
+            state_query.release_permit()
 
     def is_query_supported(self, query: bytes) -> bool:
         """Return whether every member's service accepts `query`, which one of an earlier release would reject.

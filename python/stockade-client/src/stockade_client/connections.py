@@ -45,6 +45,8 @@ MAX_CACHED_CERTIFICATES = 256
 MAX_DESCENDANT_COUNT = 1024
 # Beyond this many, every second one is dropped.
 MAX_CACHED_ANCESTORS = 16_384
+# The service queries that may ask for an exact height at a time.
+MAX_EXACT_QUERIES = 8
 MIN_AVOIDANCE_S = 1.0
 MAX_AVOIDANCE_S = 128.0
 # How long a replica counts as congested after a busy reply.
@@ -84,6 +86,7 @@ class Connections:
         self._closing_ancestors: dict[tuple[bytes, int], bytes] = {}
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
+        self.exact_query_permits = threading.Semaphore(MAX_EXACT_QUERIES)
         self.lateness = LateMembers()
         self.has_connected = False
         # When a large upload last showed that the uplink is fast.

@@ -69,6 +69,12 @@ class Query(ABC, Generic[T, Claim]):
     def prepare_round(self, connections: Connections) -> None:
         """Adjust the query, before each round, to what the client has learned about the log."""
 
+    def wait_for_turn(self, connections: Connections, timeout_s: float) -> None:
+        """Wait until the next round may start."""
+
+    def record_failures(self, failures: Failures) -> None:
+        """Receive the failures of a round without a result."""
+
     def prepare_retry(self, claims: list[Claim], epoch: Epoch) -> float:
         """Adjust the query after a round without a result, and return the pause before the next one."""
         return RETRY_DELAY_S
@@ -93,6 +99,7 @@ class QueryRun(Generic[T, Claim]):
     def collect_result(self) -> T:
         connections = self._connections
         while time.monotonic() < self._deadline:
+            self._query.wait_for_turn(connections, max(self._deadline - time.monotonic(), 0))
             epoch = connections.group.get_newest_epoch()
             self._query.prepare_round(connections)
             result = self._run_round(epoch)
@@ -118,6 +125,7 @@ class QueryRun(Generic[T, Claim]):
                     # A correct replica timed out as well, so the link is too slow for a page.
                     self._request_timeout_s *= 2
                     self._is_link_slow = self._query.HAS_LARGE_ANSWERS
+                self._query.record_failures(self._failures)
                 time.sleep(self._query.prepare_retry(self._claims, epoch))
         raise UnavailableError(self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}"))
 

@@ -1,5 +1,7 @@
 """Queries of the group's service. Their answers have no proof, so f + 1 members must agree."""
 
+import random
+import threading
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -7,13 +9,15 @@ from . import stockade_pb2 as pb
 from .codec import Epoch
 from .connections import Connections
 from .errors import InvalidQueryError, NotFoundError, PrunedError, StockadeError
-from .failures import REPLICA_ERRORS, ReplicaError, convert_error
+from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, list_claimants
 from .queries import Established, Query
 
 # How far ahead of the members a repeated query asks. It then asks for twice the blocks that the last round took,
 # until every member passes its read barrier before that height.
 MIN_HEIGHT_MARGIN = 4
 MAX_HEIGHT_MARGIN = 2048
+# How much later a query asks after members had no time for it at the exact height. The range spreads the callers.
+BUSY_HEIGHT_DELAYS = (25, 75)
 SERVICE_REFUSAL_ERRORS: dict[str, type[StockadeError]] = {
     "pruned": PrunedError,
     "not_found": NotFoundError,
@@ -38,6 +42,25 @@ class StateQuery(Query[QueryResult, QueryResult]):
         self.description = f"service query at min_height {min_height}"
         self._query, self._min_height, self._is_default_height = query, min_height, is_default_height
         self._requested_height, self._height_margin = min_height, MIN_HEIGHT_MARGIN
+        self._busy_count = 0
+        self._permit: threading.Semaphore | None = None
+
+    def wait_for_turn(self, connections: Connections, timeout_s: float) -> None:
+        """A service answers few queries at one height, so more rounds at once would all fail."""
+        if self._permit or self._requested_height == self._min_height:
+            return
+        permits = connections.exact_query_permits
+        if not (is_acquired := permits.acquire(blocking=False)):
+            # The height is outdated after the wait.
+            is_acquired, self._requested_height = permits.acquire(timeout=timeout_s), self._min_height
+        self._permit = permits if is_acquired else None
+
+    def release_permit(self) -> None:
+        if self._permit:
+            self._permit.release()
+
+    def record_failures(self, failures: Failures) -> None:
+        self._busy_count = len(list_claimants(failures, "busy"))
 
     def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> QueryResult:
         request = pb.QueryRequest(query=self._query, min_height=self._requested_height)
@@ -70,11 +93,15 @@ class StateQuery(Query[QueryResult, QueryResult]):
     def prepare_retry(self, claims: list[QueryResult], epoch: Epoch) -> float:
         """A value that changes often differs between heights. Services below min_height answer at exactly it."""
         heights = sorted(claim.height for claim in claims)
+        is_exact = self._requested_height > self._min_height
+        if is_exact and len(heights) < epoch.get_quorum() <= len(heights) + self._busy_count:
+            self._requested_height += random.randint(*BUSY_HEIGHT_DELAYS)
+            return 0
         if len(heights) < epoch.get_quorum():
             self._requested_height = self._min_height
             return super().prepare_retry(claims, epoch)
         reached_height = heights[-1 - epoch.get_max_faulty()]
-        if self._requested_height > self._min_height:
+        if is_exact:
             round_block_count = self._height_margin + reached_height - self._requested_height
             self._height_margin = min(2 * round_block_count, MAX_HEIGHT_MARGIN)
         self._requested_height = reached_height + self._height_margin
