@@ -16,8 +16,8 @@ use crate::{
     token_bucket::{BUDGET_BURST, MIN_BURST_BYTES, TokenBucket, create_budget},
 };
 
-/// Ten holders at this rate still exceed a tenfold burst of a group's load.
-const MIN_BYTES_PER_S: f64 = 3_000_000.0;
+/// At this rate, `f` members fetch two minutes of the reference load within 30 s. With half of it, they missed that time.
+const MIN_BYTES_PER_S: f64 = 6_000_000.0;
 const MAX_RATE_DIVISOR: usize = 10;
 /// The time in which the rate would grow from zero to the configured one.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
@@ -126,7 +126,7 @@ mod tests {
         let mut now = Instant::now();
         let mut budget = CatchUpBudget::new(&Limits::default(), now);
         let megabytes = [1, 5, 1, 1, 1].map(|delay_ms| send_for_one_second(&mut budget, &mut now, delay_ms));
-        assert_eq!(megabytes, [30, 3, 10, 25, 30]);
+        assert_eq!(megabytes, [30, 6, 13, 27, 30]);
     }
 
     #[test]
