@@ -53,6 +53,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Small hosts and the leader's budget](small-hosts.md) | Its budget is superseded by [budget-controller](budget-controller.md) |
 | [CPU per replica at 40 members](cpu.md) | Measured before [coded-data-path](coded-data-path.md) |
 | [Floods and filler at 40 members](floods.md) | Measured before [coded-data-path](coded-data-path.md) |
+| [The price of floods](flood-prices.md) | |
+| [The size of a proposal](proposal-size.md) | |
 
 ## Catch-up and snapshots
 

@@ -29,6 +29,8 @@ const MAX_QUEUED_REQUESTS: usize = 32;
 const REFILL_BYTES: usize = 256 << 10;
 /// Per peer. It bounds the cost of requests whose responses are too small for the byte quota to do so.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
+/// The longest time between two checks of a full transport queue. The event loop also checks it whenever it sends.
+const FULL_QUEUE_INTERVAL: Duration = Duration::from_millis(40);
 /// A read costs `f` times its CPU time, since larger groups have more holders, or its duration up to this. A longer wait
 /// is due to a stalled disk or a pause.
 const MAX_CHARGED_WAIT: Duration = Duration::from_millis(250);
@@ -175,8 +177,11 @@ impl ReadQueue {
         let mut deadline = None;
         for (&peer, state) in self.peers.iter_mut().filter(|(_, state)| !state.is_reading) {
             let Some(&(request_id, request)) = state.requests.front() else { continue };
-            if now < state.next_read || get_queued_bytes(peer) >= self.refill_bytes {
-                let due_at = state.next_read.max(now + MIN_READ_INTERVAL);
+            let is_queue_full = get_queued_bytes(peer) >= self.refill_bytes;
+            if now < state.next_read || is_queue_full {
+                let due_at = state
+                    .next_read
+                    .max(now + if is_queue_full { FULL_QUEUE_INTERVAL } else { MIN_READ_INTERVAL });
                 deadline = Some(deadline.map_or(due_at, |deadline: Instant| deadline.min(due_at)));
                 continue;
             }

@@ -65,6 +65,11 @@ impl CatchUpBudget {
         share.saved_bytes as f64 + self.base.get_tokens(now).max(0.0)
     }
 
+    /// Returns the time until [`Self::get_history_bytes`] reaches `size_bytes`.
+    pub fn get_history_delay(&mut self, share: &LiveShare, size_bytes: usize, now: Instant) -> Duration {
+        self.base.get_refill_delay(size_bytes as f64 - share.saved_bytes as f64, now)
+    }
+
     pub fn charge_history(&mut self, share: &mut LiveShare, size_bytes: usize) {
         let saved_bytes = share.saved_bytes.min(size_bytes);
         share.saved_bytes -= saved_bytes;

@@ -57,8 +57,13 @@ impl Scheduler {
         }
     }
 
-    /// Sends datagrams and grants stream bytes to the links. Returns whether any frame stays queued.
-    pub fn serve_queues(&mut self, peers: &mut [Peer], context: &mut Context, now: Instant) -> bool {
+    /// Sends datagrams and grants stream bytes to the links. Returns when to call it again, if a frame stays queued.
+    pub fn serve_queues(
+        &mut self,
+        peers: &mut [Peer],
+        context: &mut Context,
+        now: Instant,
+    ) -> Option<Instant> {
         if now >= self.round_start + MIN_ROUND {
             self.finish_round(peers, now);
         }
@@ -73,7 +78,22 @@ impl Scheduler {
             granted_bytes += self.grant_stream(stream_index, granted_bytes, peers, context, now);
         }
         self.grant_live_shares(granted_bytes, peers, context, now);
-        has_queued_datagrams || self.backlogged_indexes.iter().any(|index| has_queued_streams(&peers[*index]))
+        let backlogged = self
+            .backlogged_indexes
+            .iter()
+            .map(|index| &peers[*index])
+            .filter(|peer| has_queued_streams(peer));
+        // A member can keep history queued without end, which must not wake the event loop at every tick.
+        let get_due_time = |peer: &Peer| {
+            let share = &peer.account.live_share;
+            let has_other_data =
+                |&channel: &Channel| channel != Channel::Sync && get_queued_bytes(peer, channel) > 0;
+            if STREAM_CHANNELS.iter().any(has_other_data) || share.credit_bytes as f64 >= MIN_GRANT_BYTES {
+                return now;
+            }
+            now + self.catch_up_budget.get_history_delay(share, QUANTUM_BYTES, now)
+        };
+        backlogged.map(get_due_time).chain(has_queued_datagrams.then_some(now)).min()
     }
 
     /// Returns whether any datagram stays queued.

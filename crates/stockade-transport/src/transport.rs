@@ -297,9 +297,9 @@ impl Transport {
         self.notices.send_due_notifications(&self.context.listen_socket, self.local_address, now);
         // The filter must admit the replies to this flush.
         let filter_expiry = self.update_listen_filter(now);
-        let has_queued_frames = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
+        let queue_deadline = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
         let spare_bytes = self.context.uplink.get_tokens(now) as usize / self.peers.len().max(1);
-        let mut timeout = if has_queued_frames { now } else { self.next_link_check_at };
+        let mut timeout = self.next_link_check_at.min(queue_deadline.unwrap_or(self.next_link_check_at));
         for peer in &mut self.peers {
             timeout =
                 timeout.min(peer.transmit_packets(spare_bytes, &mut self.context, now).unwrap_or(timeout));

@@ -47,3 +47,24 @@ fn catch_up_data_stays_within_its_cap_while_slices_are_omitted() {
         history_bytes >= 200_000 && start.elapsed().as_secs() >= 20
     });
 }
+
+/// Member 5 misses 2 MB of slices before it asks for history. The base rate alone would need 100 s for one frame.
+#[test]
+fn member_that_has_missed_slices_gets_history_later_beyond_the_base_rate() {
+    const HISTORY_BYTES: usize = 1_000_000;
+    let limits = Limits { base_history_bytes_per_s: 10_000, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 7], None);
+    let symbol = create_frame(0, 1_000);
+    group.run_until(|group| {
+        for member in (1..=4).cycle().take(40) {
+            group.send_frame(0, member, Channel::Datagram, symbol.clone());
+        }
+        group.replicas[0].transport.flush(Instant::now());
+        group.get_frames(1, Channel::Datagram).len() * symbol.len() >= 2 * HISTORY_BYTES
+    });
+    for member in [1, 5] {
+        assert!(group.send_frame(0, member, Channel::Sync, create_frame(member, HISTORY_BYTES)));
+    }
+    group.run_until(|group| !group.get_frames(5, Channel::Sync).is_empty());
+    assert!(group.get_frames(1, Channel::Sync).is_empty());
+}
