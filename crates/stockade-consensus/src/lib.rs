@@ -63,7 +63,7 @@ pub use orderer::{
 };
 pub use pace::Pace;
 pub use peers::{Peer, PeerState, Peers};
-pub use scheduling::{Allocation, LIMITED_BYTES_PER_S, compute_allocation};
+pub use scheduling::{Allocation, LIMITED_BYTES_PER_S, compute_allocation, compute_limit};
 pub use timing::Timing;
 pub use tuning::{ECHO_TIMEOUT, HISTORY_LAG_ROUND_TRIPS};
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};

@@ -34,8 +34,6 @@ pub struct PeerState {
     pub has_retained_history: bool,
     /// The sender asks every member for each proposal of `view`, and for a recoded slice of its body.
     pub is_starved: bool,
-    /// The sender leads, and its budget has recently left batches waiting.
-    pub is_limiting: bool,
     /// The sender's own batches have missed their deadlines in `view`.
     pub is_late: bool,
     /// The sender has irrevocably voted to leave every view below this one.

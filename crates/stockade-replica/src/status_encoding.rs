@@ -65,7 +65,6 @@ impl BorshSerialize for Status {
                 position.has_anchor,
                 position.has_retained_history,
                 position.is_starved,
-                position.is_limiting,
                 position.is_late,
                 position.is_suspicion_early,
                 position.has_service_outage,
@@ -102,7 +101,6 @@ impl BorshDeserialize for Status {
             has_anchor,
             has_retained_history,
             is_starved,
-            is_limiting,
             is_late,
             is_suspicion_early,
             has_service_outage,
@@ -118,7 +116,6 @@ impl BorshDeserialize for Status {
             has_anchor,
             has_retained_history,
             is_starved,
-            is_limiting,
             is_late,
             is_suspicion_early,
             has_service_outage,
@@ -166,7 +163,7 @@ mod tests {
         let (mut random, mut decoded_count) = (fastrand::Rng::with_seed(1), 0);
         for _ in 0..20_000 {
             let mut bytes: Vec<u8> = (0..1_000).map(|_| random.u8(..) >> random.u8(..2)).collect();
-            (bytes[1], bytes[2]) = (bytes[1] % 32, bytes[2] & 0b1100_0011);
+            (bytes[1], bytes[2]) = (bytes[1] % 16, bytes[2] & 0b1100_0011);
             let mut remainder = &bytes[..];
             let Ok(status) = Status::deserialize(&mut remainder) else { continue };
             assert_eq!(encode(&status), bytes[..bytes.len() - remainder.len()], "{status:?}");

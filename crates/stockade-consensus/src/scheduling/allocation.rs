@@ -47,7 +47,7 @@ pub struct Allocation {
 
 /// Returns the limit for the main lanes' `rates`. It exceeds the provisioned rate once most members exceed an equal share
 /// of that.
-pub(super) fn compute_limit(rates: impl Iterator<Item = u64>, membership: &Membership) -> u64 {
+pub fn compute_limit(rates: impl Iterator<Item = u64>, membership: &Membership) -> u64 {
     let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
     let median_rate = select_largest(rates, member_count.div_ceil(2)).unwrap_or(0);
     let excess_rate =

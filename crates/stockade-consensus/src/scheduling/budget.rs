@@ -6,6 +6,8 @@
 //!   normal commit time of it is not final. So slow hosts and links slow the lanes that exceed their guarantees.
 //! - The limit is the allocation's, or the same function of the rates at which batches arrive if that is higher. A burst
 //!   at most members thus raises it before any of the burst is final. A backlog counts only once, when it arrives.
+//! - If a block leaves more than `f` lanes waiting, one of them is honest. The next has room for that much at `f + 1`
+//!   lanes, up to the limit again. So load that moves to another member beside filler is still served.
 //!
 //! Memory: three values per member, and one per block that is not final.
 
@@ -19,7 +21,7 @@ use super::{
     allocation::{Allocation, compute_bulk_rate, compute_limit, update_mean_rate},
     cut::LaneQueue,
 };
-use crate::get_max_payload_bytes;
+use crate::{get_max_payload_bytes, select_largest};
 
 /// A lane may use its guarantee of this long at once. It covers a batch that has missed a few blocks.
 const GUARANTEE_BURST: Duration = Duration::from_millis(200);
@@ -114,11 +116,14 @@ impl BlockPlanner {
         let BlockConditions { now, interval, base_interval, allocation, membership, .. } = *conditions;
         let parameters = &membership.epoch.parameters;
         let elapsed = (now - std::mem::replace(&mut self.planned_at, now)).max(base_interval / 2);
+        let relief_rate =
+            (self.compute_relief_bytes(queues, membership) as f64 / base_interval.as_secs_f64()) as u64;
         self.record_arrivals(queues, elapsed, conditions);
         // The allocation can be that of an epoch with a higher capacity.
         let limit_rate = self.get_limit(allocation).min(parameters.capacity_bytes_per_s);
         let bulk_rate = choose_bulk_rate(queues, limit_rate, conditions);
-        let main_rate = limit_rate.min(parameters.capacity_bytes_per_s - bulk_rate);
+        let main_rate =
+            (limit_rate + relief_rate.min(limit_rate)).min(parameters.capacity_bytes_per_s - bulk_rate);
         let bulk_bytes = to_bytes(bulk_rate, base_interval).min(get_max_payload_bytes(parameters) / 2);
         let max_main_bytes = get_max_payload_bytes(parameters) - bulk_bytes;
 
@@ -137,6 +142,16 @@ impl BlockPlanner {
         let [spare_bytes, bulk_bytes] =
             [spare_bytes, bulk_bytes].map(|size_bytes| (size_bytes as f64 * fraction) as u64);
         BlockBudget { guaranteed_counts, spare_bytes, bulk_bytes }
+    }
+
+    /// Returns `f + 1` times the bytes that the last block has left waiting in each of `f + 1` main lanes.
+    fn compute_relief_bytes(&self, queues: &[LaneQueue], membership: &Membership) -> u64 {
+        let tips = queues.iter().map(|queue| queue.previous).filter(|tip| !tip.lane.is_bulk());
+        let waiting_bytes = tips.map(|tip| {
+            self.accounts[tip.lane.get_owner().to_index()].arrived_offset.saturating_sub(tip.offset)
+        });
+        let rank = membership.thresholds.one_honest;
+        select_largest(waiting_bytes, rank).unwrap_or(0) * rank as u64
     }
 
     /// Adds the tokens of `elapsed`, and derives the limit from the batches that arrived meanwhile.

@@ -11,7 +11,7 @@ mod lane_limit;
 mod tests;
 
 pub use self::{
-    allocation::{Allocation, compute_allocation},
+    allocation::{Allocation, compute_allocation, compute_limit},
     lane_limit::LIMITED_BYTES_PER_S,
 };
 pub(crate) use self::{

@@ -204,7 +204,7 @@ fn every_waiting_lane_gets_its_guarantee_beside_filler_that_came_first() {
     let outcome = model.run_blocks(20 * BLOCKS_PER_S, &rates);
     assert_eq!(outcome.waiting_counts[3..27], [0; 24]);
     assert!(outcome.rates[..3].iter().all(|&rate| rate > PROVISIONED_RATE / 40 * 95 / 100), "{outcome:?}");
-    assert!(outcome.sum_rates() <= PROVISIONED_RATE * 3 / 2, "{outcome:?}");
+    assert!(outcome.sum_rates() <= PROVISIONED_RATE * 21 / 10, "{outcome:?}");
 }
 
 #[test]
@@ -218,10 +218,24 @@ fn tenfold_burst_at_most_members_raises_the_limit_within_a_few_blocks() {
 }
 
 #[test]
-fn load_at_a_minority_gets_the_provisioned_rate_in_equal_shares() {
-    let outcome = Model::new(13).run_blocks(10 * BLOCKS_PER_S, &[FILLER_RATE; 6]);
+fn load_that_moves_to_another_member_beside_filler_is_served() {
+    let mut rates = add_fillers(&create_zipf_rates(9, HONEST_RATE), FILLER_RATE);
+    let mut model = Model::new(13);
+    model.run_blocks(5 * BLOCKS_PER_S, &rates[..9]);
+    model.run_blocks(5 * BLOCKS_PER_S, &rates);
+    (rates[0], rates[8]) = (0, rates[0] + rates[8]);
+    let outcome = model.run_blocks(10 * BLOCKS_PER_S, &rates);
     assert!(
-        outcome.rates[..6].iter().all(|rate| rate.abs_diff(PROVISIONED_RATE / 6) < 60_000),
+        outcome.rates[8] > rates[8] * 99 / 100 && outcome.sum_rates() < PROVISIONED_RATE * 3 / 2,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn load_at_f_members_gets_the_provisioned_rate_in_equal_shares() {
+    let outcome = Model::new(13).run_blocks(10 * BLOCKS_PER_S, &[FILLER_RATE; 4]);
+    assert!(
+        outcome.rates[..4].iter().all(|rate| rate.abs_diff(PROVISIONED_RATE / 4) < 60_000),
         "{outcome:?}"
     );
 }

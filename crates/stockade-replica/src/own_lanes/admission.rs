@@ -32,6 +32,8 @@ pub(crate) struct AdmissionControl {
     pub table_limit: TableLimit,
     /// Of the main lane and of the bulk lane.
     queue_delays: [QueueDelay; 2],
+    /// Whether the recent final blocks have used most of `capacity_bytes_per_s`.
+    is_at_capacity: bool,
 }
 
 /// Returns what a lane may hold before any delay is measured: the share of the capacity that the busiest lane of a
@@ -167,12 +169,11 @@ impl AdmissionControl {
         let window_bytes = precedence.scale_hard_limit(parameters.lane_window_bytes / 8 * 7);
         let fits_window = writer.has_capacity_for_message(message, final_tip, parameters)
             && (is_large || writer.get_unordered_bytes(final_tip) < window_bytes);
-        let is_at_capacity = context.allocation.limit_bytes_per_s == parameters.capacity_bytes_per_s;
         match (fits_rate, fits_window) {
             (true, true) => None,
             _ if is_large => Some(BusyCause::BulkRate),
             (true, false) => Some(BusyCause::LaneWindow),
-            (false, _) if is_at_capacity => Some(BusyCause::GroupCapacity),
+            (false, _) if self.is_at_capacity => Some(BusyCause::GroupCapacity),
             (false, _) => Some(BusyCause::LaneRate),
         }
     }
@@ -238,6 +239,12 @@ impl AdmissionControl {
                 interval,
                 guaranteed_rate,
             );
+        }
+        let lanes = context.membership.members.iter().flat_map(LaneId::both_of);
+        let ordered_rate: u64 = lanes.map(|lane| context.allocation.get_ordered_rate(lane)).sum();
+        self.is_at_capacity = ordered_rate >= context.get_parameters().capacity_bytes_per_s / 4 * 3;
+        if self.is_at_capacity {
+            self.queue_delays[0].end_stall_allowance();
         }
         // Twice the bytes in transit, so that the lane's rate can still rise.
         sealer.set_max_unproposed_bulk_bytes(self.queue_delays[1].estimate_proposed_bytes(2 * normal_wait));

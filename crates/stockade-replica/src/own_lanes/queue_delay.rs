@@ -4,7 +4,8 @@
 //! byte has waited for the target delay while the leader proposed other lanes, the lane has no limit. A burst that the
 //! group absorbs, slow commits and a view change therefore cause no refusal. From then on the lane may hold what was
 //! proposed during the last target delay, which keeps its share in use and the delay near the target.
-//! A lane that gets less than its guarantee has not caused its delay, so it may hold [`MAX_STALL`] of that rate.
+//! A lane that gets less than its guarantee, or has a new leader, has not caused its backlog. It may hold [`MAX_STALL`] of
+//! that rate, until a correct leader has had the time to order it.
 //! Memory: one sample per [`MIN_SAMPLE_INTERVAL`] of the target delay.
 
 use std::{collections::VecDeque, time::Duration};
@@ -20,8 +21,8 @@ const MAX_GAP_INTERVALS: u32 = 4;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 /// The limit ends this long after the last byte that the leader held back.
 const LIMIT_LINGER: Duration = Duration::from_secs(1);
-/// A steady lane uses half of its guarantee, so this outlasts the replacement of a leader that holds its batches.
-const MAX_STALL: Duration = Duration::from_secs(1);
+/// A steady lane uses half of its guarantee, so this outlasts the replacement of two leaders that hold its batches.
+const MAX_STALL: Duration = Duration::from_millis(1_500);
 /// A lane that is starved or nearly idle may still hold one full batch, which is what an overdue chain carries.
 const MIN_LIMIT_BYTES: u64 = stockade_types::MAX_BATCH_BODY_BYTES as u64;
 
@@ -42,6 +43,8 @@ pub(super) struct QueueDelay {
     /// What was proposed during the last target delay, and what the guarantee allows to wait.
     limit_bytes: u64,
     guaranteed_bytes: u64,
+    /// What may wait because the leader has stalled the lane.
+    stall_bytes: u64,
     /// What waits because an earlier limit was higher. It drains while the heaviest client is refused.
     inherited_bytes: u64,
     limited_until: Instant,
@@ -74,12 +77,9 @@ impl QueueDelay {
         }
         let Some(oldest) = self.samples.front() else { return };
         let proposed_bytes = proposed_offset.saturating_sub(oldest.proposed_offset);
-        let earlier_bytes = self.inherited_bytes.max(self.limit_bytes).max(self.guaranteed_bytes);
+        let earlier_bytes =
+            self.inherited_bytes.max(self.limit_bytes).max(self.guaranteed_bytes).max(self.stall_bytes);
         self.limit_bytes = proposed_bytes.max(MIN_LIMIT_BYTES);
-        let [target_bytes, stall_bytes] = [normal_wait + DELAY_ALLOWANCE, MAX_STALL]
-            .map(|duration| (guaranteed_rate as f64 * duration.as_secs_f64()) as u64);
-        self.guaranteed_bytes =
-            if proposed_bytes < target_bytes / 2 { stall_bytes.max(target_bytes) } else { target_bytes };
         self.inherited_bytes =
             if now < self.limited_until { earlier_bytes.min(waiting_bytes) } else { waiting_bytes };
         let allowance = if now < self.limited_until { DELAY_ALLOWANCE / 3 } else { DELAY_ALLOWANCE };
@@ -90,6 +90,22 @@ impl QueueDelay {
         if overdue.any(|sample| proposed_offset < sample.admitted_offset) {
             self.limited_until = now + LIMIT_LINGER;
         }
+        let get_bytes = |duration: Duration| (guaranteed_rate as f64 * duration.as_secs_f64()) as u64;
+        let target_bytes = get_bytes(normal_wait + DELAY_ALLOWANCE);
+        let is_stalled =
+            self.samples.len() == 1 || (now < self.limited_until && proposed_bytes < target_bytes / 2);
+        // The backlog of a steady lane drains at half of its guarantee, and the allowance at half of that.
+        self.stall_bytes = (self.stall_bytes.saturating_sub(get_bytes(gap / 4))).max(if is_stalled {
+            get_bytes(MAX_STALL)
+        } else {
+            0
+        });
+        self.guaranteed_bytes = target_bytes;
+    }
+
+    /// Call it while the group orders its capacity, which explains any delay.
+    pub fn end_stall_allowance(&mut self) {
+        self.stall_bytes = 0;
     }
 
     /// Returns the bytes that are proposed within `duration`, at the rate of the last target delay.
@@ -101,7 +117,7 @@ impl QueueDelay {
 
     /// Returns the bytes that may wait for a proposal, which are at least `unmeasured_bytes` while the lane has no delay.
     pub fn get_limit(&self, now: Instant, unmeasured_bytes: u64, precedence: Precedence) -> u64 {
-        let limit_bytes = self.limit_bytes.max(self.guaranteed_bytes);
+        let limit_bytes = self.limit_bytes.max(self.guaranteed_bytes).max(self.stall_bytes);
         if now >= self.limited_until {
             return precedence.scale_soft_limit(limit_bytes.max(unmeasured_bytes));
         }
@@ -175,13 +191,13 @@ mod tests {
     /// The lane is guaranteed twice its rate, and the leader serves a fifth of its rate.
     #[test]
     fn refusals_end_with_the_backlog_that_caused_them() {
-        for (interval_count, is_refusal_expected) in [(50, false), (75, true)] {
+        for (interval_count, is_refusal_expected) in [(75, false), (125, true)] {
             let mut model = Model { guaranteed_rate: 2_500 * MESSAGE_BYTES, ..Model::default() };
             model.run_intervals(150, 50, 700);
             let (refused_count, _) = model.run_intervals(interval_count, 50, 10);
             assert_eq!(refused_count > 0, is_refusal_expected, "interval_count={interval_count}");
-            model.run_intervals(3, 0, 700);
-            assert_eq!(model.run_intervals(50, 50, 100).0, 0, "interval_count={interval_count}");
+            model.run_intervals(1, 0, 100);
+            assert_eq!(model.run_intervals(150, 50, 100).0, 0, "interval_count={interval_count}");
         }
     }
 

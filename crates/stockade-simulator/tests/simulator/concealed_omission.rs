@@ -86,7 +86,7 @@ fn check_replacement(concealment: Concealment) -> TestResult {
             _ => {}
         }
         let Some(status) = get_status_mut(frame).filter(|_| sender == 0) else { return sender != 0 };
-        (status.position.is_limiting, status.position.is_voter) = (true, true);
+        status.position.is_voter = true;
         (status.position.suspected_until, status.position.next_view) = (0, 0);
         (status.votes, status.batch, status.acknowledged) = (Vec::new(), None, None);
         true

@@ -48,14 +48,14 @@ fn replaces_a_leader_that_delays_its_slices_while_every_lane_has_load() -> TestR
 
 /// The leader acknowledges batches without reading them, so each lane advances only by its overdue chains.
 #[test]
-fn replaces_a_leader_that_claims_a_spent_budget_and_orders_only_overdue_batches() -> TestResult {
+fn replaces_a_leader_that_acknowledges_every_batch_and_orders_only_overdue_batches() -> TestResult {
     let mut config = create_wide_area_config(4);
     (config.load.messages_per_s, config.load.payload_bytes) = (200.0, 8_000);
     let mut simulation = start_steady_group(config)?;
     simulation.mark_hostile(0);
     FrameLog::install(&mut simulation, |sender, _, frame| {
         if let Some(status) = get_status_mut(frame).filter(|_| sender == 0) {
-            (status.position.is_limiting, status.acknowledged) = (true, Some([u64::MAX; 2]));
+            status.acknowledged = Some([u64::MAX; 2]);
         }
         !matches!(frame, Frame::Batch(_))
     });

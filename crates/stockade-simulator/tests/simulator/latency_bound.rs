@@ -264,7 +264,6 @@ fn keeps_an_honest_leader_whose_host_alone_is_short_of_cpu() {
 
 /// A burst ends before the leader has shrunk its blocks.
 #[test]
-#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
 fn simultaneous_hostile_bursts_stay_within_the_bound() {
     for start_ms in [0, 110, 220, 330] {
         let mut simulation = start_sized_group();

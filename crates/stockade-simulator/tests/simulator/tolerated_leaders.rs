@@ -126,16 +126,13 @@ fn starving_leader_with_distant_colluders_stays_within_the_bound() {
     check_attack(Attack { colluder_round_trip_ms: Some(600), ..LOADING_ATTACK });
 }
 
-/// It claims that lanes wait for the budget, and host 1 has a load of `payload_bytes` per block.
+/// Host 1 has a load of `payload_bytes` per block.
 fn check_omission_of_large_messages(payload_bytes: usize) {
     let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
-    FrameLog::install(&mut simulation, |sender, _, frame| {
-        get_status_mut(frame)
-            .filter(|_| sender == 0)
-            .into_iter()
-            .for_each(|status| status.position.is_limiting = true);
-        !matches!(frame, Frame::Batch(encoding) if Batch::decode_header(encoding).unwrap().lane.is_bulk())
-    });
+    FrameLog::install(
+        &mut simulation,
+        |_, _, frame| !matches!(frame, Frame::Batch(encoding) if Batch::decode_header(encoding).unwrap().lane.is_bulk()),
+    );
     (1..4).for_each(|entry| _ = submit_payload(&mut simulation, entry, 40_000));
     run_load(&mut simulation, &[1], payload_bytes, 500).unwrap();
     assert!(get_highest_view(&simulation) > 0, "the leader still omits the large messages after 20 s");
@@ -174,16 +171,11 @@ fn replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds() {
     check_omission_of_large_messages(20_000);
 }
 
-/// It claims that lanes wait for the budget, and orders only overdue batches: about 30 of 150 kB per second and lane.
+/// It orders only overdue batches: about 30 of 150 kB per second and lane.
 #[test]
 fn replaces_a_leader_that_holds_every_lane_at_the_overdue_rate() {
     let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
-    FrameLog::install(&mut simulation, |sender, _, frame| {
-        if let Some(status) = get_status_mut(frame).filter(|_| sender == 0) {
-            status.position.is_limiting = true;
-        }
-        !matches!(frame, Frame::Batch(_))
-    });
+    FrameLog::install(&mut simulation, |_, _, frame| !matches!(frame, Frame::Batch(_)));
     for _ in 0..375 {
         (1..4).for_each(|entry| _ = offer_payload(&mut simulation, entry, 6_000));
         offer_payload(&mut simulation, 0, 16);

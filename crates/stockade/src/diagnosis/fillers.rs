@@ -1,15 +1,13 @@
-//! Finds the members whose lanes use up the group's capacity, and those that refuse load for lack of it.
+//! Finds the members whose lanes use up the group's limit, and those that refuse load for lack of it.
 //!
 //! Valid filler cannot be told from a client's load, so this names who is heavy while the median member is not.
 
 use std::collections::BTreeMap;
 
+use stockade_consensus::compute_limit;
 use stockade_types::{Membership, ReplicaId};
 
 use super::{Views, select_attested};
-
-/// The leader's budget is this many times the load of `n` median members, and at least the capacity divided by it.
-const BUDGET_FACTOR: u64 = 3;
 
 /// Returns the bytes per second of block time that `f + 1` members have seen ordered from each member's lanes.
 pub(super) fn measure_ordered_rates(
@@ -45,17 +43,12 @@ pub(super) fn sum_rates(rates: &BTreeMap<ReplicaId, u64>) -> u64 {
     rates.values().fold(0, |sum, &rate| sum.saturating_add(rate))
 }
 
-/// The budget is divided max-min fairly, so the lanes that it limits all have about the highest rate.
+/// Returns the members that have clearly more than an equal share, if the lanes use up the limit that their rates imply.
 pub(super) fn list_fillers(membership: &Membership, rates: &BTreeMap<ReplicaId, u64>) -> Vec<ReplicaId> {
-    let member_count = rates.len();
-    let [highest, median] =
-        [1, member_count.div_ceil(2)].map(|rank| select_attested(rates.values().copied(), rank).unwrap_or(0));
-    let total = sum_rates(rates);
-    // Slow hosts order less than the smallest budget, so half of it counts as used up. A load with Zipf exponent 1 uses
-    // at most 3/4 of the budget that its own median earns.
-    let uses_smallest_budget = total >= membership.epoch.parameters.capacity_bytes_per_s / BUDGET_FACTOR / 2;
-    let uses_earned_budget = total >= median.saturating_mul(BUDGET_FACTOR * member_count as u64) / 5 * 4;
-    let fillers =
-        rates.iter().filter(|&(_, &rate)| uses_smallest_budget && uses_earned_budget && rate > highest / 2);
-    fillers.map(|(&member, _)| member).collect()
+    let total_rate = sum_rates(rates);
+    // Slow hosts order less than the limit.
+    let is_used_up = total_rate >= compute_limit(rates.values().copied(), membership) / 5 * 4;
+    let heavy =
+        rates.iter().filter(|&(_, &rate)| is_used_up && rate / 6 * 5 > total_rate / rates.len() as u64);
+    heavy.map(|(&member, _)| member).collect()
 }

@@ -1,4 +1,4 @@
-//! While it leads, orders the targets' lanes at a low rate and pretends that its budget is spent.
+//! While it leads, orders the targets' lanes at a low rate.
 //!
 //! The leader acknowledges each batch on arrival, but hands it to its replica only when the rate allows. Overdue batches
 //! pass, because the members that hand them over would witness their omission.
@@ -11,10 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use serde::Deserialize;
-use stockade_replica::{
-    Input, Protocol,
-    wire::{Frame, PeerState},
-};
+use stockade_replica::{Input, Protocol, wire::Frame};
 use stockade_types::{Batch, Instant, LaneId, ReplicaId};
 
 use super::{Achievement, Strategy};
@@ -49,11 +46,6 @@ pub(super) struct ThrottlingLeader {
     throttled_batch_count: u64,
     #[serde(skip)]
     released_bytes: u64,
-}
-
-/// Makes every statement with which a correct leader excuses waiting lanes. No other code here depends on which exist.
-fn claim_spent_budget(position: &mut PeerState) {
-    position.is_limiting = true;
 }
 
 impl Strategy for ThrottlingLeader {
@@ -105,7 +97,6 @@ impl Strategy for ThrottlingLeader {
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
         let lanes = LaneId::both_of(outgoing.peer);
         if let Some(status) = outgoing.get_status_mut().filter(|_| context.get_leader() == context.id) {
-            claim_spent_budget(&mut status.position);
             for (sequence, lane) in status.acknowledged.iter_mut().flatten().zip(lanes) {
                 *sequence = self.held_sequences.get(&lane).copied().unwrap_or(0).max(*sequence);
             }
