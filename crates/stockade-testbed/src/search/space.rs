@@ -46,7 +46,8 @@ pub(super) struct Space {
 impl Space {
     /// Returns a scenario without strategies.
     pub fn describe_environment(&self, environment: Environment) -> String {
-        let uniform = "sizes = [{ bytes = 2048, weight = 1 }]\n\n[network]\nrtt_ms = 100";
+        let uniform =
+            "charges_failover = false\nsizes = [{ bytes = 2048, weight = 1 }]\n\n[network]\nrtt_ms = 100";
         let geography = match environment.geography {
             Geography::Uniform => uniform.to_owned(),
             Geography::Lossy => format!("{uniform}\nloss_percent = 1"),
@@ -63,7 +64,7 @@ impl Space {
         };
         let Self { member_count, duration_s, rate_per_s, .. } = self;
         format!(
-            "replicas = {member_count}\nduration_s = {duration_s}\n\n[load]\nrate_per_s = {rate_per_s}\ncharges_failover = false\n{geography}\n\n[hostile]\n{members}\n"
+            "replicas = {member_count}\nduration_s = {duration_s}\n\n[load]\nrate_per_s = {rate_per_s}\n{geography}\n\n[hostile]\n{members}\n"
         )
     }
 

@@ -87,6 +87,12 @@ fn get_now(simulation: &Simulation) -> Instant {
     Instant(0) + simulation.get_elapsed()
 }
 
+fn find_median(values: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut values: Vec<_> = values.collect();
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
+}
+
 impl Entry {
     fn get_latency_bound(&self) -> Option<Duration> {
         self.estimate.map(|(mean, deviation)| mean + (4 * deviation).max(mean / 4))
@@ -190,9 +196,8 @@ impl ClientModel {
     }
 
     fn get_hedge_delay(&self, host: HostId) -> Duration {
-        let mut bounds: Vec<_> = self.entries.values().filter_map(Entry::get_latency_bound).collect();
-        bounds.sort_unstable();
-        let Some(&typical) = bounds.get(bounds.len().saturating_sub(1) / 2) else { return RETRY_INTERVAL };
+        let bounds = self.entries.values().filter_map(Entry::get_latency_bound);
+        let Some(typical) = find_median(bounds) else { return RETRY_INTERVAL };
         let own = self.entries[&host].get_latency_bound().unwrap_or(Duration::MAX);
         (own.clamp(typical, 2 * typical) + HEDGE_MARGIN).min(3 * RETRY_INTERVAL)
     }
@@ -208,7 +213,13 @@ impl ClientModel {
         };
         let is_trusted = |host: HostId| is_usable(host) && now >= self.entries[&host].distrusted_until;
         let list_hosts = || self.entries.keys().copied();
+        let get_mean = |host: HostId| Some(self.entries[&host].estimate?.0);
         (Some(pending.entry).filter(|&host| is_trusted(host)))
+            .or_else(|| {
+                let median = find_median(list_hosts().filter_map(get_mean))?;
+                let is_adequate = |host| get_mean(host) <= Some(median + median / 8 + HEDGE_MARGIN / 2);
+                list_hosts().filter(|&host| is_trusted(host) && is_adequate(host)).choose(&mut self.rng)
+            })
             .or_else(|| list_hosts().filter(|&host| is_trusted(host)).choose(&mut self.rng))
             .or_else(|| list_hosts().filter(|&host| is_usable(host)).choose(&mut self.rng))
     }
