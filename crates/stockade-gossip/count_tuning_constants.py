@@ -27,7 +27,8 @@ CRATES = Path(__file__).resolve().parent.parent
 SCOPE = {
     "stockade-gossip": ["**/*.rs"],
     "stockade-consensus": [
-        "monitor/*.rs",
+        "leader/*.rs",
+        "echo_times.rs",
         "orderer/repair.rs",
         "body_store.rs",
         "peers.rs",

@@ -143,14 +143,6 @@ impl Peer {
         self.is_linked && self.echoed_at.is_some_and(|echoed_at| now - echoed_at < ECHO_TIMEOUT)
     }
 
-    /// Returns whether the peer has not voted for `height`, and states no reason that the leader could have caused.
-    pub(crate) fn is_abstaining(&self, height: u64) -> bool {
-        let PeerState { is_voter, is_late, is_starved, requested_pace_ms, .. } = self.position;
-        // A host that is short of CPU does not state that it is starved.
-        let has_reason = is_late || is_starved || requested_pace_ms > 0;
-        !is_voter || (!has_reason && self.prepare_height.max(self.commit_height) < height)
-    }
-
     pub fn is_responsive(&self, now: Instant) -> bool {
         self.is_heard_within(now, RESPONSIVE_TIMEOUT)
     }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: `f` members cannot raise an estimate above the largest value of an honest member, except
 //! [`Timing::pacing_round_trip`], on which no timeout rests.
-//! Memory: the blocks that became final within a round trip and [`ECHO_TIMEOUT`].
+//! Memory: the blocks that became final within [`ARRIVAL_MARGIN`].
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
@@ -12,13 +12,13 @@ use crate::{Context, Peer, PeerState, Peers, get_max_payload_bytes, select_large
 
 /// The highest recent value, which halves when none reaches it for [`PEAK_LIFETIME`].
 #[derive(Debug, Default)]
-struct Peak {
-    value: Duration,
+pub(crate) struct Peak {
+    pub value: Duration,
     set_at: Instant,
 }
 
 impl Peak {
-    fn record_value(&mut self, now: Instant, value: Duration) {
+    pub fn record_value(&mut self, now: Instant, value: Duration) {
         if now - self.set_at >= PEAK_LIFETIME {
             (self.value, self.set_at) = (self.value / 2, now);
         }
@@ -27,9 +27,6 @@ impl Peak {
         }
     }
 }
-
-/// No member knows the others' bandwidth, so a load counts as heavy once it would queue on a link of this rate.
-const SLOW_LINK_BYTES_PER_S: u64 = 5_300_000;
 
 /// The queue that the recent blocks would build on a slow link.
 #[derive(Debug, Default)]
@@ -59,11 +56,7 @@ impl LoadMeter {
 pub struct Timing {
     /// The round trip, without queueing, within which a member reaches a quorum of responsive members.
     pub round_trip: Duration,
-    /// The recent peak of the time within which a quorum of voters echoes a status, including the queues of both hosts
-    /// and the sync of the voter, and at least `round_trip` and `min_echo_time`. The deadlines of the leader rest on it.
-    pub echo_time: Duration,
-    /// The longest round trip between members, if the operator has stated it.
-    pub min_echo_time: Duration,
+    pub echoes: crate::EchoTimes,
     /// The round trip to a quorum of members whose votes and slices arrive in time. It is higher when nearby members
     /// withhold theirs, and keeps the leader from taking distant voters for slow hosts.
     pub pacing_round_trip: Duration,
@@ -75,15 +68,10 @@ pub struct Timing {
     pub queue_delay: Duration,
     pub pace: crate::Pace,
     own_round_trip: Duration,
-    own_echo_time: Peak,
     own_voter_round_trip: Peak,
     own_processing_delay: Peak,
     group_processing_delay: Duration,
-    /// The blocks that were certified within [`ARRIVAL_MARGIN`], and those for which correct members' votes may be on their way.
     final_blocks: VecDeque<(Instant, u64)>,
-    recent_blocks: VecDeque<(Instant, u64)>,
-    /// The height below `recent_blocks`.
-    voted_height: u64,
 }
 
 fn to_ms(duration: Duration) -> u16 {
@@ -103,14 +91,13 @@ impl Timing {
     }
 
     pub fn record_sync(&mut self, now: Instant, duration: Duration) {
-        self.sync_duration = (3 * self.sync_duration + duration.min(MAX_TIMEOUT)) / 4;
+        self.sync_duration = (self.sync_duration + duration.min(MAX_TIMEOUT)) / 2;
         self.record_delay(now, duration);
     }
 
     /// Records a block that became final through this replica's own certificate.
     pub fn record_certified_block(&mut self, now: Instant, height: u64) {
         self.final_blocks.push_back((now, height));
-        self.recent_blocks.push_back((now, height));
     }
 
     /// Records the relays whose slices restored a body. Distant ones are needed when nearby members withhold theirs.
@@ -156,26 +143,6 @@ impl Timing {
         );
     }
 
-    /// Call it after [`Self::update_estimates`]. `is_starved` is this replica's own state.
-    pub fn update_echo_time(&mut self, now: Instant, peers: &Peers, quorum: usize, is_starved: bool) {
-        let vote_timeout = self.round_trip + ECHO_TIMEOUT;
-        while let Some((_, height)) = self.recent_blocks.pop_front_if(|block| now - block.0 >= vote_timeout) {
-            self.voted_height = height;
-        }
-        // A starved replica gets the others' votes before their blocks, and so cannot tell who votes.
-        let voted_height = if is_starved { 0 } else { self.voted_height };
-        let voters = peers.iter().filter(|peer| peer.is_echoing(now) && !peer.is_abstaining(voted_height));
-        // A vote also waits for its sync, which a status does not.
-        let echo_times = voters.map(|peer| {
-            Reverse(peer.status_round_trip + Duration::from_millis(peer.position.processing_delay_ms.into()))
-        });
-        if let Some(Reverse(echo_time)) = select_largest(echo_times, quorum - 1) {
-            // A longer time is a pause of this host.
-            self.own_echo_time.record_value(now, echo_time.min(self.round_trip + MAX_ROUND_TRIP));
-        }
-        self.echo_time = self.own_echo_time.value.max(self.round_trip).max(self.min_echo_time);
-    }
-
     /// Returns a position with this replica's own measurements.
     pub fn to_position(&self) -> PeerState {
         PeerState {
@@ -199,8 +166,8 @@ pub(crate) fn get_transfer_time(body_bytes: u64, parameters: &Parameters) -> Dur
 }
 
 /// Returns the time after a proposal within which the slices of a quorum arrive. By the triangle inequality that is the
-/// round trip to their farthest relay. The echo time limits it, since a hostile peer can inflate its own round trip.
+/// round trip to their farthest relay. The vote time limits it, since a hostile peer can inflate its own round trip.
 pub(crate) fn get_slice_timeout(context: &Context) -> Duration {
     let responsive = context.peers.iter().filter(|peer| peer.is_responsive(context.now.instant));
-    responsive.map(|peer| peer.round_trip).max().unwrap_or_default().min(context.timing.echo_time)
+    responsive.map(|peer| peer.round_trip).max().unwrap_or_default().min(context.timing.echoes.vote_time)
 }

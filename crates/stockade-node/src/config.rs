@@ -31,6 +31,8 @@ const MIN_DISK_BYTES: u64 = if cfg!(feature = "testing") { 16 << 20 } else { 512
 /// The log prunes whole segments, and keeps the active one, a preallocated one and a reserve.
 const MIN_SEGMENT_COUNT: u64 = 8;
 const MAX_API_THREADS: usize = 256;
+/// No link works beyond this.
+const ROUND_TRIP_LIMIT_MS: u64 = 10_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -69,6 +71,9 @@ pub struct NodeConfig {
         skip_serializing_if = "is_default_uplink_bytes_per_s"
     )]
     pub uplink_bytes_per_s: u64,
+    /// The longest round trip between two members, which the deadlines of the leader then allow for. 0 if unknown.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub max_round_trip_ms: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: TransportOverrides,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -156,6 +161,8 @@ pub enum ConfigError {
     MemoryLimitTooLow { max_memory_bytes: u64, required_bytes: u64 },
     #[error("api_thread_count {0} exceeds the limit {MAX_API_THREADS}")]
     TooManyApiThreads(NonZeroUsize),
+    #[error("max_round_trip_ms {0} exceeds {ROUND_TRIP_LIMIT_MS}")]
+    RoundTripTooLong(u64),
     #[error(
         "api_listen_address {0} is not a loopback address, so anyone who reaches it could read and submit messages; \
          configure [api.tls], or set `allow_plaintext = true` under [api]"
@@ -189,6 +196,7 @@ impl NodeConfig {
             max_memory_bytes: get_default_max_memory_bytes(),
             max_disk_bytes: None,
             scrub_bytes_per_s: None,
+            max_round_trip_ms: 0,
             peer_bytes_per_s: get_default_peer_bytes_per_s(),
             uplink_bytes_per_s: get_default_uplink_bytes_per_s(),
             transport: TransportOverrides::default(),
@@ -235,6 +243,9 @@ impl NodeConfig {
     pub fn validate(&self) -> Result<(), ConfigError> {
         if let Some(max_disk_bytes) = self.max_disk_bytes.filter(|&bytes| bytes < MIN_DISK_BYTES) {
             return Err(ConfigError::DiskLimitTooLow(max_disk_bytes));
+        }
+        if self.max_round_trip_ms > ROUND_TRIP_LIMIT_MS {
+            return Err(ConfigError::RoundTripTooLong(self.max_round_trip_ms));
         }
         if self.api_thread_count.get() > MAX_API_THREADS {
             return Err(ConfigError::TooManyApiThreads(self.api_thread_count));
@@ -438,6 +449,7 @@ mod tests {
         for (line, expected) in [
             ("max_disc_bytes = 1", "max_disc_bytes"),
             ("max_disk_bytes = 1", "max_disk_bytes 1"),
+            ("max_round_trip_ms = 10_001", "max_round_trip_ms 10001"),
             ("scrub_bytes_per_s = 0", "scrub_bytes_per_s"),
             ("transport.windows_bytes = 1", "windows_bytes"),
             ("transport.window_bytes = 1", "window_bytes is 1"),

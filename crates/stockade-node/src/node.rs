@@ -137,6 +137,7 @@ fn run_replica<P: Protocol>(
         epochs: epochs.clone(),
         seed: generate_seed(),
         is_first_start: crate::setup::record_first_start(&config.data_directory),
+        max_round_trip: std::time::Duration::from_millis(config.max_round_trip_ms),
     };
     let clock = Clock { origin: crate::node_status::get_boot_time() };
     let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, &mut replay);

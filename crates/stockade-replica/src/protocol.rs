@@ -25,6 +25,8 @@ pub struct ReplicaConfig {
     pub seed: [u8; 32],
     /// No process has started from this disk before. The host must durably record the start before it sets this.
     pub is_first_start: bool,
+    /// The longest round trip between two members, which the deadlines of the leader then allow for. Zero if unknown.
+    pub max_round_trip: Duration,
 }
 
 #[derive(Clone, Debug)]

@@ -26,6 +26,8 @@ pub struct Config {
     pub archives: Vec<HostId>,
     /// A replica runs at most once per `tick`, as under the server's polling loop.
     pub tick: Duration,
+    /// Every host's `max_round_trip_ms`.
+    pub max_round_trip: Duration,
     /// Hostile members: each runs a correct replica behind its strategy.
     pub adversaries: BTreeMap<HostId, StrategyFactory>,
     /// Hostile members whose replica runs inside a [`Protocol`] from another crate.
@@ -64,6 +66,7 @@ impl Config {
                 uses_hostile_entries: true,
                 has_retry_backoff: false,
             },
+            max_round_trip: Duration::ZERO,
             retention: None,
             archives: Vec::new(),
             tick: Duration::from_micros(2500),

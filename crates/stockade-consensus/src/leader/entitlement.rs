@@ -11,17 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_types::{Instant, MAX_BATCH_BODY_BYTES};
 
 use super::ViewObservation;
-use crate::tuning::MAX_ADVANCE_BYTES;
-
-/// The short window shows the onset of a burst, and the long one bridges uneven blocks.
-const SATURATION_WINDOWS: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(1_000)];
-/// The share of the limit, or of the guaranteed rate, that is checked. Members derive both at different final heights.
-const OWED_SHARE: f64 = 2.0 / 3.0;
-/// A lane is owed this much of its rate in advance, since its batches leave once per block interval.
-const OWED_BURST: Duration = Duration::from_millis(150);
-/// A large message may wait this long for its transfer, besides the time that the ordered bytes explain.
-const LARGE_MESSAGE_MARGIN: Duration = Duration::from_secs(5);
-const MAX_LARGE_MESSAGE_WAIT: Duration = Duration::from_secs(60);
+use crate::tuning::*;
 
 /// The wait of the bulk lane's next message.
 #[derive(Clone, Copy, Debug)]

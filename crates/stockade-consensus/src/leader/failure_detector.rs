@@ -10,9 +10,6 @@ use stockade_types::{Instant, ReplicaId};
 
 use crate::{Context, tuning::*};
 
-/// Three of the leader's heartbeats, and their jitter. It grows with the heartbeat.
-pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(170);
-
 /// The timers of one view.
 #[derive(Debug)]
 pub(super) struct FailureDetector {

@@ -10,14 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_types::Instant;
 
 use super::{ViewObservation, entitlement::Entitlement, timeliness::Delay};
-use crate::Context;
-
-/// With 12 ms, hosts that pause 3% of the time let `f` liars replace honest leaders.
-const DEADLINE_MARGIN: Duration = Duration::from_millis(25);
-/// Covers the repetition of a batch or of a proposal that was lost.
-const PROPOSAL_MARGIN: Duration = Duration::from_millis(175);
-/// After an outage, the transport repeats what was lost and the members catch up within this many round trips.
-const RECOVERY_ROUND_TRIPS: u32 = 3;
+use crate::{Context, tuning::*};
 
 /// The times after the sending of a batch within which a correct leader serves it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,14 +25,18 @@ pub(super) struct Deadlines {
 impl Deadlines {
     /// Returns the deadlines without slack: one round trip to the proposal, and a second one for the two votes.
     pub fn compute(context: &Context) -> Self {
-        let (echo_time, block_interval) = (context.timing.echo_time, context.get_block_interval());
+        let (timing, block_interval) = (context.timing, context.get_block_interval());
+        let echo_time = timing.echoes.echo_time;
         // A commit vote can wait for the sync that is running, and then for its own. So can a report.
-        let round = echo_time + context.timing.processing_delay + context.timing.sync_duration;
+        let host_delay = timing.processing_delay + timing.sync_duration;
         Self {
             echo_time,
             block_interval,
-            proposal: round + block_interval + PROPOSAL_MARGIN,
-            finality: 2 * round + block_interval + DEADLINE_MARGIN,
+            proposal: echo_time.max(timing.echoes.max_round_trip)
+                + host_delay
+                + block_interval
+                + PROPOSAL_MARGIN,
+            finality: echo_time + timing.echoes.vote_time + 2 * host_delay + block_interval + DEADLINE_MARGIN,
         }
     }
 }
@@ -103,9 +100,9 @@ pub(super) struct InclusionReport {
 }
 
 impl InclusionMonitor {
-    /// The reports and the chain of the previous view reach a new leader within one further `echo_time`.
-    pub fn start_view(&mut self, now: Instant, echo_time: Duration) {
-        self.earliest_start = self.earliest_start.max(now + echo_time);
+    /// The reports and the chain of the previous view reach a new leader within one further `vote_time`.
+    pub fn start_view(&mut self, now: Instant, vote_time: Duration) {
+        self.earliest_start = self.earliest_start.max(now + vote_time);
         self.earliest_finality_start = None;
         self.completed_age = Duration::ZERO;
         self.overdue_until = Instant::default();

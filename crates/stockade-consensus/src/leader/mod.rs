@@ -36,18 +36,13 @@ pub use self::{
     timeliness::Timeliness,
 };
 use self::{
-    failure_detector::{FailureDetector, SILENCE_TIMEOUT, get_last_heard_time, get_silence_timeout},
+    failure_detector::{FailureDetector, get_last_heard_time, get_silence_timeout},
     inclusion::{Deadlines, InclusionMonitor, InclusionReport, Timers},
     next_view::{LeaderHistory, find_handover_view, select_next_view},
     timeliness::{Delay, LatenessMeter},
     view_timeout::{Expiry, ViewTimeout},
 };
 use crate::{Context, tuning::*};
-
-/// No suspicion is raised for this long after a start, while the group's links come up.
-const STARTUP_GRACE: Duration = Duration::from_secs(1);
-/// The sum of the multiplied timeouts of `f` hostile leaders: half of the promised recovery time.
-const MAX_BACKOFF_TOTAL: Duration = Duration::from_secs(15);
 
 /// What is forgotten when the leader changes.
 #[derive(Debug)]
@@ -131,7 +126,7 @@ impl LeaderMonitor {
     /// Call it at the start of each view and epoch.
     pub fn start_view(&mut self, context: &Context) {
         self.view = ViewState::new(context.now.instant);
-        self.inclusion.start_view(context.now.instant, context.timing.echo_time);
+        self.inclusion.start_view(context.now.instant, context.timing.echoes.vote_time);
     }
 
     /// Records that `view` has ended. Call it before [`Self::start_view`].

@@ -12,11 +12,6 @@ use stockade_types::{Instant, MemberSet, ReplicaId};
 use super::{Cause, ViewObservation};
 use crate::{Context, select_largest, tuning::*};
 
-/// A leader that was replaced is skipped as a candidate for this long.
-const AVOID_DURATION: Duration = Duration::from_secs(300);
-/// A candidate may be this much farther from its quorum than the median member is.
-const MAX_LEADER_DISTANCE_RATIO: f64 = 1.25;
-
 /// How the recent views have ended.
 #[derive(Debug, Default)]
 pub(super) struct LeaderHistory {

@@ -1,7 +1,7 @@
 //! Sums the time in which the replica is served late, and derives from that what it tells members and clients.
 //!
-//! Invariant: a member that is not late has been overdue for at most [`LATENESS_LIMIT`] plus one part in
-//! [`TIME_PER_FORGIVEN_TIME`] of any period of the view, which p99 excuses.
+//! Invariant: a member that is not late has been overdue for at most [`LATENESS_LIMIT`] and as much again per
+//! [`LATENESS_MEMORY`], which p99 excuses.
 //! Memory: constant.
 
 use std::time::Duration;
@@ -9,20 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stockade_types::Instant;
 
-use crate::tuning::ECHO_TIMEOUT;
-
-/// With 200 ms, hosts that pause 3% of the time let `f` liars replace seven honest leaders in three minutes.
-const LATENESS_LIMIT: Duration = Duration::from_millis(400);
-const TIME_PER_FORGIVEN_TIME: u32 = 300;
-/// A longer time between two updates is a pause of this host.
-const MAX_METER_STEP: Duration = Duration::from_millis(50);
-/// A leader that changes its victims reaches `f + 1` late members within this time.
-const LATE_DURATION: Duration = Duration::from_secs(300);
-/// A replica refuses once a retry would have been faster for [`LATENESS_LIMIT`] beyond this fraction of the time. A client
-/// that knows no other entry gets nothing from a refusing one, so occasional delays must not suffice.
-const TIME_PER_FORGIVEN_RETRY_TIME: u32 = 10;
-/// Probes continue meanwhile, so a refusal ends this long after its cause.
-const REFUSAL_DURATION: Duration = Duration::from_secs(5);
+use crate::tuning::*;
 
 /// How the current leader serves this replica's batches, compared with the other members' batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,8 +91,9 @@ impl LatenessMeter {
         let elapsed = now - std::mem::replace(&mut sums.updated_at, now);
         let get_time =
             |least_delay| if delay >= least_delay { elapsed.min(MAX_METER_STEP) } else { Duration::ZERO };
-        sums.overdue.add_time(now, elapsed / TIME_PER_FORGIVEN_TIME, get_time(Delay::Overdue));
-        sums.beyond_retry.add_time(now, elapsed / TIME_PER_FORGIVEN_RETRY_TIME, get_time(Delay::BeyondRetry));
+        let get_forgiven_time = |memory| LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(memory));
+        sums.overdue.add_time(now, get_forgiven_time(LATENESS_MEMORY), get_time(Delay::Overdue));
+        sums.beyond_retry.add_time(now, get_forgiven_time(REFUSAL_DURATION), get_time(Delay::BeyondRetry));
         if now - self.checkpoints[1].updated_at > ECHO_TIMEOUT {
             self.checkpoints = [self.checkpoints[1], *sums];
         }

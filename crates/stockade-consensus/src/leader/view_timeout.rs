@@ -15,11 +15,6 @@ use stockade_types::{Instant, ReplicaId};
 
 use crate::{Context, tuning::*};
 
-/// The slack once `f + 1` leaders have failed. Each further one doubles it.
-const BASE_SLACK: Duration = Duration::from_millis(100);
-/// Where a group needs slack on its deadline, each decay costs one view change.
-const DEADLINE_SLACK_LIFETIME: Duration = Duration::from_secs(120);
-
 /// The limit that a leader has exceeded at this replica. A leader can bring about any other cause at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Expiry {
@@ -126,7 +121,7 @@ impl Default for ViewTimeout {
     fn default() -> Self {
         Self {
             timeout_slack: Slack::new(FAILURE_MEMORY),
-            deadline_slack: Slack::new(DEADLINE_SLACK_LIFETIME),
+            deadline_slack: Slack::new(LATENESS_MEMORY),
             failed_view_count: 0,
             failed_view_decay_at: Instant::default(),
         }

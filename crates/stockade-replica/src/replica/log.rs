@@ -38,7 +38,14 @@ impl Replica {
         mut recovered: RecoveredState,
         replay: impl Iterator<Item = Arc<FinalBlock>>,
     ) -> Result<Self, StartError> {
-        let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed, is_first_start } = config;
+        let ReplicaConfig {
+            replica: id,
+            key,
+            epochs: mut known_epochs,
+            seed,
+            is_first_start,
+            max_round_trip,
+        } = config;
         let ReplayedLog {
             ledger,
             allocation,
@@ -97,6 +104,7 @@ impl Replica {
             reporter: Default::default(),
             group: Group { allocation, ..Group::new(id, key, now, known_epochs, epochs, governance, clock) },
         };
+        replica.group.timing.echoes.max_round_trip = max_round_trip;
         if signing_state.is_none() {
             replica.discard_signing_state();
         }

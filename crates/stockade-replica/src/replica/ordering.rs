@@ -70,6 +70,7 @@ impl Replica {
                 OrderEvent::Blame(member, reason) => self.report_member(member, reason),
                 OrderEvent::Proof(proof) => self.file_proofs([proof]),
                 OrderEvent::Proposed(proposal) => {
+                    self.group.timing.echoes.record_proposal(now, proposal.header.height);
                     let own_tip = self.orderer.get_proposed_tip(LaneId::main_of(self.group.id));
                     self.proposal_latencies.record_proposed_sequence(now, own_tip.sequence);
                     self.statements.record_vote(

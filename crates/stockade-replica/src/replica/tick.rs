@@ -17,8 +17,14 @@ impl Replica {
             self.gossip.take_needed_relays().without(self.orderer.get_leader(&group.membership));
         group.timing.record_needed_relays(now.instant, &group.peers, needed_relays);
         group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
-        let quorum = group.membership.thresholds.quorum;
-        group.timing.update_echo_time(now.instant, &group.peers, quorum, self.orderer.is_starved());
+        let (quorum, round_trip) = (group.membership.thresholds.quorum, group.timing.round_trip);
+        group.timing.echoes.update_times(
+            now.instant,
+            &group.peers,
+            quorum,
+            round_trip,
+            self.orderer.is_starved(),
+        );
         group.clock.record_block_time(now, self.orderer.get_base_timestamp_ms());
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_catch_up_context(&self.orderer));

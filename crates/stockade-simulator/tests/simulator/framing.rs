@@ -72,12 +72,14 @@ fn keeps_a_leader_that_misses_one_relay_of_an_overdue_batch() -> TestResult {
     Ok(())
 }
 
-/// The colluders answer statuses, so the round trip to a quorum seems short, but every certificate needs host 4.
-fn start_group_with_abstainers(claims_lateness: bool) -> Result<Simulation, Violation> {
+/// The colluders answer statuses, so the round trip to a quorum seems short, but every certificate needs host 4. They
+/// state that they are late.
+fn start_group_with_abstainers(claims_starvation: bool) -> Result<Simulation, Violation> {
     let mut config = create_idle_config(7);
     let abstain = create_status_editor(move |_, status| {
         status.votes.clear();
-        status.position.is_late = claims_lateness;
+        status.position.is_late = true;
+        status.position.is_starved = claims_starvation;
     });
     config.adversaries.extend([5, 6].map(|host| (host, abstain.clone())));
     start_group_with_distant_member(config)

@@ -1,0 +1,83 @@
+//! Measures the round trips on which the leader's deadlines rest.
+//!
+//! Invariant: `f` members cannot raise either time above the value of a correct member's link. Both are the time to a
+//! quorum, and only a member that is faulty is left out of it.
+//! Memory: the arrival times of [`MAX_HEIGHT_AHEAD`] proposals.
+
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+
+use stockade_types::Instant;
+
+use crate::{Peer, PeerState, Peers, select_largest, timing::Peak, tuning::*};
+
+#[derive(Debug, Default)]
+pub struct EchoTimes {
+    /// The recent peak of the time within which a quorum of voters echoes a status, with the queues of both hosts and the
+    /// voter's stated delay.
+    pub echo_time: Duration,
+    /// The same without the members that withhold their votes.
+    pub vote_time: Duration,
+    /// The least value of `vote_time`: the longest round trip between members, if the operator has stated it.
+    pub max_round_trip: Duration,
+    echo_peak: Peak,
+    vote_peak: Peak,
+    /// The heights of the newest proposals in ascending order, each with its time of arrival.
+    proposals: VecDeque<(u64, Instant)>,
+}
+
+impl EchoTimes {
+    pub fn record_proposal(&mut self, now: Instant, height: u64) {
+        while self.proposals.pop_back_if(|proposal| proposal.0 >= height).is_some() {}
+        if self.proposals.len() >= MAX_HEIGHT_AHEAD as usize {
+            self.proposals.pop_front();
+        }
+        self.proposals.push_back((height, now));
+    }
+
+    /// Returns whether a vote of `peer` is missing, although it states no reason that the leader could have caused. A
+    /// correct member that the leader skips requests the proposal when it sees the others' votes.
+    fn is_withholding_votes(&self, now: Instant, peer: &Peer, round_trip: Duration) -> bool {
+        let PeerState { is_starved, requested_pace_ms, .. } = peer.position;
+        // A host that is short of CPU does not state that it is starved.
+        let has_reason = is_starved || requested_pace_ms > 0;
+        let voted_height = peer.prepare_height.max(peer.commit_height);
+        let unvoted =
+            self.proposals.get(self.proposals.partition_point(|proposal| proposal.0 <= voted_height));
+        !has_reason
+            && unvoted
+                .is_some_and(|proposal| now - proposal.1 > peer.round_trip + 2 * round_trip + ECHO_TIMEOUT)
+    }
+
+    /// `round_trip` is the group's, and `is_starved` this replica's own state.
+    pub fn update_times(
+        &mut self,
+        now: Instant,
+        peers: &Peers,
+        quorum: usize,
+        round_trip: Duration,
+        is_starved: bool,
+    ) {
+        let find_quorum_time = |is_counted: &dyn Fn(&Peer) -> bool| {
+            let voters = peers
+                .iter()
+                .filter(|peer| peer.is_echoing(now) && peer.position.is_voter && is_counted(peer));
+            let times = voters.map(|peer| {
+                Reverse(
+                    peer.status_round_trip + Duration::from_millis(peer.position.processing_delay_ms.into()),
+                )
+            });
+            // A longer time is a pause of this host.
+            select_largest(times, quorum - 1).map(|time| time.0.min(round_trip + MAX_ROUND_TRIP))
+        };
+        let echo_time = find_quorum_time(&|_| true);
+        // A starved replica gets the others' votes before their blocks, and so cannot tell who votes.
+        let vote_time =
+            find_quorum_time(&|peer| is_starved || !self.is_withholding_votes(now, peer, round_trip));
+        for (peak, time) in [(&mut self.echo_peak, echo_time), (&mut self.vote_peak, vote_time.or(echo_time))]
+        {
+            time.into_iter().for_each(|time| peak.record_value(now, time));
+        }
+        self.echo_time = self.echo_peak.value.max(round_trip);
+        self.vote_time = self.vote_peak.value.max(self.echo_time).max(self.max_round_trip);
+    }
+}
