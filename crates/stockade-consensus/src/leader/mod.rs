@@ -22,6 +22,8 @@ mod failure_detector;
 mod inclusion;
 mod next_view;
 mod observation;
+#[cfg(test)]
+mod tests;
 mod timeliness;
 mod view_timeout;
 
@@ -197,7 +199,8 @@ impl LeaderMonitor {
                     .then_some(Cause::AlmostSilent)
             });
         if cause != self.view.suspicion.cause {
-            tracing::debug!(view.view, ?cause, ?report, "suspicion changed");
+            let deadlines = Deadlines::compute(context);
+            tracing::debug!(view.view, ?cause, ?deadlines, ?report, "suspicion changed");
         }
         let expiry = cause.map(|cause| self.classify_cause(context, leader, cause));
         self.view.expiry = self.view.expiry.max(expiry.unwrap_or_default());
