@@ -109,7 +109,7 @@ pub(crate) const MAX_METER_STEP: Duration = from_ms(50);
 /// A leader that changes its victims reaches `f + 1` late members within this time.
 pub(crate) const LATE_DURATION: Duration = from_ms(300_000);
 /// A replica refuses once a retry would have been faster for [`LATENESS_LIMIT`] within this time, and for this long. A
-/// client that knows no other entry gets nothing from a refusing one, so occasional delays must not suffice.
+/// client that knows no other entry loses a retry interval, so occasional delays must not suffice.
 pub(crate) const REFUSAL_DURATION: Duration = from_ms(5_000);
 /// The slack once `f + 1` leaders have failed. Each further one doubles it.
 pub(crate) const BASE_SLACK: Duration = from_ms(100);

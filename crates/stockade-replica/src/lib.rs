@@ -65,6 +65,7 @@ mod read_plan;
 mod read_quorum;
 mod readiness;
 mod recoding;
+mod redirected_messages;
 mod refusal;
 mod replica;
 mod signing_guard;

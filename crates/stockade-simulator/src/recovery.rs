@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use stockade_replica::Role;
+use stockade_replica::{Role, Timeliness};
 use stockade_types::{HeightRanges, Instant};
 
 use crate::{Config, Disk, Fault, HostId, Invariant, Simulation, Violation, clients::RetryPolicy};
@@ -70,6 +70,10 @@ impl Simulation {
             let mut probes = Vec::new();
             for host in self.get_honest_members() {
                 let probe = self.create_message(1, self.get_default_lifetime());
+                // A late replica refuses the first offer, and a client without another entry repeats it.
+                if self.get_status(host).is_some_and(|status| status.timeliness == Timeliness::Refusing) {
+                    self.offer_message(host, probe.clone());
+                }
                 probes.push((host, self.submit_message(host, probe)));
             }
             while !probes.is_empty() && self.events.now < round_deadline {

@@ -58,7 +58,8 @@ struct Service {
     other_bytes_per_s: u64,
 }
 
-const TIMELY: Service = Service { batch_bytes: 1_000, proposal_ms: 100, finality_ms: 200, other_bytes_per_s: 0 };
+const TIMELY: Service =
+    Service { batch_bytes: 1_000, proposal_ms: 100, finality_ms: 200, other_bytes_per_s: 0 };
 
 fn with_finality(finality_ms: u64) -> Service {
     Service { finality_ms, ..TIMELY }
@@ -169,10 +170,16 @@ impl Member {
 
 #[test]
 fn member_is_late_only_beyond_the_deadline() {
-    for (finality_ms, expected) in [(DEADLINE_MS - 5, Timeliness::Timely), (DEADLINE_MS + 5, Timeliness::Avoided)] {
+    for (finality_ms, expected) in
+        [(DEADLINE_MS - 5, Timeliness::Timely), (DEADLINE_MS + 5, Timeliness::Avoided)]
+    {
         let mut member = Member::start();
         member.run_for(1_000, with_finality(finality_ms));
-        assert_eq!((member.get_timeliness(), member.get_cause()), (expected, None), "finality_ms={finality_ms}");
+        assert_eq!(
+            (member.get_timeliness(), member.get_cause()),
+            (expected, None),
+            "finality_ms={finality_ms}"
+        );
     }
 }
 
@@ -203,7 +210,8 @@ fn refusal_ends_soon_after_its_cause_and_lateness_after_five_minutes() {
 
 #[test]
 fn member_is_avoided_only_while_f_plus_one_others_are_timely() {
-    for (late_peers, expected) in [(&[2, 3, 4][..], Timeliness::Refusing), (&[2, 3, 4, 5], Timeliness::Late)] {
+    for (late_peers, expected) in [(&[2, 3, 4][..], Timeliness::Refusing), (&[2, 3, 4, 5], Timeliness::Late)]
+    {
         let mut member = Member::start();
         member.set_late_peers(late_peers);
         member.run_for(2_000, with_finality(500));
@@ -262,13 +270,18 @@ fn member_without_a_link_to_the_leader_refuses() {
 /// its guaranteed rate.
 #[test]
 fn only_saturation_excuses_a_wait_and_only_above_the_guaranteed_rate() {
-    for (batch_bytes, other_bytes_per_s, is_late) in
-        [(40_000, LIMIT_BYTES_PER_S, false), (40_000, LIMIT_BYTES_PER_S / 2, true), (6_000, LIMIT_BYTES_PER_S, true)]
-    {
+    for (batch_bytes, other_bytes_per_s, is_late) in [
+        (40_000, LIMIT_BYTES_PER_S, false),
+        (40_000, LIMIT_BYTES_PER_S / 2, true),
+        (6_000, LIMIT_BYTES_PER_S, true),
+    ] {
         let mut member = Member::start();
         member.run_for(1_000, Service { batch_bytes, other_bytes_per_s, ..TIMELY });
         for proposal_ms in (100..=1_000).step_by(20) {
-            member.run_for(80, Service { batch_bytes, proposal_ms, finality_ms: proposal_ms + 100, other_bytes_per_s });
+            member.run_for(
+                80,
+                Service { batch_bytes, proposal_ms, finality_ms: proposal_ms + 100, other_bytes_per_s },
+            );
         }
         assert_eq!(
             member.get_timeliness().is_late(),
@@ -363,10 +376,14 @@ fn leaders_that_only_others_find_late_or_that_are_silent_earn_the_deadline_no_sl
 /// The `f` nearest peers withhold their votes.
 #[test]
 fn vote_time_leaves_out_withholders_unless_the_leader_may_have_starved_them() {
-    for (is_peer_starved, is_starved, expected_ms) in [(false, false, 300), (true, false, 20), (false, true, 20)] {
+    for (is_peer_starved, is_starved, expected_ms) in
+        [(false, false, 300), (true, false, 20), (false, true, 20)]
+    {
         let mut member = Member::start();
         let (group, round_trip) = (&mut member.group, Duration::from_millis(20));
-        for (index, round_trip_ms, voted_height) in [(0, 20, 9), (2, 20, 9), (3, 20, 9), (4, 300, 9), (5, 2, 0), (6, 2, 0)] {
+        for (index, round_trip_ms, voted_height) in
+            [(0, 20, 9), (2, 20, 9), (3, 20, 9), (4, 300, 9), (5, 2, 0), (6, 2, 0)]
+        {
             let peer = &mut group.peers[ReplicaId::from_index(index)];
             peer.round_trip = Duration::from_millis(round_trip_ms);
             peer.status_round_trip = peer.round_trip;

@@ -22,7 +22,8 @@ pub enum Timeliness {
     Late,
     /// They do not, and `f + 1` other members state that theirs do. Clients should use those.
     Avoided,
-    /// The same, and the delay currently exceeds the cost of a retry at another member. The replica replies busy.
+    /// The same, and the delay currently exceeds the cost of a retry at another member. The replica replies busy to
+    /// the first offer of each message.
     Refusing,
 }
 

@@ -21,7 +21,9 @@ impl Replica {
             ReplicaCondition::Refusing(BusyCause::GroupDiskSpace)
         } else if self.readiness.is_stalled(now.instant) {
             ReplicaCondition::Unavailable
-        } else if self.monitor.get_timeliness() == Timeliness::Refusing {
+        } else if self.monitor.get_timeliness() == Timeliness::Refusing
+            && self.redirected_messages.record_offer(message.get_id())
+        {
             ReplicaCondition::Refusing(BusyCause::Late)
         } else {
             ReplicaCondition::Admitting

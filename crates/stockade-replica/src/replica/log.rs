@@ -91,6 +91,7 @@ impl Replica {
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),
+            redirected_messages: Default::default(),
             read_quorum: crate::read_quorum::ReadQuorum::new(&seed),
             read_lease: Default::default(),
             vote_monitor: VoteMonitor::new(),

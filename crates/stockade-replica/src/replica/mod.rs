@@ -41,6 +41,7 @@ use crate::{
     read_plan::{QuorumForecast, ReadPlan},
     read_quorum::ReadQuorum,
     readiness::Readiness,
+    redirected_messages::RedirectedMessages,
     signing_guard::SigningGuard,
     statements::StatementTable,
     status_sender::StatusSender,
@@ -63,6 +64,7 @@ pub struct Replica {
     proposal_latencies: ProposalLatencies,
     collector: LaneCollector,
     overdue: OverdueBatches,
+    redirected_messages: RedirectedMessages,
 
     orderer: Orderer,
     /// At most [`MAX_EARLY_BODIES`].

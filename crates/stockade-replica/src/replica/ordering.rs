@@ -71,6 +71,9 @@ impl Replica {
                 OrderEvent::Proof(proof) => self.file_proofs([proof]),
                 OrderEvent::Proposed(proposal) => {
                     self.group.timing.echoes.record_proposal(now, proposal.header.height);
+                    // A proposal is its leader's prepare vote.
+                    let leader = self.get_leader();
+                    self.group.peers[leader].prepare_height = proposal.header.height;
                     let own_tip = self.orderer.get_proposed_tip(LaneId::main_of(self.group.id));
                     self.proposal_latencies.record_proposed_sequence(now, own_tip.sequence);
                     self.statements.record_vote(

@@ -18,13 +18,9 @@ impl Replica {
         group.timing.record_needed_relays(now.instant, &group.peers, needed_relays);
         group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
         let (quorum, round_trip) = (group.membership.thresholds.quorum, group.timing.round_trip);
-        group.timing.echoes.update_times(
-            now.instant,
-            &group.peers,
-            quorum,
-            round_trip,
-            self.orderer.is_starved(),
-        );
+        // A leader decodes no bodies.
+        let is_starved = self.orderer.is_starved() && self.orderer.get_leader(&group.membership) != group.id;
+        group.timing.echoes.update_times(now.instant, &group.peers, quorum, round_trip, is_starved);
         group.clock.record_block_time(now, self.orderer.get_base_timestamp_ms());
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_catch_up_context(&self.orderer));

@@ -162,9 +162,10 @@ fn set_distance(simulation: &mut Simulation, host: HostId, member_count: usize, 
 
 /// A leader can fake its distance, also from the start.
 #[test]
-fn replaces_a_leader_that_is_distant_from_all_members() -> TestResult {
-    for is_distant_from_start in [true, false] {
+fn replaces_a_leader_that_is_distant_from_all_members_beyond_max_round_trip() -> TestResult {
+    for (is_distant_from_start, max_round_trip_ms) in [(true, 0), (false, 0), (true, 100), (true, 210)] {
         let mut config = create_wide_area_config(7);
+        config.max_round_trip = Duration::from_millis(max_round_trip_ms);
         config.load.messages_per_s = 30.0;
         config.network.round_trip = Duration::from_millis(20)..=Duration::from_millis(20);
         let mut simulation = Simulation::start(config)?;
@@ -175,7 +176,11 @@ fn replaces_a_leader_that_is_distant_from_all_members() -> TestResult {
             simulation.run_for(Duration::from_millis(200))?;
         }
         simulation.run_for(Duration::from_secs(6))?;
-        assert!(get_view(&simulation) > 0, "is_distant_from_start={is_distant_from_start}");
+        assert_eq!(
+            get_view(&simulation) > 0,
+            max_round_trip_ms < 200,
+            "is_distant_from_start={is_distant_from_start}"
+        );
     }
     Ok(())
 }

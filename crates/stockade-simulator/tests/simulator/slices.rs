@@ -145,9 +145,7 @@ fn reports_no_member_whose_votes_the_leader_prevents() -> TestResult {
     FrameLog::install(&mut simulation, |sender, receiver, frame| {
         !(sender >= 5 && is_repair_request(frame) || receiver >= 5 && matches!(frame, Frame::Symbol(_)))
     });
-    // The victims soon refuse messages, and keep sealing probes.
-    run_load(&mut simulation, &[3, 5, 6], 200, 5)?;
-    run_load(&mut simulation, &[3], 200, 495)?;
+    run_load(&mut simulation, &[3, 5, 6], 200, 500)?;
     assert_eq!(simulation.get_status(3).unwrap().view, 0);
     assert_eq!(get_reported_members(&simulation, [0, 1], Reason::MissingVotes), MemberSet::EMPTY);
     Ok(())
