@@ -6,7 +6,7 @@
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
-use stockade_types::Instant;
+use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use crate::{Peer, PeerState, Peers, select_largest, timing::Peak, tuning::*};
 
@@ -15,7 +15,7 @@ pub struct EchoTimes {
     /// The recent peak of the time within which a quorum of voters echoes a status, with the queues of both hosts and the
     /// voter's stated delay.
     pub echo_time: Duration,
-    /// The same without the members that withhold their votes.
+    /// The same without the members that withhold their votes or slices.
     pub vote_time: Duration,
     /// The least value of `vote_time`: the longest round trip between members, if the operator has stated it.
     pub max_round_trip: Duration,
@@ -23,10 +23,18 @@ pub struct EchoTimes {
     vote_peak: Peak,
     /// The heights of the newest proposals in ascending order, each with its time of arrival.
     proposals: VecDeque<(u64, Instant)>,
+    /// Their proposer, whose prepare votes they are.
+    leader: Option<ReplicaId>,
+}
+
+/// Returns whether the slices that `peer` claims to forward do not arrive. A member that the leader gives none claims none.
+fn is_withholding_slices(peer: &Peer) -> bool {
+    usize::from(peer.unfulfilled_claim_count) > crate::VOTES_PER_PHASE
 }
 
 impl EchoTimes {
-    pub fn record_proposal(&mut self, now: Instant, height: u64) {
+    pub fn record_proposal(&mut self, now: Instant, height: u64, leader: ReplicaId) {
+        self.leader = Some(leader);
         while self.proposals.pop_back_if(|proposal| proposal.0 >= height).is_some() {}
         if self.proposals.len() >= MAX_HEIGHT_AHEAD as usize {
             self.proposals.pop_front();
@@ -57,11 +65,10 @@ impl EchoTimes {
         round_trip: Duration,
         is_starved: bool,
     ) {
-        let find_quorum_time = |is_counted: &dyn Fn(&Peer) -> bool| {
-            let voters = peers
-                .iter()
-                .filter(|peer| peer.is_echoing(now) && peer.position.is_voter && is_counted(peer));
-            let times = voters.map(|peer| {
+        let find_quorum_time = |excluded: MemberSet| {
+            let voters =
+                peers.select_members(|peer| peer.is_echoing(now) && peer.position.is_voter) - excluded;
+            let times = voters.iter().map(|voter| &peers[voter]).map(|peer| {
                 Reverse(
                     peer.status_round_trip + Duration::from_millis(peer.position.processing_delay_ms.into()),
                 )
@@ -69,10 +76,16 @@ impl EchoTimes {
             // A longer time is a pause of this host.
             select_largest(times, quorum - 1).map(|time| time.0.min(round_trip + MAX_ROUND_TRIP))
         };
-        let echo_time = find_quorum_time(&|_| true);
+        // The leader gets no slices.
+        let expects_slices = self.leader.is_some_and(|leader| peers.members.contains(leader));
+        let withholders = peers.select_members(|peer| {
+            (expects_slices && is_withholding_slices(peer))
+                || self.is_withholding_votes(now, peer, round_trip)
+        });
+        let echo_time = find_quorum_time(MemberSet::EMPTY);
         // A starved replica gets the others' votes before their blocks, and so cannot tell who votes.
         let vote_time =
-            find_quorum_time(&|peer| is_starved || !self.is_withholding_votes(now, peer, round_trip));
+            find_quorum_time(withholders - self.leader.into_iter().collect()).filter(|_| !is_starved);
         for (peak, time) in [(&mut self.echo_peak, echo_time), (&mut self.vote_peak, vote_time.or(echo_time))]
         {
             time.into_iter().for_each(|time| peak.record_value(now, time));

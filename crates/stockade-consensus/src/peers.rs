@@ -80,6 +80,10 @@ pub struct Peer {
     pub heard_at: Option<Instant>,
     /// When the peer's last symbol arrived.
     pub symbol_received_at: Option<Instant>,
+    /// The number of forwarded symbols that its newest status claims.
+    pub forwarded_count: u16,
+    /// How often that number has changed since its last symbol arrived.
+    pub unfulfilled_claim_count: u8,
     /// The height of the newest commit vote that arrived.
     pub commit_height: u64,
     /// The same for prepare votes.
@@ -101,6 +105,8 @@ impl Default for Peer {
             position: PeerState::default(),
             heard_at: None,
             symbol_received_at: None,
+            forwarded_count: 0,
+            unfulfilled_claim_count: 0,
             commit_height: 0,
             prepare_height: 0,
             recent_batches: VecDeque::new(),
@@ -116,6 +122,16 @@ impl Peer {
             }
             self.recent_batches.push_back((statement, signature));
         }
+    }
+
+    pub fn record_symbol(&mut self, now: Instant) {
+        self.symbol_received_at = Some(now);
+        self.unfulfilled_claim_count = 0;
+    }
+
+    pub fn record_forwarded_count(&mut self, forwarded_count: u16) {
+        let has_changed = std::mem::replace(&mut self.forwarded_count, forwarded_count) != forwarded_count;
+        self.unfulfilled_claim_count = self.unfulfilled_claim_count.saturating_add(has_changed.into());
     }
 
     pub fn has_stated_batch(&self, statement: &BatchStatement) -> bool {

@@ -1,7 +1,7 @@
 //! A replica's view of itself and its peers, for the API, metrics and diagnosis.
 
 use serde::{Deserialize, Serialize};
-use stockade_consensus::Timeliness;
+use stockade_consensus::{Cause, Timeliness};
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use crate::VoteGraph;
@@ -80,6 +80,8 @@ pub struct ReplicaStatus {
     pub suspicion: Option<String>,
     /// What the replica suspected the previous leader of when its view ended, if anything.
     pub view_change_cause: Option<String>,
+    /// The same for programs.
+    pub view_change_code: Option<Cause>,
     /// Whether this replica's lanes had used their share of the deduplication table within the last 5 s.
     pub is_deduplication_full: bool,
     /// Whether `f + 1` members state that their disk space is low, so that no member admits messages.

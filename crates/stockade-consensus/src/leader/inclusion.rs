@@ -26,7 +26,9 @@ impl Deadlines {
     /// Returns the deadlines without slack: one round trip to the proposal, and a second one for the two votes.
     pub fn compute(context: &Context) -> Self {
         let (timing, block_interval) = (context.timing, context.get_block_interval());
-        let echo_time = timing.echoes.echo_time;
+        let (echo_time, vote_time) = (timing.echoes.echo_time, timing.echoes.vote_time);
+        // Distant voters can be farther from the leader, or from each other, than from this replica.
+        let round_trips = echo_time + vote_time + (vote_time - echo_time) / 2;
         // A commit vote can wait for the sync that is running, and then for its own. So can a report.
         let host_delay = timing.processing_delay + timing.sync_duration;
         Self {
@@ -36,7 +38,7 @@ impl Deadlines {
                 + host_delay
                 + block_interval
                 + PROPOSAL_MARGIN,
-            finality: echo_time + timing.echoes.vote_time + 2 * host_delay + block_interval + DEADLINE_MARGIN,
+            finality: round_trips + 2 * host_delay + block_interval + DEADLINE_MARGIN,
         }
     }
 }

@@ -182,14 +182,20 @@ impl LeaderMonitor {
             self.view.detector.restart_timers(now);
             None
         };
-        let fault_delay = own_cause.filter(|_| timers == Timers::Running).map(to_delay).unwrap_or_default();
+        let fault_delay = own_cause
+            .filter(|_| timers == Timers::Running)
+            .map(|cause| to_delay(now, cause, replica, &report))
+            .unwrap_or_default();
         match timers {
             Timers::Interrupted => self.view.meter.record_outage(),
             _ => self.view.meter.record_delay(now, report.delay.max(fault_delay)),
         }
         let one_honest = context.membership.thresholds.one_honest;
         let has_timely_peers = count_peers(context, view.view, false) >= one_honest;
-        self.view.timeliness = self.view.meter.get_timeliness(now, has_timely_peers);
+        let timeliness = self.view.meter.get_timeliness(now, has_timely_peers);
+        if std::mem::replace(&mut self.view.timeliness, timeliness) != timeliness {
+            tracing::debug!(view.view, ?timeliness, deadlines = ?Deadlines::compute(context), ?report, "timeliness changed");
+        }
         let late_count = count_peers(context, view.view, true) + usize::from(self.view.timeliness.is_late());
         let cause = own_cause
             .or((is_connected && late_count >= one_honest).then_some(Cause::LateMembers))
@@ -278,7 +284,7 @@ impl LeaderMonitor {
         let proposal_timeout = self.timeouts.scale_timeout(context, deadlines.proposal + slack, max_backoff);
         let omission_timeout = match report.is_contended {
             true => progress_timeout + get_round_duration(context, view),
-            false => deadlines.proposal + slack,
+            false => deadlines.proposal - PROPOSAL_MARGIN + DEADLINE_MARGIN + slack,
         };
         // Only a proposal shows an omission, so a pause of the leader is none.
         let is_relay_omitted = (replica.relayed_at.zip(view.proposed_at))
@@ -318,12 +324,19 @@ impl LeaderMonitor {
 }
 
 /// Returns how a fault of the leader counts toward the lateness of the replica that sees it.
-fn to_delay(cause: Cause) -> Delay {
+fn to_delay(now: Instant, cause: Cause, replica: &ReplicaObservation, report: &InclusionReport) -> Delay {
+    // A relay that was lost is repeated within this time.
+    let is_relay_recent =
+        replica.relayed_at.is_some_and(|relayed_at| now - relayed_at < 2 * PROGRESS_TIMEOUT);
     match cause {
-        Cause::Silent | Cause::OmittedLane => Delay::BeyondRetry,
-        Cause::InvalidBlock | Cause::NoProgress | Cause::UnclosedEpoch | Cause::StaleTimestamp => {
-            Delay::Overdue
-        }
+        Cause::Silent => Delay::BeyondRetry,
+        Cause::OmittedLane if report.is_large_message_omitted => Delay::BeyondRetry,
+        Cause::OmittedLane if is_relay_recent => Delay::WithinDeadline,
+        Cause::OmittedLane
+        | Cause::InvalidBlock
+        | Cause::NoProgress
+        | Cause::UnclosedEpoch
+        | Cause::StaleTimestamp => Delay::Overdue,
         // These harm no client, or the timers of the batches count them.
         Cause::AlmostSilent
         | Cause::Ineligible

@@ -318,10 +318,12 @@ fn only_other_large_messages_excuse_the_wait_of_one_for_at_most_a_minute() {
 fn suspects_a_leader_that_omits_a_relayed_batch_or_does_not_close_the_epoch() {
     let mut member = Member::start();
     member.replica.relayed_at = Some(member.group.now);
-    member.run_for(300, TIMELY);
+    member.run_for(150, TIMELY);
     assert_eq!(member.get_cause(), None);
-    member.run_for(100, TIMELY);
-    assert_eq!(member.get_cause(), Some(Cause::OmittedLane));
+    member.run_for(850, TIMELY);
+    assert_eq!((member.get_cause(), member.get_timeliness()), (Some(Cause::OmittedLane), Timeliness::Timely));
+    member.run_for(500, TIMELY);
+    assert_eq!(member.get_timeliness(), Timeliness::Avoided);
 
     let mut member = Member::start();
     member.group.pending_epoch = Some(member.group.membership.epoch.clone());
@@ -391,7 +393,7 @@ fn vote_time_leaves_out_withholders_unless_the_leader_may_have_starved_them() {
             peer.position.is_starved = is_peer_starved;
         }
         let mut echoes = crate::EchoTimes::default();
-        echoes.record_proposal(Instant(group.now.0 - 300_000), 9);
+        echoes.record_proposal(Instant(group.now.0 - 300_000), 9, ReplicaId::from_index(0));
         echoes.update_times(group.now, &group.peers, 5, round_trip, is_starved);
         assert_eq!((echoes.echo_time, echoes.vote_time), (round_trip, Duration::from_millis(expected_ms)));
     }

@@ -70,10 +70,8 @@ impl Replica {
                 OrderEvent::Blame(member, reason) => self.report_member(member, reason),
                 OrderEvent::Proof(proof) => self.file_proofs([proof]),
                 OrderEvent::Proposed(proposal) => {
-                    self.group.timing.echoes.record_proposal(now, proposal.header.height);
-                    // A proposal is its leader's prepare vote.
                     let leader = self.get_leader();
-                    self.group.peers[leader].prepare_height = proposal.header.height;
+                    self.group.timing.echoes.record_proposal(now, proposal.header.height, leader);
                     let own_tip = self.orderer.get_proposed_tip(LaneId::main_of(self.group.id));
                     self.proposal_latencies.record_proposed_sequence(now, own_tip.sequence);
                     self.statements.record_vote(

@@ -33,8 +33,10 @@ fn replaces_the_leader_of_f_plus_one_late_members() -> TestResult {
         true
     });
     simulation.run_until(Duration::from_millis(500), |simulation| get_leader(simulation) != 0)?;
-    let cause = simulation.get_status(1).unwrap().view_change_cause.unwrap();
-    assert!(cause.contains("become final late"), "cause={cause}");
+    assert_eq!(
+        simulation.get_status(1).unwrap().view_change_code,
+        Some(stockade_consensus::Cause::LateMembers)
+    );
     Ok(())
 }
 

@@ -210,9 +210,10 @@ fn leader_that_chooses_who_can_decode_delays_its_targets_only_briefly() {
             "duration_s = 6\nhostile.leads = true\nload.sizes = [{ bytes = 2000, weight = 1 }]",
             &strategy,
         );
-        // The p99 of a minute tolerates 0.6 s of slow messages, so only the half second after the onset may be slow.
-        let is_recovered = outcome.seconds[0].p99_ms < 1_000.0
-            && outcome.seconds[1..].iter().all(|second| second.p99_ms < MAX_P99_MS);
+        // The members tolerate 0.4 s of late batches, so the second after the onset may be slow.
+        let is_recovered = outcome.seconds[..2].iter().all(|second| second.p99_ms < 1_000.0)
+            && outcome.seconds[1].p50_ms < MAX_P99_MS
+            && outcome.seconds[2..].iter().all(|second| second.p99_ms < MAX_P99_MS);
         assert!(outcome.repair_request_count > 0 && is_recovered, "{strategy}: {outcome:?}");
     }
 }

@@ -83,6 +83,7 @@ fn create_node_status(group: &TestGroup, is_ready: bool) -> NodeStatus {
         read_lease_expiry: Default::default(),
         unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
+        view_change_code: None,
         timeliness: Default::default(),
         is_deduplication_full: false,
         is_group_space_low: false,
