@@ -190,16 +190,9 @@ impl LeaderMonitor {
             Timers::Interrupted => self.view.meter.record_outage(),
             _ => self.view.meter.record_delay(now, report.delay.max(fault_delay)),
         }
-        let one_honest = context.membership.thresholds.one_honest;
-        let has_timely_peers = count_peers(context, view.view, false) >= one_honest;
-        let timeliness = self.view.meter.get_timeliness(now, has_timely_peers);
-        if std::mem::replace(&mut self.view.timeliness, timeliness) != timeliness {
-            tracing::debug!(view.view, ?timeliness, deadlines = ?Deadlines::compute(context), ?report, "timeliness changed");
-        }
-        let late_count = count_peers(context, view.view, true) + usize::from(self.view.timeliness.is_late());
-        let cause = own_cause
-            .or((is_connected && late_count >= one_honest).then_some(Cause::LateMembers))
-            .or_else(|| {
+        let has_late_third = self.update_timeliness(context, view.view);
+        let cause =
+            own_cause.or((is_connected && has_late_third).then_some(Cause::LateMembers)).or_else(|| {
                 let lead = context.timing.round_trip.min(SILENCE_TIMEOUT) / 2;
                 (is_connected && replica.is_current && self.check_silence(context, leader, lead))
                     .then_some(Cause::AlmostSilent)
@@ -215,6 +208,24 @@ impl LeaderMonitor {
             until_view: cause.map_or(0, |cause| select_next_view(context, view, &self.history, cause)),
             is_proved: replica.proven_faulty.contains(leader),
         };
+    }
+
+    /// Returns whether `f + 1` members are late, including this one.
+    fn update_timeliness(&mut self, context: &Context, view: u64) -> bool {
+        let (now, one_honest) = (context.now.instant, context.membership.thresholds.one_honest);
+        let has_late_third =
+            count_peers(context, view, true) + usize::from(self.view.meter.is_late(now)) >= one_honest;
+        // The others' statuses show whether the leader is about to be replaced. Colluders can fake that, so it is no veto.
+        let notice_delay = match has_late_third {
+            true => PROGRESS_TIMEOUT,
+            false => context.timing.echoes.echo_time + context.get_block_interval(),
+        };
+        let has_timely_peers = count_peers(context, view, false) >= one_honest;
+        let timeliness = self.view.meter.get_timeliness(now, has_timely_peers, notice_delay);
+        if std::mem::replace(&mut self.view.timeliness, timeliness) != timeliness {
+            tracing::debug!(view, ?timeliness, deadlines = ?Deadlines::compute(context), "timeliness changed");
+        }
+        has_late_third
     }
 
     fn select_timers(&self, context: &Context, replica: &ReplicaObservation) -> Timers {

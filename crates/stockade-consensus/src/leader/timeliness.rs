@@ -74,6 +74,8 @@ impl LeakySum {
 struct Sums {
     overdue: LeakySum,
     beyond_retry: LeakySum,
+    /// When the replica was last not late.
+    timely_at: Instant,
     updated_at: Instant,
 }
 
@@ -95,6 +97,9 @@ impl LatenessMeter {
         let get_forgiven_time = |memory| LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(memory));
         sums.overdue.add_time(now, get_forgiven_time(LATENESS_MEMORY), get_time(Delay::Overdue));
         sums.beyond_retry.add_time(now, get_forgiven_time(REFUSAL_DURATION), get_time(Delay::BeyondRetry));
+        if !sums.overdue.is_exceeded_within(now, LATE_DURATION) {
+            sums.timely_at = now;
+        }
         if now - self.checkpoints[1].updated_at > ECHO_TIMEOUT {
             self.checkpoints = [self.checkpoints[1], *sums];
         }
@@ -108,16 +113,20 @@ impl LatenessMeter {
 
     /// Returns whether the replica has itself seen delays, if other members are late.
     pub fn confirms_lateness(&self, now: Instant) -> bool {
-        self.sums.overdue.is_exceeded_within(now, LATE_DURATION)
-            || self.sums.overdue.time > LATENESS_LIMIT / 4
+        self.is_late(now) || self.sums.overdue.time > LATENESS_LIMIT / 4
     }
 
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.sums.overdue.is_exceeded_within(now, LATE_DURATION)
+    }
+
+    /// Clients are told only after `notice_delay`, since they avoid a member for long after the view has ended.
     /// `has_timely_peers` means that `f + 1` other members state that they are not late. With a quorum, silent colluders
     /// could keep clients at the victims.
-    pub fn get_timeliness(&self, now: Instant, has_timely_peers: bool) -> Timeliness {
-        if !self.sums.overdue.is_exceeded_within(now, LATE_DURATION) {
+    pub fn get_timeliness(&self, now: Instant, has_timely_peers: bool, notice_delay: Duration) -> Timeliness {
+        if !self.is_late(now) {
             Timeliness::Timely
-        } else if !has_timely_peers {
+        } else if !has_timely_peers || now - self.sums.timely_at < notice_delay {
             Timeliness::Late
         } else if self.sums.beyond_retry.is_exceeded_within(now, REFUSAL_DURATION) {
             Timeliness::Refusing
