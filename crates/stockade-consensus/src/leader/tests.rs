@@ -323,7 +323,7 @@ fn suspects_a_leader_that_omits_a_relayed_batch_or_does_not_close_the_epoch() {
     member.run_for(850, TIMELY);
     assert_eq!((member.get_cause(), member.get_timeliness()), (Some(Cause::OmittedLane), Timeliness::Timely));
     member.run_for(500, TIMELY);
-    assert_eq!(member.get_timeliness(), Timeliness::Avoided);
+    assert!(member.get_timeliness().is_late());
 
     let mut member = Member::start();
     member.group.pending_epoch = Some(member.group.membership.epoch.clone());
@@ -396,5 +396,19 @@ fn vote_time_leaves_out_withholders_unless_the_leader_may_have_starved_them() {
         echoes.record_proposal(Instant(group.now.0 - 300_000), 9, ReplicaId::from_index(0));
         echoes.update_times(group.now, &group.peers, 5, round_trip, is_starved);
         assert_eq!((echoes.echo_time, echoes.vote_time), (round_trip, Duration::from_millis(expected_ms)));
+    }
+}
+
+#[test]
+fn clients_hear_of_the_lateness_later_while_the_leader_is_about_to_be_replaced() {
+    for (late_peers, expected_ms) in [(&[][..], 140), (&[5, 6], 500)] {
+        let mut member = Member::start();
+        member.set_late_peers(late_peers);
+        let mut late_ms = 0;
+        while !member.get_timeliness().is_avoided() {
+            member.run_for(STEP_MS, with_finality(300));
+            late_ms += STEP_MS * u64::from(member.get_timeliness().is_late());
+        }
+        assert_eq!(late_ms, expected_ms);
     }
 }

@@ -64,7 +64,6 @@ fn leader_that_drops_some_proposals_stays_within_the_target() {
 }
 
 #[test]
-#[should_panic(expected = "the leader exceeds the target")]
 fn leader_that_delays_blocks_by_80_ms_stays_within_the_target() {
     check_hostile_leader(10, "{ name = 'slow_leader', start_s = 3, parameters = { delay_ms = 80 } }");
 }
@@ -79,7 +78,6 @@ fn leader_that_is_distant_from_f_members_stays_within_the_target() {
 }
 
 #[test]
-#[should_panic(expected = "honest leaders were replaced")]
 fn colluders_that_withhold_their_votes_replace_at_most_one_honest_leader_on_uneven_links() {
     let strategy = "{ name = 'false_lateness', start_s = 3, votes = false, parameters = { is_late = true } }";
     let summary = summarize_attack(&format!("{UNEVEN}\nduration_s = 10"), strategy);
