@@ -75,7 +75,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | Entry | Status |
 |---|---|
 | [A log with gaps](log-with-gaps.md) | |
-| [One `fdatasync` per sync](storage-sync.md) | |
+| [One `fdatasync` per sync](storage-sync.md) | Continued by [writer-per-block](writer-per-block.md) |
+| [One wake-up of the writer per block, and the remaining waits](writer-per-block.md) | |
 | [Start-up, indexes and damage](storage-indexes.md) | |
 | [A scrub that covers the whole log](scrub-position.md) | |
 | [Storage: hostile hosts, abandoned forks and blocks below a snapshot](storage-faults.md) | Its blocks below a snapshot are superseded by [log-with-gaps](log-with-gaps.md) |

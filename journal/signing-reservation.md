@@ -93,3 +93,37 @@ repeated sequence only under another start id and with at most one batch that ha
 
 Each rule has a planted bug: `prepare_at_reserved_height`, `prepare_above_forgotten_fork`, `unsynced_reservation`, `reservation_covers_commit`, `reservation_covers_bulk_lane`,
 `proposal_with_unsynced_batch`, `lane_without_resumption`, `rewound_lane_keeps_start_id` and `torn_sync_forgets_reservation`.
+
+| `availability-check` with power losses | States | Result |
+|---|---|---|
+| Its defaults: `--tree 0012 --views 2 --reserved-heights 1` | 3,021,443 | No violation |
+| `--tree 011 --views 2 --pipeline-bound 3` | 2,985,974 | No violation |
+| `--tree 0113 --views 1 --pipeline-bound 3` | 3,998,369 | No violation |
+| `--tree 0122 --views 1 --pipeline-bound 3 --reserved-heights 2` | 10,751,363 | No violation |
+
+Seven processes with 25 ms of one-way delay and syncs of 5 ms were killed with SIGKILL under 500 messages/s, three times for each count. All 42,500 messages were saved, without a rejoin or a proof.
+
+| Killed at once | All ready after | View |
+|---|---|---|
+| One, or `f` | 0.7 s | Unchanged |
+| `f + 1`, without the leader | 2.7 to 3.1 s | Changed |
+| All | 1.5 to 2.8 s | Changed, as before |
+
+## Gain
+
+`wan40` on an idle 32-core AMD EPYC virtual machine, 21 s per run, three alternating runs. One binary had a switch for each change. Runs with 25 members had 16 cores, and shared the disk with
+a second run. The histogram's buckets are 2 ms wide. The first series was the noisiest. [One wake-up of the writer per block](writer-per-block.md) has the other two changes by themselves.
+
+| Members, disk | Variant | p50 (ms) | p99 (ms) | Cores per replica |
+|---|---|---|---|---|
+| 25 | Before | 252, 250, 249 | 277, 272, 270 | 0.153, 0.139, 0.136 |
+| 25 | The reservation alone | 246, 244, 245 | 268, 266, 266 | 0.144, 0.126, 0.131 |
+| 25, each `fdatasync` 2 ms slower | Before | 270, 270, 270 | 293, 293, 295 | 0.153, 0.152, 0.145 |
+| 25, each `fdatasync` 2 ms slower | All three changes | 249, 249, 249 | 272, 272, 270 | 0.140, 0.139, 0.131 |
+| 40 | Before | 266, 254, 250 | 311, 283, 272 | 0.194, 0.181, 0.165 |
+| 40 | All three changes | 251, 249, 249 | 274, 272, 272 | 0.173, 0.158, 0.158 |
+
+On a quiet, fast disk the gain is at most 9 ms, and in one run of 40 members it was none. It grows with the disk's latency and its noise. With four members and each `fdatasync` 10 ms slower,
+one run on a busy machine fell from 383 to 279 ms.
+
+**Costs.** A replica sends 2 to 4% more packets; the cause was not traced. A restart of more than `f` members costs a view change. A start seals up to 17 empty batches, and more for each forgotten batch that is ordered late.
