@@ -39,5 +39,7 @@ Postponing the GOAWAY during a burst then revealed `too_many_data_frames`. A gra
 
 One debug replica with 5,000 open submission streams and 5,000 HTTP/1 clients that submit at once grew by 255 MiB, and refused nothing. The declared bound is 49 KiB each.
 
+The six attacks of [api-memory](api-memory.md), with 500 connections for 30 s each, now raise the peak RSS by 20 to 55 MiB, in one run of a release build.
+
 **Cost.** The declared memory of 40 members rose from 1,056 to 1,619 MiB. A full table of connections alone exceeds the target of 256 MiB of RSS.
 A tight `max_memory_bytes` lowers `max_connections` instead of failing the start.

@@ -268,3 +268,30 @@ impl Group {
         Ok(proof)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+
+    /// Returns when a call times out at a member whose name lookup takes 12 s, if `reached_count` others have answered.
+    async fn measure_timeout(reached_count: usize) -> Duration {
+        let group = Group::new(TestGroup::new(4).epochs, ClientConfig::default());
+        let get_connection = |index| group.get_connection(ReplicaId::from_index(index)).unwrap();
+        (1..=reached_count).for_each(|index| get_connection(index).activity.record_received(1));
+        let (connection, started_at) = (get_connection(0), Instant::now());
+        let lookup = connection.activity.time_lookup(tokio::time::sleep(Duration::from_secs(12)));
+        let wait_for_timeout = async {
+            group.wait_for_timeout(&connection, started_at).await;
+            started_at.elapsed()
+        };
+        tokio::join!(lookup, wait_for_timeout).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_name_lookup_extends_the_timeout_only_until_a_quorum_is_reached() {
+        assert_eq!(measure_timeout(3).await, Duration::from_secs(5));
+        assert_eq!(measure_timeout(2).await, Duration::from_secs(17));
+    }
+}
