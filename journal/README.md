@@ -40,7 +40,10 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 
 | Entry | Status |
 |---|---|
-| [The leader's budget: established load and one delay controller](budget-controller.md) | |
+| [The leader's budget: established load and one delay controller](budget-controller.md) | Superseded by [allocation](allocation.md) |
+| [One allocation, derived from the log](allocation.md) | |
+| [Releasing the deduplication table evenly](table-release.md) | |
+| [Admission by the service's backlog](service-backlog.md) | |
 | [Pacing blocks by the hosts' CPU](host-pace.md) | |
 | [Overload](overload.md) | |
 | [Saturation and overload of a CPU-limited group](saturation.md) | |

@@ -29,7 +29,7 @@ With the fix, all six simulated stalls are equal with and without the limit, so 
 
 - At 150 kB/s per pair, views start, but leaders still propose at the configured capacity, and repair responses fill the queues. [A send window](slow-links-replace-honest-leader.md) cost too much throughput.
   Five simulated seeds stall for 29 to 39 s at that rate, and for 77 to 86 s at 100 kB/s (77 to 93 s without the limit on the backoff, and over 300 s before the fix).
-  `orders_a_burst_within_30_seconds_at_100_kb_per_s_per_pair` is expected to fail.
+  `orders_a_burst_within_30_seconds_at_100_kb_per_s_per_pair` passes since the [allocation](../allocation.md) paces its burst; the other seeds were not run again.
 - With syncs of 2.5 s and `f` members down, a leader's crash stalls 22 processes for about 160 s, and the idle simulator for 40 s with or without the limit on the backoff. Views start, but time out before the first commit:
   a host's delay counts for at most 1 s, and for 255 ms in a status, so only failed views lengthen the timeout enough. No fix was attempted, since those bounds keep a pause from delaying a failover.
   `replaces_a_crashed_leader_within_30_seconds_with_syncs_of_2500_ms` is expected to fail.

@@ -1,0 +1,62 @@
+# One allocation, derived from the log
+
+## Problem
+
+The [delay controller](budget-controller.md) admitted filler until commits were 12 ms slower, which raised p99 by about 60 ms. Its burst detector
+gave the room of a late block to the fillers, slowly growing filler established itself, and voters had to believe the leader's `is_limiting`.
+Admission forgot a lane's steady rate at the first refusal, which refused the next messages too.
+
+## The limit
+
+These options were compared by calculation, for a Zipf load of 2.5 MB/s and 4.5 MB/s provisioned. `T` is the rate without the `f` busiest members.
+
+| Option | Under filler | A tenfold burst |
+|---|---|---|
+| `3T` | 6.4 to 6.9 MB/s | 77% is served at 40 members |
+| The provisioned rate, plus six times `T`'s excess over 60% of it | 4.5 MB/s | Stuck with `f` silent members, where `T` is half of the limit |
+| `3n` times the median member's rate | 11 MB/s | Served |
+| The provisioned rate, plus `4n` times the median's excess over an equal share of it | 4.5 MB/s | Served. Chosen |
+
+Pure max-min fairness would cut the busiest honest lane to the fillers' 0.16 MB/s, so lanes also reserve twice their rate from half of the limit. Reservations
+are first come, first served, which defeats slow growth. They fade over a minute, which outlasts a throttling leader and a jump of block time.
+A restart derives them from the replayed blocks. After a restored snapshot they follow the current rates within 2 s. Unit tests cover each case.
+
+## Steps, each measured in the simulator
+
+| Problem | Change | Result |
+|---|---|---|
+| On 100 Mbit/s links, large messages filled the leader's queue, and it was replaced | Bytes beyond the guarantees have a window of one commit time | With two block intervals in that time it was still replaced; with one it stayed at 4.2 MB/s of load |
+| Two hostile bursts cost 1.196 to 1.215 on such links | The window counts the bulk rate only while large messages wait | 1.153 to 1.174 |
+| At 6 and 12 MB/s of large messages, 5 of 14 cases replaced the leader | The window shrinks with the square of the lateness | 4 of 14 |
+| Waiting large messages counted toward the median, so the limit jumped to the capacity | The bulk rate grows from its own ordered rate | 0 of 14 |
+| Two hostile leaders beside filler left 1,289 messages unsaved | A stalled lane's allowance of 1.5 s fades instead of ending | 334 |
+| Clients left late members, and their load arrived at lanes without a reservation | Room for what more than `f` lanes were left waiting with | 0 |
+| That room was first computed before the spare part was shared | Only what the previous block left waiting counts | Filler had doubled the total to 9.2 MB/s although no honest batch waited |
+| The stall allowance also applied under overload: mean latency 904 ms | It ends while the group orders 3/4 of its capacity | Below 700 ms |
+
+## Results
+
+The simulator has no CPU cost, so it shows only queueing. All rows are single runs with 13 members, except `filler_beside_busy_lane`, and several precede the last steps.
+
+| Scenario | Simulated |
+|---|---|
+| `filler`, `growing_filler`, `hostile_lanes`, `hot_entry` | 1.00 to 1.02, nothing unsaved |
+| `burst` | p99 373 ms against a limit of 380 |
+| `large_messages` | The others 258 ms. **Large ones p50 1,073 ms and at most 1,761**, against a target of 1,200 |
+| `filler_with_leader` | Nothing unsaved, but **p99 is 320 to 590 ms in each of the 9 s after the replacement**. With clients that keep their entry replica it is 258 ms a second later |
+| `filler_beside_busy_lane` | **The all-honest p99 is 614 ms**, because 9 MB/s at few members exceeds the provisioned rate until clients spread it. The ratio is therefore meaningless |
+
+Real processes ran only on a machine that other work kept 87 to 99% busy, and the testbed called the runs below invalid or left their limits unmet. They need repeating on a quiet one.
+
+| Run | p99 in ms |
+|---|---|
+| 22 members: no filler, then 30 kB, 2 MiB and empty messages | 289, 315, **512**, **414** |
+| The same with 13 members | 259, **598**, **494**, **397**; nothing unsaved |
+| `burst`, twice | **518** and **483**; nothing unsaved |
+
+## Costs and what remains
+
+- Load at fewer than half of the members gets the provisioned rate, or twice that at more than `f`. `provisioned_bytes_per_s` restores the old behavior.
+- A member can send what an honest client of large messages sends, so a higher bulk rate would raise the cost of filler by the same means. It stays at half the limit.
+- Filler is guaranteed its equal shares on slow hosts and links too. On 100 Mbit/s links with 7 members its onset costs 1.54.
+- The code has 21 constants instead of 24, but about 250 more lines.
