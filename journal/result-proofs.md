@@ -50,19 +50,21 @@ Readiness does not wait for the fetch, since a read fetches its own block first.
 
 ## Measurements
 
-`scenarios/results40.toml` is the 40-member WAN scenario with a service that returns 32 bytes per message. These runs of 25 s shared a machine whose 32 cores were over 90% busy,
-so the testbed marked them invalid. The packet counts are reliable, and the rest only indicates:
+`scenarios/results40.toml` has 40 members, a round trip of 100 ms, 4,000 messages/s, and a service that returns 32 bytes per message. Each client reads its result with a second call.
+These are the medians of three alternating runs of 22 s, on an otherwise idle machine with 32 cores. The testbed marked the runs with results invalid, because their CPU pressure of 32% exceeds its limit of 25%.
 
-| Service | Packets/s in the group | CPU per replica, ms/s | Result after its receipt, p50 and p99 |
+| | No results | Every result is read with its proof | Target |
 |---|---|---|---|
-| No results | 177,300 | 135 | |
-| Results that nobody reads | 172,800 | 129, of which 5 on the threads that sync, sign and fetch | |
-| Every result is read with its proof | 183,900 | 155, of which 23 more in the API | 138 and 369 ms |
+| Result after its receipt, p50 and p99, ms | | 100 and 114 | p99 of 150, and 80 as the goal |
+| Receipt p99, ms | 274.4 | 276.5 | 3% more |
+| Packets/s in the group | 200,000 | 203,600 | |
+| Cores per replica | 0.177 | 0.257 | 10% more: **missed**, at 45% |
 
-With 13 members on the same saturated machine, a result followed its receipt by 93 ms at p50 and 175 ms at p99. The target is a p99 of 150 ms. The floor is one link's 50 ms plus the wait for a commit vote, of up to 40 ms.
+One link takes 50 ms and the wait for a commit vote up to 40 ms, so 80 ms would need a packet per signature.
 
-The last row makes one call per message beside its submission. In an earlier run it cost 55% more than a service without results. Two changes followed together: an arriving signature wakes only
-the reads that wait for a proof, and the newest 256 entries stay in memory.
+The CPU was attributed to threads only on a saturated machine, in one run each. There a replica used 135 ms/s without results, and 129 with results that nobody read, of which 5 were on the threads that sync, sign and fetch.
+With every result read it used 155, of which 23 were new in the API's threads. So the cost appears to be that of the reads: a call per message, and a quorum's signatures to verify per block at each replica that has a reader.
+Results that nobody reads were not measured on the idle machine. An earlier version cost 55% on the saturated one, before an arriving signature woke only the reads that wait for a proof, and the newest 256 entries stayed in memory.
 
 One Python client read 10,000 small results in blocks of 160 from four local replicas (`benchmark.py --results`): 122,000/s with one `wait_for_result` each, 175,000/s with `wait_for_proven_results`,
 and 105,000/s in a subscription with the messages. Random indexes take one call each, at 945/s.
