@@ -2,7 +2,7 @@
 
 use stockade_testbed::{
     measurements::RunKind,
-    report::{MAX_LATE_S_PER_LEADER, TargetSummary},
+    report::{MAX_LATE_S_PER_LEADER, TargetSummary, Verdict},
     scenario::Scenario,
     simulation::simulate_run,
 };
@@ -93,4 +93,21 @@ fn leaders_that_hold_batches_beside_filler_cause_no_refusal() {
          { name = 'throttling_leader', start_s = 3, parameters = { bytes_per_s = 1000000000, delay_ms = 650 } }",
     );
     assert!(summary.unsaved_count == 0, "honest messages were refused: {summary:?}");
+}
+
+/// The distant region hides the false distance of the colluders, so the members allow their leader the longer round trip.
+#[test]
+#[should_panic(expected = "the leader exceeds the limit of the control")]
+fn leader_that_fakes_its_distance_on_uneven_links_stays_within_the_limit_of_the_control() {
+    let overrides =
+        ["replicas=7", "hostile.stage=2", "duration_s=12", "load.phases=[]", "load.rate_per_s=500"];
+    let text = include_str!("../../../../scenarios/false_distance_uneven.toml");
+    let scenario = Scenario::from_toml(text, &overrides.map(String::from)).unwrap();
+    let [baseline, control, attack] = [RunKind::Baseline, RunKind::Control, RunKind::Attack]
+        .map(|kind| simulate_run(&scenario, kind).unwrap());
+    let summary = attack.summarize_targets(RunKind::Attack, Some(&baseline), Some(&control));
+    assert!(
+        !matches!(summary.verdict, Verdict::Missed(_)),
+        "the leader exceeds the limit of the control: {summary:?}"
+    );
 }
