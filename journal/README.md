@@ -158,6 +158,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Attacking the coded data path](testbed-coded-path.md) | |
 | [The link emulator](testbed-emulator.md) | |
 | [Scenarios for hostile leaders and filler](hostile-leader-scenarios.md) | |
+| [Searching for worse attacks](attack-search.md) | |
 | [Auditing a group that prunes](pruned-audit.md) | |
 | [Names and exports](code-vocabulary.md) | |
 
