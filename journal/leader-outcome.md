@@ -27,7 +27,7 @@ for the same sustained bound. It was not built.
 | `starving_leader` 2 | 61 times; stays | 0.9 s | 1.2 s |
 | `delayed_proposals` | Replaced within about 1 s | 0.5 s | 0.7 s |
 | `leaders_in_turn` 0 to 3 | 1.55 to 2.54 in 30 s | 0.3 to 0.8 s | |
-| `filler_with_leader` 0 and 1 | 5% unsaved; 1.48 | Stays at 1.13; 1.0 s | |
+| `filler_with_leader` 1 | 1.48 | 1.1 s | |
 
 The real runs lasted 20 s on a machine that other work kept 92 to 100% busy, so they indicate only.
 
@@ -66,3 +66,4 @@ Wrong guesses:
 - The deadline contains a block interval that an aligned batch does not need, so a leader can stay at about 1.25. Timing a batch from its oldest message would close that. It would leave
   about 12 ms for a batch that is sealed without a known cadence, so it was not tried.
 - Where the quorum needs a distant member, the deadline is two long round trips. A member knows only its own links, so it cannot tell that a nearby leader needs one.
+- On uneven links, `delayed_proposals_uneven`, `starving_leader_uneven` and `false_distance_uneven` still miss the 1.3 s of late messages per leader. No honest leader is replaced in them. The cause is not established.
