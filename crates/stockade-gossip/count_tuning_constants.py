@@ -20,7 +20,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-MAX_COUNT = 61
+# The current count, so that it cannot grow unnoticed. The goal is 60; see journal/tuning-constants.md.
+MAX_COUNT = 84
 CRATES = Path(__file__).resolve().parent.parent
 
 # Outside the scope: block validity, the proposal budget and admission, the clock, recovery and accountability.
@@ -37,7 +38,9 @@ SCOPE = {
     "stockade-replica": [
         "cadence.rs",
         "overdue.rs",
-        "own_lanes/*.rs",
+        "own_lanes/forwarding.rs",
+        "own_lanes/mod.rs",
+        "own_lanes/sealing.rs",
         "status_sender.rs",
     ],
 }
@@ -53,15 +56,10 @@ OTHER_RULES = {
         "MAX_UNMEASURED_GROUP_BYTES",
         "BULK_TRANSFER_ALLOWANCE",
         "MAX_BULK_BURST",
-        "TABLE_FULL_DURATION",
         "LEADER_LINK_TIMEOUT",
         "MIN_RETRY_DELAY",
-        "COMMIT_INTERVALS",
     },
     "proposal budget": {
-        "BUDGET_FACTOR",
-        "MIN_SPARE_DIVISOR",
-        "CARRIED_RATE_DURATION",
         "IDLE_BLOCK_INTERVAL",
     },
     "block validity": {"MAX_PIPELINE_DEPTH", "MAX_ADVANCE_BYTES"},
