@@ -67,6 +67,7 @@ Links with 0.1% loss keep two copies, so they gain only the layout: about 232 pa
 
 **Hashes of 64 bits.** A relay must find a second preimage of one of about 250 nodes before the honest slices arrive, which is 2^56 hashes in a tenth of a second.
 Success would cost one repair, since full digests verify what is decoded. The 16 bytes are what lets 1,216 B fit with a path of 8 hashes.
+That needs unpredictable symbols, so [bodies are masked](bugs/payload-chooses-its-symbols.md).
 
 ## Not built
 

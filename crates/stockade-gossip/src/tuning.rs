@@ -20,6 +20,9 @@ pub const SHARED_STATUS_BYTES: usize = 145;
 /// Beside a longer slice, that space costs more than two packets for the status alone.
 pub(crate) const MAX_SHARING_SLICE_LENGTH: usize = 12;
 
+/// The prefix of a body from which its mask derives. A block's body has the leader's signature within it.
+pub(crate) const MASK_SEED_BYTES: usize = 256;
+
 pub(crate) const STREAM_SYMBOL_BYTES: usize =
     get_max_symbol_bytes(MAX_PROTECTED_FRAME_BYTES, MAX_PATH_LENGTH);
 /// The smallest group has the most parity: each of its relays gets as many symbols as the body has.

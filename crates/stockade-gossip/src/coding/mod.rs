@@ -2,11 +2,12 @@
 //!
 //! Invariant: symbols that one root commits to decode without a panic, whether or not they are a codeword.
 //! Rationale: the code is only a transport, and the receiver checks what it decodes. The hashes need only resist a
-//! second preimage, because a source that finds a collision could as well send an invalid body. A root is
-//! fresh and is used for under a second, and a forged symbol would cost one repair, so 64 bits suffice.
+//! second preimage: a source that finds a collision could as well send an invalid body, and [`masking`] keeps others from
+//! choosing a symbol. A root is used for under a second, and a forged symbol would cost one repair, so 64 bits suffice.
 
 mod engine;
 mod layout;
+mod masking;
 mod stripes;
 mod symbol;
 
@@ -130,9 +131,10 @@ impl CodedBody {
         relay_count: usize,
         packet_size: PacketSize,
         is_recoded: bool,
-        body: Vec<u8>,
+        mut body: Vec<u8>,
     ) -> Option<Self> {
         let layout = Layout::for_coding(relay_count, body.len(), packet_size, is_recoded)?;
+        masking::toggle_mask(&mut body);
         let source_data = body.chunks(layout.symbol_bytes).chain(std::iter::repeat(&[][..]));
         let mut frames = create_frames(layout, source_data.take(layout.get_symbol_count()));
         let mut data = frames.iter_mut().map(|frame| &mut frame[layout.get_data_offset()..]).enumerate();
@@ -213,6 +215,7 @@ pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
         body.chunks_mut(layout.symbol_bytes).enumerate().filter(|(index, _)| parts[*index].is_none());
     fill_symbols(layout, known, unknown)?;
     body.truncate(id.body_bytes as usize);
+    masking::toggle_mask(&mut body);
     Some(body.into())
 }
 
@@ -247,6 +250,21 @@ mod tests {
                     std::mem::replace(count, *count + 1)
                 });
             }
+        }
+    }
+
+    /// The author of a payload that becomes a symbol unchanged can prepare a collision of its hash in 2^32 steps.
+    #[test]
+    fn equal_payloads_share_no_symbol_after_different_proposals() {
+        for body_bytes in [30_000, 3_000_000] {
+            let [first, second] = [1, 2].map(|signature_byte| {
+                let mut body = vec![7; body_bytes];
+                body[crate::tuning::MASK_SEED_BYTES - 1] = signature_byte;
+                CodedBody::encode(ReplicaId::from_index(0), 12, body).unwrap().symbols
+            });
+            let data: std::collections::BTreeSet<_> =
+                first.iter().chain(&second).map(Symbol::get_data).collect();
+            assert_eq!(data.len(), first.len() + second.len(), "body_bytes={body_bytes}");
         }
     }
 
