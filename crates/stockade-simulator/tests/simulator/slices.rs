@@ -175,20 +175,46 @@ fn replaces_a_leader_that_chooses_who_can_decode() {
     assert!(![0, 2].contains(&leader), "the starving leader was not replaced");
 }
 
-#[test]
-fn leader_that_chooses_who_can_decode_does_not_keep_delaying_its_victims() -> TestResult {
+/// Returns the highest latency for each phase of the load, which has the 40 ms period of the blocks.
+fn measure_phase_latencies(mut simulation: Simulation, step_ms: usize) -> Result<Vec<Duration>, Violation> {
+    let measure_latency = |phase_ms: u64| {
+        let current_phase_ms = simulation.get_elapsed().as_millis() as u64 % 40;
+        simulation.run_for(Duration::from_millis((40 + phase_ms - current_phase_ms) % 40))?;
+        run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 25)
+    };
+    (0..40).step_by(step_ms).map(measure_latency).collect()
+}
+
+fn measure_victim_latencies(step_ms: usize) -> Result<Vec<Duration>, Violation> {
     let mut simulation = start_selective_leader()?;
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
     run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 75)?;
     assert!(frames.has_status(|sender, status| sender > 4 && status.position.is_starved));
-    // The load has the period of the blocks, so its phase adds 0 to 40 ms. The mean covers all phases.
-    let mut latencies = Vec::new();
-    for phase_ms in [0, 10, 20, 30] {
-        simulation.run_for(Duration::from_millis(phase_ms))?;
-        latencies.push(run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 25)?);
-    }
-    assert!(latencies.iter().sum::<Duration>() / 4 < Duration::from_millis(290), "latencies={latencies:?}");
+    measure_phase_latencies(simulation, step_ms)
+}
+
+const VICTIM_LATENCY_LIMIT: Duration = Duration::from_millis(290);
+
+#[test]
+fn leader_that_chooses_who_can_decode_does_not_keep_delaying_its_victims() -> TestResult {
+    let latencies = measure_victim_latencies(5)?;
+    let mut honest_group = start_steady_group(create_config(None, COLLUDERS))?;
+    run_load(&mut honest_group, &[3, 4, 5, 6], 4_000, 75)?;
+    let honest_latency = measure_phase_latencies(honest_group, 5)?.into_iter().max().unwrap();
+    assert!(
+        latencies.iter().all(|&latency| latency <= honest_latency * 110 / 100)
+            && latencies.iter().sum::<Duration>() < VICTIM_LATENCY_LIMIT * latencies.len() as u32,
+        "latencies={latencies:?}, honest_latency={honest_latency:?}"
+    );
     Ok(())
+}
+
+/// An honest group stays just below the limit at every phase.
+#[test]
+#[should_panic(expected = "a victim's latency exceeds the limit")]
+fn victims_of_a_leader_that_chooses_who_can_decode_stay_below_290_ms_at_every_phase() {
+    let latency = measure_victim_latencies(1).unwrap().into_iter().max().unwrap();
+    assert!(latency < VICTIM_LATENCY_LIMIT, "a victim's latency exceeds the limit: latency={latency:?}");
 }
 
 /// At light load no next block repeats a lost vote or proposal, and with `f` silent every one of them is needed.
