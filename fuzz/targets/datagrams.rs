@@ -4,6 +4,8 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/stockade-transport/src/arrivals.rs"]
+mod arrivals;
 #[path = "../../crates/stockade-transport/src/cipher.rs"]
 mod cipher;
 #[path = "../../crates/stockade-transport/src/config.rs"]
@@ -14,12 +16,16 @@ mod datagram;
 mod erasure;
 #[path = "../../crates/stockade-transport/src/feedback.rs"]
 mod feedback;
+#[path = "../../crates/stockade-transport/src/pacing.rs"]
+mod pacing;
 #[path = "../../crates/stockade-transport/src/packing.rs"]
 mod packing;
 #[path = "../../crates/stockade-transport/src/quota.rs"]
 mod quota;
 #[path = "../../crates/stockade-transport/src/reassembly.rs"]
 mod reassembly;
+#[path = "../../crates/stockade-transport/src/redundancy.rs"]
+mod redundancy;
 #[path = "../../crates/stockade-transport/src/shard.rs"]
 mod shard;
 #[path = "../../crates/stockade-transport/src/socket.rs"]
@@ -33,12 +39,12 @@ use std::time::{Duration, Instant};
 
 use arbitrary::{Arbitrary, Result, Unstructured};
 use bytes::Bytes;
-use cipher::{HEADER_BYTES, PACKET_OVERHEAD_BYTES, Sealer};
+use cipher::{HEADER_BYTES, Sealer};
 use config::Limits;
 use datagram::{Content, DatagramPath};
 use quota::{ReadQuota, SendQuota};
 use shard::{ShardDecoder, ShardEncoder};
-use stockade_types::{Channel, MAX_PROTECTED_FRAME_BYTES, ReplicaId};
+use stockade_types::{Channel, MAX_PROTECTED_FRAME_BYTES, PACKET_OVERHEAD_BYTES, ReplicaId};
 
 const SECRET: [u8; 32] = [1; 32];
 
@@ -54,10 +60,11 @@ fn deliver_packets(input: &mut Unstructured) -> Result<()> {
         now += Duration::from_micros(1 << input.int_in_range(0..=32)?);
         if operation > 230 {
             // The peer's feedback refers to these sends.
-            let channel = *input.choose(&[Channel::Duplicated, Channel::Datagram, Channel::Protected])?;
+            let channels = [Channel::Duplicated, Channel::Cumulative, Channel::Datagram, Channel::Protected];
+            let channel = *input.choose(&channels)?;
             let frame = vec![0; input.int_in_range(0..=limits.get_max_frame_bytes(channel))?];
-            path.queue_frame(peer, channel, frame.into(), &mut ShardEncoder::default());
             let path_payload_bytes = input.int_in_range(1200..=1500)?;
+            path.queue_frame(peer, channel, frame.into(), path_payload_bytes, &mut ShardEncoder::default());
             let (mut packer, mut output) = Default::default();
             path.write_send(
                 &mut packer,
@@ -137,8 +144,11 @@ fn deliver_shards(input: &mut Unstructured) -> Result<()> {
         if operation > 245 || shards.is_empty() {
             let length = input.int_in_range(1..=MAX_PROTECTED_FRAME_BYTES)? >> input.int_in_range(0..=5)?;
             let frame: Bytes = (0..length.max(1)).map(|index| (index / 7 + frames.len()) as u8).collect();
-            let encoded = encoder.encode_frame(ReplicaId::from_index(0), frame.clone());
-            shards.extend(encoded.data.iter().chain(&encoded.parity).cloned());
+            let get_parity_count =
+                *input.choose(&[erasure::get_parity_count, erasure::get_max_parity_count])?;
+            shards.extend(
+                encoder.encode_frame(ReplicaId::from_index(0), frame.clone(), get_parity_count).concat(),
+            );
             frames.push(frame);
             continue;
         }

@@ -26,6 +26,10 @@ impl CreditHeader {
     pub fn from_serial(serial: u64) -> Self {
         Self { frames: Grant { spent: serial, granted: 0 }, ..Self::default() }
     }
+
+    fn is_serial_only(&self) -> bool {
+        *self == Self::from_serial(self.frames.spent)
+    }
 }
 
 /// `C` is the user's control message, which carries its adverts, and `A` names what can be requested.
@@ -54,7 +58,7 @@ pub struct MalformedFrame;
 impl<C: BorshSerialize, A: BorshSerialize> Frame<C, A> {
     pub fn encode(&self) -> Bytes {
         match self {
-            Self::Control { credit, body } if *credit == CreditHeader::from_serial(credit.frames.spent) => {
+            Self::Control { credit, body } if credit.is_serial_only() => {
                 encode(&(SERIAL_CONTROL_TAG, Serial(credit.frames.spent), body))
             }
             Self::Control { credit, body } => encode(&(CONTROL_TAG, credit, body)),
@@ -84,9 +88,9 @@ impl<C: BorshDeserialize, A: BorshDeserialize> Frame<C, A> {
             return Symbol::decode(frame).map(Self::Symbol);
         }
         match frame.try_get_u8().ok()? {
-            CONTROL_TAG => {
-                borsh::from_slice(&frame).ok().map(|(credit, body)| Self::Control { credit, body })
-            }
+            CONTROL_TAG => (borsh::from_slice::<(CreditHeader, C)>(&frame).ok())
+                .filter(|(credit, _)| !credit.is_serial_only())
+                .map(|(credit, body)| Self::Control { credit, body }),
             SERIAL_CONTROL_TAG => (borsh::from_slice(&frame).ok()).map(|(Serial(serial), body)| {
                 Self::Control { credit: CreditHeader::from_serial(serial), body }
             }),

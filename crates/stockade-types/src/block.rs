@@ -151,6 +151,10 @@ pub fn write_compact_proposal(proposal: &Arc<Proposal>, writer: &mut impl io::Wr
 pub fn read_compact_proposal(reader: &mut impl io::Read) -> io::Result<Arc<Proposal>> {
     let (view, header, signature, cut) =
         <(u64, BlockHeader, Signature, Vec<CompactTip>)>::deserialize_reader(reader)?;
+    if !header.cut.is_empty() {
+        let message = format!("the header of a compact proposal has {} tips; expected 0", header.cut.len());
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
     let to_tip = |CompactTip(lane, sequence, offset, digest)| LaneTip { lane, sequence, offset, digest };
     let header = BlockHeader { cut: cut.into_iter().map(to_tip).collect(), ..header };
     Ok(Arc::new(Proposal { view, digest: header.compute_digest(), header, signature }))

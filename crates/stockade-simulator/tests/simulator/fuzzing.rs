@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use arbitrary::Unstructured;
-use stockade_replica::wire::Frame;
+use stockade_gossip::CreditHeader;
+use stockade_replica::wire::{Control, Frame};
 use stockade_simulator::{Config, Simulation, fuzzing::*};
+use stockade_types::{BlockHeader, encode};
 
 use crate::script::*;
 
@@ -31,6 +33,36 @@ fn decodes_edited_frames_in_memory_proportional_to_their_size() -> TestResult {
         let peak_bytes = allocation_counter::measure(|| fuzz_decoders(&bytes)).bytes_max;
         assert!(peak_bytes < (2 << 20) + 16 * bytes.len() as u64, "{peak_bytes} bytes for {bytes:?}");
     }
+    Ok(())
+}
+
+/// The fuzz target asserts that a frame has one encoding. Random edits rarely produce these second ones.
+#[test]
+fn refuses_second_encodings_of_compact_fields() -> TestResult {
+    let mut simulation = start_steady_group(Config::new(4, 0))?;
+    let log = FrameLog::install(&mut simulation, |_, _, _| true);
+    measure_save_latency(&mut simulation, 1)?;
+    let find_proposal = |frame: Frame| match frame {
+        Frame::Control { body: Control::Proposal(signed), .. } if !signed.proposal.header.cut.is_empty() => {
+            Some(signed)
+        }
+        _ => None,
+    };
+    let signed = log.list_frames().into_iter().find_map(find_proposal).unwrap();
+    let credit = CreditHeader::from_serial(1);
+    let frame = Frame::Control { credit, body: Control::Proposal(signed.clone()) }.encode();
+    let (tag, body) = (frame[0], &frame[2..]);
+    let header = &signed.proposal.header;
+    let header_end = 1 + 8 + encode(&BlockHeader { cut: Vec::new(), ..*header }).len();
+    let encodings = [
+        ("full credit header without grants", [&[0], &encode(&credit)[..], body].concat()),
+        ("varint with bits beyond 128", [&[tag, 0x81][..], &[0x80; 17], &[0x04], body].concat()),
+        ("cut inside the header", [&frame[..2 + 1 + 8], &encode(header), &body[header_end..]].concat()),
+    ];
+    let accepted: Vec<_> = (encodings.into_iter())
+        .filter_map(|(name, encoding)| Frame::decode(encoding.into()).is_ok().then_some(name))
+        .collect();
+    assert!(accepted.is_empty(), "accepted={accepted:?}");
     Ok(())
 }
 
