@@ -12,7 +12,7 @@ block and under an honest leader. With the earlier 80 bits, a collision took 2^4
 | Hashes of 128 bits | 72 more bytes per symbol, so its data shrinks from 1,216 to 1,088 B |
 | A salt in each symbol | The longest symbols fill their packets exactly |
 | The body's length and the index as the salt | Both are predictable in a quiet group |
-| **A mask that derives from the body's first 256 B** | No bytes, and one XOR pass per coding and decoding |
+| **A mask that derives from the body's first 512 B** | No bytes, and one XOR pass per coding and decoding |
 
 That prefix has the leader's signature, which nobody else can predict. A recoded body has none, so a hostile leader may know its mask in advance. It can force repairs anyway.
 

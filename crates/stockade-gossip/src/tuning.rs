@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use stockade_types::{
-    BATCH_CHARGE_BYTES, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MAX_PROTECTED_FRAME_BYTES, MIN_MEMBERS,
+    BATCH_CHARGE_BYTES, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MAX_PROTECTED_FRAME_BYTES,
+    MIN_LARGE_DATAGRAM_BYTES, MIN_MEMBERS,
 };
 
 use crate::{coding::get_max_symbol_bytes, credit::CREDIT_KIND_COUNT};
@@ -20,8 +21,12 @@ pub const SHARED_STATUS_BYTES: usize = 145;
 /// Beside a longer slice, that space costs more than two packets for the status alone.
 pub(crate) const MAX_SHARING_SLICE_LENGTH: usize = 12;
 
-/// The prefix of a body from which its mask derives. A block's body has the leader's signature within it.
-pub(crate) const MASK_SEED_BYTES: usize = 256;
+/// A symbol states its packet size in one byte of these units.
+pub(crate) const PACKET_SIZE_UNIT_BYTES: usize = 8;
+/// A large body is coded in tasks of this many bytes of each symbol, or somewhat more.
+pub(crate) const MIN_TASK_COLUMNS: usize = 8_000;
+/// A body's mask derives from this prefix, which is within the first symbol and covers the leader's signature.
+pub(crate) const MASK_SEED_BYTES: usize = MIN_LARGE_DATAGRAM_BYTES;
 
 pub(crate) const STREAM_SYMBOL_BYTES: usize =
     get_max_symbol_bytes(MAX_PROTECTED_FRAME_BYTES, MAX_PATH_LENGTH);

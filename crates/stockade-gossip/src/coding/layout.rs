@@ -35,22 +35,21 @@ fn get_spare_count(symbol_count: usize) -> usize {
     1 + (2 * symbol_count + (3_600 * symbol_count).isqrt()).div_ceil(100)
 }
 
-/// The UDP payload for which a body is coded, in units of [`Self::UNIT_BYTES`].
+/// The UDP payload for which a body is coded, in units of [`PACKET_SIZE_UNIT_BYTES`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct PacketSize(u8);
 
 impl PacketSize {
-    const UNIT_BYTES: usize = 8;
-    pub const MIN: Self = Self((MIN_PACKET_BYTES / Self::UNIT_BYTES) as u8);
-    pub const MAX: Self = Self((MAX_PACKET_BYTES / Self::UNIT_BYTES) as u8);
+    pub const MIN: Self = Self((MIN_PACKET_BYTES / PACKET_SIZE_UNIT_BYTES) as u8);
+    pub const MAX: Self = Self((MAX_PACKET_BYTES / PACKET_SIZE_UNIT_BYTES) as u8);
 
     /// Returns the largest size that a path with `udp_payload_bytes` carries.
     pub fn from_path_mtu(udp_payload_bytes: usize) -> Self {
-        Self((udp_payload_bytes.clamp(MIN_PACKET_BYTES, MAX_PACKET_BYTES) / Self::UNIT_BYTES) as u8)
+        Self((udp_payload_bytes.clamp(MIN_PACKET_BYTES, MAX_PACKET_BYTES) / PACKET_SIZE_UNIT_BYTES) as u8)
     }
 
     fn get_frame_bytes(self) -> usize {
-        usize::from(self.0) * Self::UNIT_BYTES - PACKET_OVERHEAD_BYTES - RECORD_HEADER_BYTES
+        usize::from(self.0) * PACKET_SIZE_UNIT_BYTES - PACKET_OVERHEAD_BYTES - RECORD_HEADER_BYTES
     }
 }
 

@@ -19,11 +19,10 @@ pub use self::{
     layout::{Layout, PacketSize},
     symbol::{BodyId, Symbol, verify_paths},
 };
+use crate::tuning::MIN_TASK_COLUMNS;
 
 /// The SHA-256 kernel hashes this many inputs in one pass.
 pub(crate) const HASH_LANE_COUNT: usize = 16;
-/// A large body is coded in tasks of this many bytes of each symbol, or somewhat more.
-const MIN_TASK_COLUMNS: usize = 8_000;
 const HASH_BYTES: usize = 8;
 type Hash = [u8; HASH_BYTES];
 
