@@ -52,7 +52,7 @@ its own batches only once the outbox has released them, since its proposal no lo
 
 **Liveness.** With at most `f` members abstaining or down, the others certify the reserved heights. Under load they have done so before the start ends. In an idle group the
 starting member seals one empty batch per block interval until then. It is not ready while it abstains, so a rolling restart that waits for readiness never has two members abstaining.
-With more than `f` members abstaining or down, no block is certified, and the view changes on its timeout. Nobody abstains in the next view.
+With more than `f` members abstaining or down, no block is certified, and the view changes ([without a timeout](bugs/abstention-waits-for-a-timeout.md)). Nobody abstains in the next view.
 No rule can avoid that: with a hostile leader, one member that repeats a forgotten height is fault `f + 1`.
 
 ## The argument for batches

@@ -36,6 +36,8 @@ pub struct PeerState {
     pub is_starved: bool,
     /// The sender's own batches have missed their deadlines in `view`.
     pub is_late: bool,
+    /// The sender has restarted within its reserved heights of `view`, and prepares none of them.
+    pub is_abstaining: bool,
     /// The sender has irrevocably voted to leave every view below this one.
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub next_view: u64,

@@ -72,6 +72,7 @@ impl BorshSerialize for Status {
                 echo_ms.is_some(),
                 acknowledged.is_some(),
                 batch.is_some(),
+                position.is_abstaining,
             ],
             writer,
         )?;
@@ -108,6 +109,7 @@ impl BorshDeserialize for Status {
             has_echo,
             has_acknowledgement,
             has_batch,
+            is_abstaining,
         ] = read_flags(reader)?;
         let vote_count = u8::deserialize_reader(reader)?;
         let position = PeerState {
@@ -119,6 +121,7 @@ impl BorshDeserialize for Status {
             is_late,
             is_suspicion_early,
             has_service_outage,
+            is_abstaining,
             epoch: read_varint(reader)?,
             view: read_varint(reader)?,
             height: read_varint(reader)?,
@@ -163,7 +166,7 @@ mod tests {
         let (mut random, mut decoded_count) = (fastrand::Rng::with_seed(1), 0);
         for _ in 0..20_000 {
             let mut bytes: Vec<u8> = (0..1_000).map(|_| random.u8(..) >> random.u8(..2)).collect();
-            (bytes[1], bytes[2]) = (bytes[1] % 16, bytes[2] & 0b1100_0011);
+            (bytes[1], bytes[2]) = (bytes[1] % 32, bytes[2] & 0b1100_0011);
             let mut remainder = &bytes[..];
             let Ok(status) = Status::deserialize(&mut remainder) else { continue };
             assert_eq!(encode(&status), bytes[..bytes.len() - remainder.len()], "{status:?}");

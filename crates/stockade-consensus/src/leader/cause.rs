@@ -19,6 +19,7 @@ pub enum Cause {
     UnclosedEpoch,
     StaleTimestamp,
     LateMembers,
+    Abstention,
 }
 
 impl fmt::Display for Cause {
@@ -35,6 +36,9 @@ impl fmt::Display for Cause {
             Self::UnclosedEpoch => "the leader does not close the epoch",
             Self::StaleTimestamp => "the leader holds block time behind the members' clocks",
             Self::LateMembers => "a third of the members state that their batches become final late",
+            Self::Abstention => {
+                "restarted members abstain from this view, and no block can be certified without them"
+            }
         })
     }
 }

@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-use stockade_types::{Instant, ReplicaId};
+use stockade_types::{Instant, MemberSet, ReplicaId};
 
+use super::ViewObservation;
 use crate::{Context, tuning::*};
 
 /// The timers of one view.
@@ -65,6 +66,23 @@ pub(super) fn get_last_heard_time(context: &Context, leader: ReplicaId) -> Optio
     let peer = &context.peers[leader];
     let may_lead = peer.position.is_voter || peer.position.epoch < context.membership.epoch.number;
     peer.get_last_activity().filter(|_| peer.is_linked && may_lead)
+}
+
+/// Returns whether restarted members abstain, and the view cannot certify a block without them, so that no timeout is needed.
+///
+/// A linked voter counts however late its statuses are. Colluders that claim to abstain thus end only a view that they could
+/// stall by withholding their prepares.
+pub(super) fn is_view_blocked(context: &Context, view: &ViewObservation) -> bool {
+    let (membership, own_member) = (context.membership, MemberSet::EMPTY.with(context.id));
+    let voters = context.peers.select_members(|peer| peer.is_linked && peer.position.is_voter) | own_member;
+    let abstaining_peers = context.peers.select_members(|peer| {
+        peer.position.is_abstaining
+            && (peer.position.epoch, peer.position.view) == (membership.epoch.number, view.view)
+    });
+    let abstainers =
+        voters & if view.is_abstaining { abstaining_peers | own_member } else { abstaining_peers };
+    abstainers.contains(membership.get_leader(view.view))
+        || (!abstainers.is_empty() && (voters - abstainers).len() < membership.thresholds.quorum)
 }
 
 /// Returns the silence timeout without slack.

@@ -38,7 +38,7 @@ pub use self::{
     timeliness::Timeliness,
 };
 use self::{
-    failure_detector::{FailureDetector, get_last_heard_time, get_silence_timeout},
+    failure_detector::{FailureDetector, get_last_heard_time, get_silence_timeout, is_view_blocked},
     inclusion::{Deadlines, InclusionMonitor, InclusionReport, Timers},
     next_view::{LeaderHistory, find_handover_view, select_next_view},
     timeliness::{Delay, LatenessMeter},
@@ -191,8 +191,12 @@ impl LeaderMonitor {
             _ => self.view.meter.record_delay(now, report.delay.max(fault_delay)),
         }
         let has_late_third = self.update_timeliness(context, view.view);
-        let cause =
-            own_cause.or((is_connected && has_late_third).then_some(Cause::LateMembers)).or_else(|| {
+        // The grace period does not apply, since a quorum of suspicions can need that of the restarted member.
+        let is_blocked = has_active_quorum(context) && replica.is_current && is_view_blocked(context, view);
+        let cause = own_cause
+            .or(is_blocked.then_some(Cause::Abstention))
+            .or((is_connected && has_late_third).then_some(Cause::LateMembers))
+            .or_else(|| {
                 let lead = context.timing.round_trip.min(SILENCE_TIMEOUT) / 2;
                 (is_connected && replica.is_current && self.check_silence(context, leader, lead))
                     .then_some(Cause::AlmostSilent)
@@ -329,6 +333,7 @@ impl LeaderMonitor {
             | Cause::Draining
             | Cause::InvalidBlock
             | Cause::StaleTimestamp
+            | Cause::Abstention
             | Cause::LateMembers => Expiry::None,
         }
     }
@@ -353,6 +358,7 @@ fn to_delay(now: Instant, cause: Cause, replica: &ReplicaObservation, report: &I
         | Cause::Ineligible
         | Cause::Draining
         | Cause::UnproposedBatch
+        | Cause::Abstention
         | Cause::LateMembers => Delay::WithinDeadline,
     }
 }

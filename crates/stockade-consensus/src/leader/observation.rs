@@ -19,6 +19,8 @@ pub struct ViewObservation {
     pub proposed_at: Option<Instant>,
     pub has_invalid_block: bool,
     pub has_stale_timestamp: bool,
+    /// See [`crate::PeerState::is_abstaining`].
+    pub is_abstaining: bool,
     /// The sum of the proposed offsets of all main lanes, and of all bulk lanes.
     pub main_bytes: u64,
     pub bulk_bytes: u64,

@@ -234,6 +234,40 @@ fn suspects_the_leader_of_f_plus_one_late_members_and_a_new_view_clears_the_late
 }
 
 #[test]
+fn suspects_the_leader_only_if_the_view_needs_an_abstaining_member() {
+    // Member 0 leads, and member 1 runs the monitor.
+    let cases: [(&[usize], &[usize], bool); 7] = [
+        (&[5, 6], &[], false),
+        (&[], &[5, 6], false),
+        (&[1], &[6], false),
+        (&[4], &[5, 6], true),
+        (&[1], &[5, 6], true),
+        (&[4, 5, 6], &[], true),
+        (&[0], &[], true),
+    ];
+    for (abstainers, unlinked_peers, is_suspected) in cases {
+        let mut member = Member::start();
+        member.view.is_abstaining = abstainers.contains(&1);
+        member.silent_peers = unlinked_peers.iter().copied().map(ReplicaId::from_index).collect();
+        for peer in member.group.peers.members.iter() {
+            member.group.peers[peer].position.is_abstaining = abstainers.contains(&peer.to_index());
+            member.group.peers[peer].is_linked = !member.silent_peers.contains(peer);
+        }
+        if unlinked_peers.is_empty() {
+            // A linked member counts as a preparer although its statuses are late.
+            member.silent_peers.insert(ReplicaId::from_index(2));
+        }
+        member.run_for(1_000, TIMELY);
+        let expected = is_suspected.then_some(Cause::Abstention);
+        assert_eq!(
+            member.get_cause(),
+            expected,
+            "abstainers={abstainers:?}, unlinked_peers={unlinked_peers:?}"
+        );
+    }
+}
+
+#[test]
 fn suspects_a_leader_that_stalls_the_own_lane_unless_the_member_lags() {
     for (is_current, expected) in [(true, Some(Cause::UnproposedBatch)), (false, None)] {
         let mut member = Member::start();

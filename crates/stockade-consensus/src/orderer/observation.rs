@@ -35,6 +35,7 @@ impl Orderer {
                     block.proposal.header.timestamp_ms,
                 )
             }),
+            is_abstaining: self.is_abstaining(),
             main_bytes: sum_offsets(LaneId::main_of),
             bulk_bytes: sum_offsets(LaneId::bulk_of),
             proposed_offset: main_tip.offset,

@@ -128,6 +128,7 @@ impl Replica {
             has_anchor: orderer.has_anchor(),
             has_retained_history: self.catch_up.has_retained_history(),
             is_starved: orderer.is_starved(),
+            is_abstaining: is_live && orderer.is_abstaining(),
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
             is_suspicion_early: suspicion.is_early(),

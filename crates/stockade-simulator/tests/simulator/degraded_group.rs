@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use stockade_replica::{Admission, wire::Frame};
-use stockade_simulator::{Config, Fault, FrameKind, adversaries::find_strategy, measure_latency};
-use stockade_types::{Batch, BatchContent, MemberSet};
+use stockade_simulator::{
+    Config, Fault, FrameKind, Simulation, Violation, adversaries::find_strategy, measure_latency,
+};
+use stockade_types::{Batch, BatchContent, MemberSet, SigningState};
 
 use crate::script::*;
 
@@ -112,15 +114,41 @@ fn restarted_members_are_ready_only_with_a_message_that_one_member_acknowledged(
     Ok(())
 }
 
-/// A voter that starts within a burst does not know the recent load, and with `f` silent every block needs its vote.
-/// It abstains from the heights that it has reserved, so the group continues in the next view.
-#[test]
-fn restarted_voter_accepts_the_blocks_of_a_burst() -> TestResult {
+fn start_burst() -> Result<Simulation, Violation> {
     let mut config = create_idle_config(4);
     (config.parameters.capacity_bytes_per_s, config.load.payload_bytes) = (2_000_000, 20_000);
     let mut simulation = start_group(config)?;
     simulation.set_message_rate(60.0);
     simulation.run_for(Duration::from_secs(2))?;
+    Ok(simulation)
+}
+
+/// A voter that starts within a burst does not know the recent load, and with `f` silent every block needs its vote.
+/// Its disk reserves no height, like one of storage version 2, so it does not abstain.
+#[test]
+fn restarted_voter_accepts_the_blocks_of_a_burst() -> TestResult {
+    let mut simulation = start_burst()?;
+    let get_state = |simulation: &Simulation| simulation.get_disk(2).signing_state.clone().unwrap();
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    simulation.run_for(Duration::from_millis(200))?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        let synced_height = get_state(simulation).last_prepare.unwrap().height;
+        !frames.has_status(|sender, status| {
+            sender == 2 && status.votes.iter().any(|vote| vote.height > synced_height)
+        })
+    })?;
+    [Fault::Destroy(3), Fault::Crash(2)].into_iter().try_for_each(|fault| simulation.apply_fault(fault))?;
+    simulation.write_disk(2, Vec::new(), SigningState { reserved_height: 0, ..get_state(&simulation) });
+    simulation.apply_fault(Fault::Restart(2))?;
+    save_message(&mut simulation, 2)?;
+    assert_eq!((get_epoch_number(&simulation), get_highest_view(&simulation)), (0, 0));
+    Ok(())
+}
+
+/// The same voter abstains from the heights that it has reserved, so the group continues in the next view.
+#[test]
+fn abstaining_voter_accepts_the_blocks_of_a_burst_in_the_next_view() -> TestResult {
+    let mut simulation = start_burst()?;
     for fault in [Fault::Destroy(3), Fault::Crash(2), Fault::Restart(2)] {
         simulation.apply_fault(fault)?;
     }

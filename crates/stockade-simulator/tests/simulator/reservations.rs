@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use stockade_consensus::{Phase, RESERVED_SEQUENCE_COUNT};
+use stockade_consensus::{Cause, Phase, RESERVED_SEQUENCE_COUNT};
 use stockade_replica::wire::{Control, Frame, list_batches};
 use stockade_simulator::{Config, Fault, HostId, Simulation, Violation, adversaries::LeaderBlock};
 use stockade_types::{Batch, BlockHeader};
@@ -201,5 +201,42 @@ fn statements_beyond_the_reservations_wait_for_a_stalled_sync() -> TestResult {
         .into_iter()
         .try_for_each(|request_index| wait_for_index(&mut simulation, request_index).map(drop))?;
     assert!(get_main_tip(&simulation, 1).sequence > first_sequence + RESERVED_SEQUENCE_COUNT);
+    Ok(())
+}
+
+/// The quorum needs each running member, so no block is certified in the view from which one abstains. The gap may last
+/// twelve round trips; with the progress timeout it takes 27 or more.
+#[test]
+fn restart_beside_f_stopped_members_changes_the_view_without_a_timeout() -> TestResult {
+    for (member_count, messages_per_s) in [(4, 0.0), (4, 100.0), (7, 0.0), (7, 100.0)] {
+        let mut simulation = start_steady_group(create_wide_area_config(member_count))?;
+        let quorum = member_count - (member_count - 1) / 3;
+        (quorum..member_count).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host)))?;
+        simulation.run_until(TIMEOUT, |simulation| {
+            (0..quorum).all(|host| !simulation.get_status(host).unwrap().peers.last().unwrap().is_connected)
+        })?;
+        simulation.set_message_rate(messages_per_s);
+        for _ in 0..5 {
+            simulation.run_for(Duration::from_secs(3))?;
+            let leader = simulation.get_status(0).unwrap().leader.to_index();
+            let (host, started_at) = ((leader + 1) % quorum, simulation.get_elapsed());
+            simulation.apply_fault(Fault::Crash(host))?;
+            simulation.apply_fault(Fault::Restart(host))?;
+            save_message(&mut simulation, leader)?;
+            let gap = simulation.get_elapsed() - started_at;
+            assert!(gap < Duration::from_millis(1_200), "member_count={member_count}, gap={gap:?}");
+        }
+        assert_eq!(get_epoch_number(&simulation), 0);
+    }
+    Ok(())
+}
+
+/// A start never proposes in a view that it may have led, although its statuses show a voter again.
+#[test]
+fn restart_of_the_leader_changes_the_view_without_a_timeout() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    cycle_power(&mut simulation, &[0])?;
+    save_message(&mut simulation, 1)?;
+    assert_eq!(simulation.get_status(1).unwrap().view_change_code, Some(Cause::Abstention));
     Ok(())
 }
