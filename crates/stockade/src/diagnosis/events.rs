@@ -1,4 +1,4 @@
-//! The recent events that `f + 1` members have observed.
+//! The recent events that `f + 1` members have observed, and the latency rises of fewer members.
 //!
 //! Time: members' clocks differ, so events are matched by their content, and dated by the `f + 1`th newest report.
 
@@ -12,6 +12,8 @@ use super::{Views, select_attested};
 use crate::output::{escape_text, format_ids};
 
 const MAX_EVENTS: usize = 20;
+/// Covers the differences between members' clocks and between their samples of one latency rise.
+const MAX_REPORT_SKEW_MS: u64 = 10_000;
 
 #[derive(Debug, Serialize)]
 pub(super) struct GroupEvent {
@@ -26,16 +28,53 @@ pub(super) struct GroupEvent {
     pub authors: Vec<ReplicaId>,
 }
 
+fn format_age(now_ms: u64, unix_ms: u64) -> String {
+    let age_s = now_ms.saturating_sub(unix_ms) / 1_000;
+    if age_s < 120 { format!("{age_s} s") } else { format!("{} min", age_s / 60) }
+}
+
 impl GroupEvent {
     pub fn format_line(&self, now_ms: u64) -> String {
-        let (age_s, witness_count) = (now_ms.saturating_sub(self.unix_ms) / 1_000, self.witnesses.len());
-        let age = if age_s < 120 { format!("{age_s} s") } else { format!("{} min", age_s / 60) };
+        let (age, witness_count) = (format_age(now_ms, self.unix_ms), self.witnesses.len());
         let source = match self.authors == self.witnesses {
             true => String::new(),
             false => format!("; as stated by {}", format_ids(&self.authors)),
         };
         format!("{age} ago: {} (seen by {witness_count} members{source})", escape_text(&self.message))
     }
+}
+
+/// Returns each member's newest latency rise, unless one of `group_events` has its text, or is that rise at most members.
+/// A slow link or a greedy client raises the latency mainly at one member.
+pub(super) fn list_local_rises(views: &Views, group_events: &[GroupEvent]) -> BTreeMap<ReplicaId, Event> {
+    let is_listed = |replica, rise: &Event| {
+        group_events.iter().any(|event| {
+            (event.kind, &event.cause) == (rise.kind, &rise.cause)
+                && (event.authors.contains(replica) || 2 * event.witnesses.len() > views.len())
+                && rise.first_unix_ms <= event.unix_ms.saturating_add(MAX_REPORT_SKEW_MS)
+        })
+    };
+    let newest_rises = views.iter().filter_map(|(replica, view)| {
+        Some((replica, view.events.iter().rfind(|event| event.kind == EventKind::LatencyRise)?))
+    });
+    newest_rises
+        .filter(|&(replica, rise)| !is_listed(replica, rise))
+        .map(|(&replica, rise)| (replica, rise.clone()))
+        .collect()
+}
+
+/// Omits the rises that have left the status page's charts.
+pub(super) fn format_local_rises(rises: &BTreeMap<ReplicaId, Event>, now_ms: u64) -> Vec<String> {
+    const MAX_AGE_MS: u64 = 600_000;
+    let recent = rises.iter().filter(|(_, rise)| now_ms.saturating_sub(rise.last_unix_ms) <= MAX_AGE_MS);
+    let format_rise = |(replica, rise): (_, &Event)| {
+        format!(
+            "replica {replica}, {} ago: {}",
+            format_age(now_ms, rise.last_unix_ms),
+            escape_text(&rise.message)
+        )
+    };
+    recent.map(format_rise).collect()
 }
 
 /// Returns up to [`MAX_EVENTS`], newest first.

@@ -9,7 +9,7 @@ use stockade_types::{Membership, ReplicaId, Thresholds};
 use super::{
     Causes, Verdict, View, Views,
     clients::{GroupClientLoad, list_busy_causes, list_heaviest},
-    events::{GroupEvent, list_group_events},
+    events::{GroupEvent, list_group_events, list_local_rises},
     fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
     findings::{Dispute, Finding, Sanction, Symptom, list_disputes, list_findings, list_sanctions},
     host_size::{SmallHost, list_advice, list_small_hosts},
@@ -51,6 +51,8 @@ pub(super) struct Diagnosis {
     pub leader_advice: Option<String>,
     /// Newest first.
     pub events: Vec<GroupEvent>,
+    /// Each member's newest latency rise that is not in `events`, by its own claim.
+    pub local_latency_rises: BTreeMap<ReplicaId, stockade_node::Event>,
     pub findings: Vec<Finding>,
     pub sanctions: Vec<Sanction>,
     pub disputes: Vec<Dispute>,
@@ -145,6 +147,7 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         || !sanctions.is_empty()
         || findings.iter().any(|finding| finding.is_confirmed)
         || after.values().any(has_warning);
+    let events = list_group_events(after, thresholds.one_honest);
     Diagnosis {
         verdict: match own_verdict {
             Verdict::Healthy | Verdict::Degraded if !progress.blockers.is_empty() => Verdict::Stalled,
@@ -158,7 +161,8 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         small_hosts,
         pruning_advice: find_pruning_advice(membership, after),
         leader_advice: progress.leader.and_then(|leader| find_leader_advice(membership, after, leader)),
-        events: list_group_events(after, thresholds.one_honest),
+        local_latency_rises: list_local_rises(after, &events),
+        events,
         busy_per_s,
         busy_causes: list_busy_causes(before, after),
         heaviest_writers: list_heaviest(after, |clients| &clients.heaviest_writers),

@@ -372,6 +372,25 @@ fn lists_only_the_events_of_f_plus_one_members_and_names_the_authors_of_the_text
 }
 
 #[test]
+fn lists_the_recent_latency_rises_that_no_group_event_describes() {
+    let list_lines = |rises: &[(&str, u64)]| -> Vec<String> {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            let create_event = |&(cause, unix_ms): &(&str, u64)| {
+                json!({"kind": "latency_rise", "cause": cause, "message": observer.to_string(),
+                       "first_unix_ms": unix_ms, "last_unix_ms": unix_ms})
+            };
+            view["events"] = rises.get(observer).map(create_event).into_iter().collect();
+        });
+        super::events::format_local_rises(&diagnose_views(&views).local_latency_rises, 1_000_000)
+    };
+    let (shared, later, old) = (("voting", 900_000), ("voting", 990_000), ("admission", 1_000));
+    let lines = list_lines(&[shared, shared, shared, shared, later, ("sync", 900_000), old]);
+    assert_eq!(lines, ["replica 4, 10 s ago: 4", "replica 5, 100 s ago: 5"]);
+    // The group's event has the text of replica 2.
+    assert_eq!(list_lines(&[shared; 3]), ["replica 0, 100 s ago: 0", "replica 1, 100 s ago: 1"]);
+}
+
+#[test]
 fn advises_another_leader_only_if_it_lowers_the_latency_by_a_tenth() {
     let find_advice = |distant_round_trip_ms: f64| {
         let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {

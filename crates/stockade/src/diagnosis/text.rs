@@ -6,6 +6,7 @@ use stockade_types::Class;
 
 use super::{
     Verdict,
+    events::format_local_rises,
     fillers::sum_rates,
     findings::{Dispute, Finding, Sanction},
     group::Diagnosis,
@@ -68,7 +69,12 @@ impl fmt::Display for Diagnosis {
         let describe_findings = |is_confirmed: bool| -> Vec<_> {
             let findings = self.findings.iter().filter(|finding| finding.is_confirmed == is_confirmed);
             let describe_finding = |Finding { replica, symptom, witnesses, .. }: &Finding| {
-                format!("replica {replica} {} (seen by {})", symptom.get_description(), format_ids(witnesses))
+                let noun = if witnesses.len() == 1 { "replica" } else { "replicas" };
+                format!(
+                    "replica {replica} {} (seen by {noun} {})",
+                    symptom.get_description(),
+                    format_ids(witnesses)
+                )
             };
             findings.map(describe_finding).collect()
         };
@@ -119,6 +125,10 @@ impl fmt::Display for Diagnosis {
             ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
             ("Open complaints; either side may be at fault", disputes.collect()),
             ("Recent events", self.events.iter().map(|event| event.format_line(now_ms)).collect()),
+            (
+                "Latency rises at single members, by their own claim",
+                format_local_rises(&self.local_latency_rises, now_ms),
+            ),
             ("Notes", notes.collect()),
         ] {
             if !lines.is_empty() {

@@ -11,6 +11,7 @@ use stockade_types::{MemberSet, ReplicaId};
 use super::latency_rise::LatencyRise;
 use crate::{ClientLoad, Event, EventKind, Problem};
 
+pub const OBSERVATION_INTERVAL_MS: u64 = 1_000;
 const MAX_MEMBER_EVENTS: usize = 2;
 const MAX_OWN_EVENTS: usize = 8;
 const RETENTION_MS: u64 = 24 * 3_600_000;
@@ -41,6 +42,8 @@ pub struct EventLog {
     previous: Option<Observation>,
     /// The highest p99 of the newest latency event.
     peak_latency_ms: f64,
+    /// The most recently replaced leader, and when the change was observed.
+    replaced_leader: Option<(ReplicaId, u64)>,
 }
 
 impl EventLog {
@@ -58,11 +61,11 @@ impl EventLog {
             !events.is_empty()
         });
         if let Some(previous) = self.previous.take() {
-            self.record_conditions(&previous, &observation);
             if observation.term.is_some() {
                 self.record_leader_change(&previous, &observation);
                 self.record_sanctions(&previous, &observation);
             }
+            self.record_conditions(&previous, &observation);
             self.previous = Some(previous);
         }
         if observation.term.is_some() && (self.previous.is_some() || observation.problem.is_none()) {
@@ -120,7 +123,13 @@ impl EventLog {
             self.record_event(unix_ms, (EventKind::Outage, None), Some(cause.get_name().into()), message);
         }
         if let Some(rise) = &observation.latency_rise {
-            let (cause, message) = (Some(rise.stage_name.to_owned()), rise.describe(observation));
+            // The slowest messages of the sample were submitted up to this long ago.
+            let age_ms = (rise.latency_ms as u64).saturating_add(OBSERVATION_INTERVAL_MS);
+            let replaced_leader = (self.replaced_leader).and_then(|(leader, changed_ms)| {
+                (unix_ms.saturating_sub(changed_ms) <= age_ms).then_some(leader)
+            });
+            let (cause, message) =
+                (Some(rise.stage_name.to_owned()), rise.describe(observation, replaced_leader));
             let peak_latency_ms = self.peak_latency_ms;
             let event = self.record_event(unix_ms, (EventKind::LatencyRise, None), None, String::new());
             // The event describes its worst second.
@@ -140,6 +149,7 @@ impl EventLog {
         if (old_epoch, old_view) == (epoch, view) || (old_leader == leader && view == 0) {
             return;
         }
+        self.replaced_leader = Some((old_leader, observation.unix_ms));
         let reason = match &observation.view_change_cause {
             _ if view == 0 => "the epoch changed",
             Some(cause) => cause,
@@ -177,8 +187,8 @@ impl EventLog {
 mod tests {
     use stockade_types::Class;
 
-    use super::*;
-    use crate::Cause;
+    use super::{super::latency_rise::RiseDetector, *};
+    use crate::{Cause, latency::StageMaxima};
 
     fn to_replica(index: usize) -> ReplicaId {
         ReplicaId::from_index(index)
@@ -251,6 +261,29 @@ mod tests {
         let spans: Vec<_> =
             events.iter().map(|event| (event.kind, event.first_unix_ms, event.last_unix_ms)).collect();
         assert_eq!(spans, [(EventKind::Outage, 6_000, 29_000)]);
+    }
+
+    #[test]
+    fn latency_rise_names_the_replaced_leader_while_its_messages_can_be_in_the_sample() {
+        let mut detector = RiseDetector::default();
+        let samples = [100.0; 9].into_iter().chain([2_500.0]);
+        let create_maxima =
+            |ordering_ms| StageMaxima { admission_ms: 0.0, to_leader_ms: 0.0, ordering_ms, sync_ms: 0.0 };
+        let rise = samples.filter_map(|p99_ms| detector.add_sample(p99_ms, create_maxima(p99_ms))).last();
+        for (rise_second, expected) in
+            [(1, "the leader was 0, then 2"), (4, "the leader was 0, then 2"), (5, "the leader was 2")]
+        {
+            let log = &mut EventLog::default();
+            add_second(log, 0, |_| {});
+            for second in 1..=rise_second {
+                add_second(log, second, |observation| {
+                    observation.term = Some((0, 2, to_replica(2)));
+                    observation.latency_rise = rise.clone().filter(|_| second == rise_second);
+                });
+            }
+            let messages = list_messages(log);
+            assert!(messages.iter().any(|message| message.ends_with(expected)), "{messages:?}");
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use stockade_types::MemberSet;
+use stockade_types::{MemberSet, ReplicaId};
 
 use super::event_log::Observation;
 use crate::latency::StageMaxima;
@@ -14,6 +14,9 @@ const MAX_HISTORY: usize = 600;
 const MIN_HISTORY: usize = 5;
 /// A rise exceeds the median by this factor and margin for this many seconds: the promised bound, or one large spike.
 const THRESHOLDS: [(f64, f64, usize); 2] = [(1.2, 10.0, 3), (2.0, 100.0, 1)];
+/// A vote waits for the sync in progress and then for its own. On a slow disk the reservations run out, so that applies to
+/// two votes.
+const MAX_SYNCS_PER_MESSAGE: f64 = 4.0;
 /// The name and the description of each element of [`LatencySample::stages_ms`].
 const STAGES: [(&str, &str); 4] = [
     ("admission", "the admission at this replica and its service"),
@@ -68,9 +71,9 @@ impl RiseDetector {
         let growths_ms: [f64; STAGES.len()] = std::array::from_fn(|index| {
             stages_ms[index] - self.compute_median(|sample| sample.stages_ms[index])
         });
-        // The other stages include the syncs, so the disk is named once it explains half of the rise.
+        // The other stages include the syncs, so the disk is named once its syncs can explain the rise.
         let sync_index = STAGES.len() - 1;
-        let index = match 2.0 * growths_ms[sync_index] >= p99_ms - median_ms {
+        let index = match MAX_SYNCS_PER_MESSAGE * growths_ms[sync_index] >= p99_ms - median_ms {
             true => sync_index,
             false => {
                 (0..sync_index).max_by(|&left, &right| growths_ms[left].total_cmp(&growths_ms[right]))?
@@ -83,7 +86,8 @@ impl RiseDetector {
 
 impl LatencyRise {
     /// Names the stage, and the members and the client that stand out in `observation`, which is of the same second.
-    pub fn describe(&self, observation: &Observation) -> String {
+    /// `replaced_leader` was the leader when the slowest messages were submitted, if that has changed.
+    pub fn describe(&self, observation: &Observation, replaced_leader: Option<ReplicaId>) -> String {
         let Self { latency_ms, median_ms, stage_description, stage_growth_ms, .. } = self;
         let describe_members = |label: &str, members: MemberSet| {
             let ids: Vec<_> = members.iter().map(|member| member.to_string()).collect();
@@ -93,7 +97,10 @@ impl LatencyRise {
             Some(format!(
                 "p99 rose from {median_ms:.0} to {latency_ms:.0} ms, and {stage_description} took {stage_growth_ms:.0} ms longer"
             )),
-            observation.term.map(|(_, _, leader)| format!("the leader was {leader}")),
+            observation.term.map(|(_, _, leader)| match replaced_leader {
+                Some(replaced) => format!("the leader was {replaced}, then {leader}"),
+                None => format!("the leader was {leader}"),
+            }),
             describe_members("no votes came from", observation.missing_voters),
             describe_members("the late members were", observation.late_members),
             (observation.heaviest_writer.as_ref()).map(|load| {
@@ -127,5 +134,11 @@ mod tests {
         assert_eq!(list_stages(&[[0.0, 40.0, 0.0, 0.0]; 3]), [None; 3]);
         let spikes = [[900.0, 0.0, 0.0, 0.0], [0.0, 10.0, 900.0, 5.0], [0.0, 300.0, 600.0, 500.0]];
         assert_eq!(list_stages(&spikes), ["admission", "voting", "sync"].map(Some));
+    }
+
+    #[test]
+    fn names_the_disk_if_a_message_waits_for_several_slow_syncs() {
+        let spikes = [[0.0, 130.0, 280.0, 160.0], [0.0, 130.0, 280.0, 60.0]];
+        assert_eq!(list_stages(&spikes), ["sync", "voting"].map(Some));
     }
 }

@@ -5,7 +5,7 @@ use std::{sync::Mutex, time::Duration};
 use stockade_proto::ErrorCode;
 
 use super::{
-    event_log::Observation,
+    event_log::{OBSERVATION_INTERVAL_MS, Observation},
     latency_rise::{LatencyRise, RiseDetector},
     samples::{Counters, SampleLog},
     status::StatusSource,
@@ -17,7 +17,7 @@ use crate::{
     node_status::get_unix_ms,
 };
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(OBSERVATION_INTERVAL_MS);
 
 fn build_observation(
     source: &StatusSource,
