@@ -188,7 +188,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
@@ -226,7 +226,19 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
         result
     }
 
+    /// An HTTP/2 client sends frames at any time. A closed socket would answer them with a TCP reset, which discards the
+    /// replies in transit. So they are read until the client closes, or the timeout of a draining connection ends.
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_shutdown(context)
+        ready!(Pin::new(&mut self.inner).poll_shutdown(context))?;
+        let Protocol::Http2 = self.protocol else { return Poll::Ready(Ok(())) };
+        self.connection.start_draining();
+        let mut discarded = [0; PREPAID_READ_BYTES];
+        loop {
+            let mut buffer = ReadBuf::new(&mut discarded);
+            ready!(Pin::new(&mut self.inner).poll_read(context, &mut buffer))?;
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+        }
     }
 }

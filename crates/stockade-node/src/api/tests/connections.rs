@@ -123,6 +123,32 @@ async fn idle_http2_connection_ends_with_a_graceful_goaway() {
     stream.read_to_end(&mut Vec::new()).await.unwrap();
 }
 
+/// A closed socket answers data with a TCP reset, which discards the replies that the client has not received.
+#[tokio::test]
+async fn frames_that_cross_the_last_goaway_cause_no_tcp_reset() {
+    const PING: u8 = 6;
+    const ACK: u8 = 1;
+    let server = TestServer::start(ApiConfig { request_timeout_ms: 3_000, ..ApiConfig::default() });
+    let mut stream = server.connect_from(1).await;
+    stream.write_all(&[PREFACE, &encode_frame(SETTINGS, 0, 0, &[])].concat()).await.unwrap();
+    let payload = loop {
+        if let (PING, _, payload) = read_frame(&mut stream).await {
+            break payload;
+        }
+    };
+    stream.write_all(&encode_frame(PING, ACK, 0, &payload)).await.unwrap();
+    stream.read_to_end(&mut Vec::new()).await.unwrap();
+    let mut write_frame = async || {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        stream.write_all(&encode_frame(PING, 0, 0, &payload)).await
+    };
+    for _ in 0..3 {
+        write_frame().await.expect("the replica has reset the connection");
+    }
+    // `request_timeout_ms` still ends a connection that its client never closes.
+    while write_frame().await.is_ok() {}
+}
+
 #[tokio::test]
 async fn idle_timeout_is_independent_of_the_send_timeout() {
     let config = ApiConfig {
