@@ -2,7 +2,7 @@
 //!
 //! Time: members' clocks differ, so events are matched by their content, and dated by the `f + 1`th newest report.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use stockade_node::{Event, EventKind};
@@ -23,7 +23,7 @@ pub(super) struct GroupEvent {
     /// When it was last observed.
     pub unix_ms: u64,
     pub witnesses: Vec<ReplicaId>,
-    /// The most frequent of the witnesses' messages, and who gave it.
+    /// The most frequent of the witnesses' messages, or else the newest, and who gave it.
     pub message: String,
     pub authors: Vec<ReplicaId>,
 }
@@ -95,8 +95,8 @@ pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<Grou
                     .map(|(&author, _)| author)
                     .collect()
             };
-            let messages: BTreeSet<_> = reports.values().map(|event| &event.message).collect();
-            let message = messages.into_iter().max_by_key(|message| list_authors(message).len())?;
+            let get_rank = |event: &&&Event| (list_authors(&event.message).len(), event.last_unix_ms);
+            let message = &reports.values().max_by_key(get_rank)?.message;
             let (witnesses, authors) = (reports.keys().copied().collect(), list_authors(message));
             Some(GroupEvent {
                 kind,
