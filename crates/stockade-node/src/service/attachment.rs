@@ -136,7 +136,7 @@ impl Attachment {
             jobs: jobs.clone(),
             progress,
             notifier: notifier.clone(),
-            unreadable_since: None,
+            blocked_since: None,
             recorder: ResultRecorder::new(results.store.clone()),
             results,
             epochs: attachment.epochs.clone(),

@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - The service gets exactly the block after the height that it last reported or applied, or a certified snapshot
-//!   above that height if the block is pruned or stays damaged or unconfirmed. Without such a snapshot, the unconfirmed
-//!   records of a log that starts at height 1 are derived by execution.
+//!   above that height if the block is pruned, stays damaged or unconfirmed, or has an earlier `service_version` that the
+//!   service lacks. Without such a snapshot, the unconfirmed records of a log that starts at height 1 are derived by execution.
 //! - A service without state restores a confirmed snapshot if the disk has one, so a restart costs no replay of the whole
 //!   log, and the blocks below that snapshot never run under another release.
 //! - A service whose state is of another group, or above the log, gets nothing.
@@ -56,8 +56,8 @@ pub(super) struct Applier {
     pub jobs: SnapshotJobs,
     pub progress: Arc<Progress>,
     pub notifier: Notifier,
-    /// The next block's height, and since when it has been unreadable.
-    pub unreadable_since: Option<(u64, Instant)>,
+    /// The next block's height, and since when it has been unreadable or unsupported.
+    pub blocked_since: Option<(u64, Instant)>,
     pub executor: LogExecutor,
     pub results: Arc<Results>,
     pub recorder: ResultRecorder,
@@ -122,8 +122,9 @@ impl Applier {
         }
         drop(health);
         self.repeat_blocks(height)?;
-        // A service without state may start from a snapshot instead of block 1.
-        self.announce_version(height + 1).or_else(|outage| if height == 0 { Ok(()) } else { Err(outage) })?;
+        // A snapshot may replace the blocks whose version the service lacks.
+        let may_restore = height == 0 || self.find_last_unsupported_height().is_some();
+        self.announce_version(height + 1).or_else(|outage| if may_restore { Ok(()) } else { Err(outage) })?;
         // Only the next block or snapshot ends these states.
         let lasting_states =
             [ServiceState::Failing, ServiceState::Restoring, ServiceState::UnsupportedVersion];
@@ -185,12 +186,15 @@ impl Applier {
             }
             parent_timestamp_ms = match self.read_next_block(height) {
                 Ok(_) if height == 1 && self.restore_initial_state() => None,
-                Ok(block) => version_check
-                    .and_then(|()| self.apply_block(&block, parent_timestamp_ms))
-                    .map(|()| Some(block.summary.timestamp_ms))?,
+                Ok(block) => match version_check {
+                    Ok(()) => self
+                        .apply_block(&block, parent_timestamp_ms)
+                        .map(|()| Some(block.summary.timestamp_ms))?,
+                    Err(outage) => self.skip_unsupported_blocks(height, outage).map(|()| None)?,
+                },
                 Err(error) => self.restore_snapshot(height, error).map(|()| None)?,
             };
-            if self.unreadable_since.take().is_some() {
+            if self.blocked_since.take().is_some() {
                 self.notifier.send_service_input(ServiceInput::NeedSnapshot(None));
             }
             lock(&self.progress.health).outage = None;

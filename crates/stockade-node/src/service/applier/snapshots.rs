@@ -75,26 +75,51 @@ impl Applier {
 
     /// Restores a certified snapshot that includes the unreadable block at `height`, or asks for its download.
     pub(super) fn restore_snapshot(&mut self, height: u64, error: ReadError) -> Result<(), Outage> {
-        let (_, since) =
-            self.unreadable_since.filter(|since| since.0 == height).unwrap_or((height, Instant::now()));
-        self.unreadable_since = Some((height, since));
+        let blocked_duration = self.record_blocked_height(height);
         let outage = Outage::new(
             ServiceState::Restoring,
             format!(
                 "the service waits for a certified snapshot with its state, because it needs height {height}: {error}"
             ),
         );
-        if !matches!(error, ReadError::Pruned { .. }) && since.elapsed() < REPAIR_TIMEOUT {
+        if !matches!(error, ReadError::Pruned { .. }) && blocked_duration < REPAIR_TIMEOUT {
             return Err(outage);
         }
-        let min_height = height.max(self.reader.get_first_height() - 1);
+        self.restore_or_request_snapshot(height, blocked_duration, outage)
+    }
+
+    /// Restores a certified snapshot above all blocks whose versions the service lacks, or asks for its download.
+    /// Fails with `outage`, which is about the block at `height`, if the service lacks the newest version.
+    pub(super) fn skip_unsupported_blocks(&mut self, height: u64, mut outage: Outage) -> Result<(), Outage> {
+        let Some(min_height) = self.find_last_unsupported_height() else { return Err(outage) };
+        outage.message += &format!(", or wait for a certified snapshot at height {min_height} or above");
+        let blocked_duration = self.record_blocked_height(height);
+        self.restore_or_request_snapshot(min_height, blocked_duration, outage)
+    }
+
+    /// Returns for how long the block at `height` has kept the service from continuing.
+    fn record_blocked_height(&mut self, height: u64) -> Duration {
+        self.blocked_since.take_if(|since| since.0 != height);
+        self.blocked_since.get_or_insert((height, Instant::now())).1.elapsed()
+    }
+
+    /// Fails with `outage` until the disk has a restorable snapshot at `min_height` or above.
+    fn restore_or_request_snapshot(
+        &mut self,
+        min_height: u64,
+        blocked_duration: Duration,
+        outage: Outage,
+    ) -> Result<(), Outage> {
+        // The service could not continue from a snapshot that a block of an unsupported version follows.
+        let min_height = (min_height.max(self.reader.get_first_height() - 1))
+            .max(self.find_last_unsupported_height().unwrap_or(0));
         let manifests = self.list_certified_snapshots(min_height);
         for manifest in &manifests {
             if self.load_snapshot(manifest)? {
                 return Ok(());
             }
         }
-        if since.elapsed() >= CERTIFICATE_TIMEOUT
+        if blocked_duration >= CERTIFICATE_TIMEOUT
             && manifests.iter().all(|manifest| self.is_restorable(manifest))
         {
             self.notifier.send_service_input(ServiceInput::NeedSnapshot(Some(min_height)));

@@ -143,7 +143,7 @@ fn create_applier(
         store,
         progress,
         notifier,
-        unreadable_since: None,
+        blocked_since: None,
         executor: LogExecutor::new(group.epochs.get_genesis().clone()),
         epochs: Arc::new(group.epochs.into()),
         announced_version: None,

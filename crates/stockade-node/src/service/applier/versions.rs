@@ -51,6 +51,18 @@ impl Applier {
         Err(Outage::new(ServiceState::UnsupportedVersion, message))
     }
 
+    /// Returns the height of the last block whose version the service lacks, if it supports all later ones.
+    pub(super) fn find_last_unsupported_height(&self) -> Option<u64> {
+        let supported_versions = lock(&self.progress.health).supported_versions.clone();
+        let epochs = lock(&self.epochs);
+        let is_unsupported = |&number: &u64| {
+            (epochs.get_membership(number))
+                .is_some_and(|epoch| !supported_versions.contains(&epoch.epoch.parameters.service_version))
+        };
+        let number = (0..=epochs.get_newest().epoch.number).rfind(is_unsupported)?;
+        Some(epochs.get_proofs().get(number as usize)?.closing_header.height)
+    }
+
     /// Tells the service the version of its next block, which is at `height`.
     pub(super) fn announce_version(&mut self, height: u64) -> Result<(), Outage> {
         let version = self.check_version(height)?;
