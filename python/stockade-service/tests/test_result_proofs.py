@@ -89,8 +89,9 @@ def test_results_are_proven_with_current_keys_after_three_rotations(group):
     epochs = stockade_client.Group.read_file(group.group_file)
     with pytest.raises(VerificationError, match="not retired"):
         verify_result(epochs, b"1", base64.b64decode(old_reply["result_proof"]))
-    assert verify_document(group, old_reply)["retired_signers"]
-    assert verify_document(group, old_reply, "--confirm")["is_confirmed"]
+    assert "rests on retired keys" in verify_document(group, old_reply)
+    report = verify_document(group, old_reply, "--confirm")
+    assert report["is_confirmed"] and report["retired_signers"]
     for replica in REPLICAS:
         reply = group.call_api(replica, "/v1/results/0")[1]
         assert verify_result(epochs, b"1", base64.b64decode(reply["result_proof"])).index == 0

@@ -18,6 +18,7 @@ pub enum Claim {
         index: u64,
         summary: DeliverySummary,
         root: Digest,
+        rests_on_retired_keys: bool,
     },
     Sanction(Verdict),
 }
@@ -61,7 +62,7 @@ async fn confirm_sanction(client: &Client, verdict: &Verdict) -> anyhow::Result<
 pub async fn confirm_claim(client: &Client, claim: Claim) -> anyhow::Result<()> {
     match claim {
         Claim::Sanction(verdict) => confirm_sanction(client, &verdict).await,
-        Claim::Result { index, summary, root } => {
+        Claim::Result { index, summary, root, .. } => {
             let current = client.wait_for_proven_result(index).await?.proof.proof;
             ensure!(
                 (current.summary, current.root) == (summary, root),

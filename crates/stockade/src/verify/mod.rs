@@ -128,7 +128,15 @@ pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
         })
     };
     if !arguments.confirm {
-        let VerifiedDocument { result, text, .. } = verify_with_epochs(&epochs)?;
+        let VerifiedDocument { result, text, claim } = verify_with_epochs(&epochs)?;
+        // Unlike a receipt, such a proof can be forged with `f` hostile members and a single leaked key.
+        ensure!(
+            !matches!(claim, Claim::Result { rests_on_retired_keys: true, .. }),
+            "result_proof rests on retired keys: the newest epoch {} has the keys of fewer than {} of its signers; read \
+             the result again, or pass --confirm",
+            epochs.get_newest().epoch.number,
+            epochs.get_newest().thresholds.one_honest
+        );
         return arguments.format.print_result(&result, text);
     }
     block_on(async {

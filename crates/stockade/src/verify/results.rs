@@ -70,12 +70,6 @@ pub(super) fn verify_result(
     listed.extend(Vec::from_iter(
         retired_signers.iter().map(|signer| json!(signer)).filter(|signer| !listed.contains(signer)),
     ));
-    // A group that has grown may tolerate as many hostile members as signed, without any retired key.
-    ensure!(
-        !is_weak || !retired_signers.is_empty(),
-        "result_proof has {signature_count} signatures of epoch {epoch}, but the newest epoch needs {}; read the result again",
-        epochs.get_newest().thresholds.one_honest
-    );
     let text = format!(
         "{prefix}Valid result of message {} at index {index}, signed by {signature_count} members of epoch {epoch}: {}{}",
         inclusion.message_id,
@@ -85,6 +79,6 @@ pub(super) fn verify_result(
     Ok(VerifiedDocument {
         result: fields,
         text,
-        claim: Claim::Result { index, summary, root: proof.proof.root },
+        claim: Claim::Result { index, summary, root: proof.proof.root, rests_on_retired_keys: is_weak },
     })
 }
