@@ -455,3 +455,62 @@ fn recent_signatures_prove_a_block_beside_forged_ones() {
     assert_eq!([5, 6].map(add_signature), [false, true]);
     assert_eq!(count_signers(SignerGoal::Quorum), 5);
 }
+
+impl Group {
+    /// Leaves member 0 as the only holder, and runs the fetch.
+    fn replace_other_disks(&mut self) {
+        for index in 1..MEMBER_COUNT {
+            self.members[index] = self.create_member(index, |_| None);
+        }
+        self.restart_members();
+        self.run_for(30);
+    }
+
+    /// Returns the proof of the block at `height` that member 0 builds once all members have sent their signatures.
+    fn prove_new_block(&self, height: u64) -> Arc<BlockResultProof> {
+        let (prover, block) = (&self.members[0].prover, self.log.read_summary(height).unwrap());
+        for member in &self.members {
+            let signature = member.prover.sign_block(&block).unwrap().unwrap();
+            prover.add_signature(BLOCK_COUNT, member.prover.replica, height, signature);
+        }
+        match prover.prove_block(&block, SignerGoal::Quorum).unwrap() {
+            ResultLookup::Found(Some(proven)) => proven.proof.clone(),
+            lookup => panic!("the block at height {height} has no proof: {lookup:?}"),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the only holder has no proof with current keys")]
+fn result_of_the_only_holder_is_proven_after_the_keys_of_its_certificate_are_retired() {
+    let mut group = Group::new(|_, _| Some(0));
+    group.run_for(5);
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+    group.start_epoch(&[1, 2, 3, 4, 5, 6], 0);
+    group.replace_other_disks();
+    assert!(group.list_proven_heights(0).contains(&39), "the only holder has no proof with current keys");
+}
+
+#[test]
+#[should_panic(expected = "the proof that a client got is not stored")]
+fn proven_result_survives_the_loss_of_the_other_disks_before_its_certificate_is_stored() {
+    let mut group = Group::new(|_, _| Some(0));
+    group.prove_new_block(39);
+    group.replace_other_disks();
+    assert!(group.list_proven_heights(0).contains(&39), "the proof that a client got is not stored");
+}
+
+/// A subscription reads an evicted page again, and ends as `unavailable` unless its bytes are the same.
+#[test]
+#[should_panic(expected = "the proof changes after it has left the cache")]
+fn proof_of_a_block_is_the_same_when_its_page_is_read_again() {
+    let mut group = Group::new(|_, _| Some(0));
+    let first_proof = group.prove_new_block(39);
+    group.run_for(5);
+    let other_block = group.log.read_summary(1).unwrap();
+    for timestamp_ms in 0..prover::MAX_CACHED_BLOCKS as u64 {
+        let block = DeliverySummary { timestamp_ms, ..other_block };
+        group.members[0].prover.prove_block(&block, SignerGoal::OneHonest).unwrap();
+    }
+    assert!(group.prove_new_block(39) == first_proof, "the proof changes after it has left the cache");
+}
