@@ -6,6 +6,7 @@
 use serde::Serialize;
 use stockade_consensus::PEAK_DEDUPLICATION_ENTRY_BYTES;
 use stockade_replica::get_max_data_path_bytes;
+use stockade_results::get_max_proof_memory_bytes;
 use stockade_storage::BACK_PRESSURE_BYTES;
 use stockade_transport::MemoryBound;
 use stockade_types::{Membership, Parameters, Thresholds};
@@ -16,8 +17,7 @@ use crate::{ApiConfig, ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BY
 const BASE_BYTES: u64 = 64 << 20;
 /// Headers and batches that are buffered during catch-up.
 const CATCH_UP_BYTES: u64 = 32 << 20;
-/// The results of one block, the fetched results and cached proofs, the responses to the other calls, and the queued
-/// queries of a service.
+/// The results of one block, the responses to the other calls, and the queued queries of a service.
 const SERVICE_BYTES: u64 = 56 << 20;
 /// Further API connections, up to `api.max_connections`, get only memory that nothing else needs.
 const MIN_CONNECTIONS: usize = 256;
@@ -39,7 +39,7 @@ pub struct MemoryBudget {
     /// The table, and its copies while a snapshot is restored.
     pub deduplication_bytes: u64,
     pub transport_bytes: u64,
-    /// Submissions, delivered blocks, storage writes, catch-up and service calls.
+    /// Submissions, delivered blocks, storage writes, catch-up, service calls, and the proofs and the fetch of results.
     pub queue_bytes: u64,
     pub api_bytes: u64,
     /// `api.max_connections`, or as many as `max_memory_bytes` has space for.
@@ -62,6 +62,7 @@ impl MemoryBudget {
         let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
         let queue_bytes =
             MAX_QUEUED_SUBMISSION_BYTES + 2 * get_max_event_bytes(parameters) + BACK_PRESSURE_BYTES;
+        let service_bytes = SERVICE_BYTES + get_max_proof_memory_bytes(member_count);
         let api = ApiConfig {
             max_connections: config.api.max_connections.min(MIN_CONNECTIONS),
             ..config.api.clone()
@@ -71,7 +72,7 @@ impl MemoryBudget {
             lane_bytes: get_max_data_path_bytes(membership),
             deduplication_bytes: parameters.max_live_messages * PEAK_DEDUPLICATION_ENTRY_BYTES,
             transport_bytes: receive_bytes as u64,
-            queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + u64::from(has_service) * SERVICE_BYTES,
+            queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + u64::from(has_service) * service_bytes,
             api_bytes: api.get_memory_bound_bytes(),
             max_connections: api.max_connections,
             total_queue_bytes: None,
@@ -144,12 +145,24 @@ mod tests {
 
     /// `docs/performance.md` states this sum. It exceeds the target of 768 MiB, so it has no margin for growth.
     #[test]
-    fn default_configuration_of_40_members_declares_1619_mib() {
+    fn default_configuration_of_40_members_declares_1625_mib() {
         let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
         let address = "127.0.0.1:1".parse().unwrap();
         let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
         let budget = MemoryBudget::from_config(&config, &membership);
-        assert_eq!(budget.get_total_bytes(), 1_697_799_630, "{budget:?}");
+        assert_eq!(budget.get_total_bytes(), 1_704_091_086, "{budget:?}");
+    }
+
+    #[test]
+    fn service_budget_covers_the_queued_result_responses_of_hostile_members() {
+        let membership = TestGroup::with_parameters(100, Parameters::for_new_group()).membership;
+        let address = "127.0.0.1:1".parse().unwrap();
+        let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
+        let get_queue_bytes =
+            |has_service| MemoryBudget::from_parts(&config, &membership, has_service).queue_bytes;
+        // Each of six jobs can await a response of each member.
+        let response_bytes = 6 * 33 * stockade_results::MAX_RESPONSE_BYTES as u64;
+        assert!(get_queue_bytes(true) - get_queue_bytes(false) > SERVICE_BYTES + response_bytes);
     }
 
     #[test]

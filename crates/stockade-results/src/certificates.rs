@@ -23,8 +23,8 @@ use crate::files::{self, FileKind};
 /// No statement of a correct member has blocks of two such windows.
 pub const WINDOW_BLOCKS: u64 = if cfg!(test) { 8 } else { 256 };
 /// The heights of one file.
-const SPAN_BLOCKS: u64 = 8 * WINDOW_BLOCKS;
-const MAX_CACHED_FILES: usize = 4;
+pub(crate) const SPAN_BLOCKS: u64 = 8 * WINDOW_BLOCKS;
+pub(crate) const MAX_CACHED_FILES: usize = 4;
 
 /// Returns the heights of the window that contains `height`.
 pub fn get_window(height: u64) -> RangeInclusive<u64> {

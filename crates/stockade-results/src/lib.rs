@@ -14,6 +14,7 @@ mod copy;
 mod entry;
 mod files;
 mod inserted;
+mod memory;
 mod prover;
 mod reconciler;
 mod recorder;
@@ -26,9 +27,11 @@ mod tests;
 
 pub use buffer::ResultBuffer;
 pub use copy::{ResultCopyReport, copy_proven_results, copy_results};
+pub use memory::get_max_proof_memory_bytes;
 pub use prover::{ProvenResults, ResultLog, ResultProver, SignerGoal};
 pub use reconciler::{ReconcilerContext, ResultClaims, ResultReconciler};
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
+pub use serving::MAX_RESPONSE_BYTES;
 pub use store::{ResultLookup, ResultStore};
 
 /// Below the data directory. It exists only if a service has returned results.

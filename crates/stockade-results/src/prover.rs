@@ -18,8 +18,8 @@ use crate::{
     signatures::RecentSignatures,
 };
 
-const MAX_CACHED_BLOCKS: usize = 64;
-const MAX_CACHED_RESULTS: u64 = 32_768;
+pub(crate) const MAX_CACHED_BLOCKS: usize = 64;
+pub(crate) const MAX_CACHED_RESULTS: u64 = 32_768;
 
 /// The final blocks of a replica. A method returns `None` if the block is not readable.
 pub trait ResultLog: Send + Sync {

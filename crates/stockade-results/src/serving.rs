@@ -16,7 +16,7 @@ use crate::{
 /// A response omits nothing that the holder can read, unless it has reached this size.
 pub(crate) const FULL_RESPONSE_BYTES: usize = if cfg!(test) { 1 << 10 } else { 512 << 10 };
 /// No correct member sends a larger response.
-pub(crate) const MAX_RESPONSE_BYTES: usize = FULL_RESPONSE_BYTES + (128 << 10);
+pub const MAX_RESPONSE_BYTES: usize = FULL_RESPONSE_BYTES + (128 << 10);
 
 /// The response to [`ResultRequest::Signature`] is an `Option` of this.
 #[derive(BorshSerialize, BorshDeserialize)]

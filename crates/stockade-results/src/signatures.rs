@@ -12,8 +12,8 @@ use stockade_types::{
 };
 
 /// Below and above the replica's delivered height.
-const PAST_BLOCKS: u64 = 256;
-const FUTURE_BLOCKS: u64 = 64;
+pub(crate) const PAST_BLOCKS: u64 = 256;
+pub(crate) const FUTURE_BLOCKS: u64 = 64;
 
 #[derive(Default)]
 struct BlockSignatures {

@@ -26,8 +26,8 @@ use self::{
 };
 use crate::{ResultProver, certificates::get_window, serving::MAX_RESPONSE_BYTES};
 
-const MAX_BACKGROUND_JOBS: usize = 4;
-const MAX_DEMANDED_JOBS: usize = 2;
+pub(crate) const MAX_BACKGROUND_JOBS: usize = 4;
+pub(crate) const MAX_DEMANDED_JOBS: usize = 2;
 const MAX_RANGES: usize = 1_024;
 /// New blocks get one stored certificate per interval. Until then, the recent signatures prove them.
 const CERTIFICATION_INTERVAL: Duration = Duration::from_secs(4);

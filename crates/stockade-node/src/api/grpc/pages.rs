@@ -15,11 +15,11 @@ use tonic::Status;
 use super::{
     caller::PageStream,
     results::encode_results,
-    shared_pages::{EncodedPage, MAX_SHARED_PAGE_BYTES, SharedPages},
+    shared_pages::{EncodedPage, SharedPages},
 };
 use crate::{
     api::{
-        limits::{ApiError, Charge, ClientQuota},
+        limits::{ApiError, Charge, ClientQuota, MAX_SHARED_PAGE_BYTES},
         operations::{
             History, PageBuffer, ReadMode, ResultSource, Section, ServiceCalls, WindowedPage,
             choose_page_bytes, choose_window_bytes,

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     identity::ClientPolicy,
-    sizes::{CONNECTION_BYTES, MONITORING_BYTES, TLS_CONNECTION_BYTES},
+    sizes::{
+        CONNECTION_BYTES, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, MONITORING_BYTES, TLS_CONNECTION_BYTES,
+    },
     usage::USAGE_TABLE_BYTES,
 };
 
@@ -187,6 +189,7 @@ impl ApiConfig {
             + self.max_unsent_bytes
             + 2 * MONITORING_BYTES
             + USAGE_TABLE_BYTES
+            + MAX_SHARED_PAGES * MAX_SHARED_PAGE_BYTES
             + connection_bytes) as u64
     }
 }

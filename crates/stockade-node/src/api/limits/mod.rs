@@ -25,6 +25,9 @@ pub use metered_stream::{MAX_PENDING_RESET_STREAMS, MeteredStream};
 pub use mutex::lock;
 pub use quota::{Charge, ClientQuota, Quotas};
 pub use role::ClientRole;
-pub use sizes::{BUFFER_BYTES, MAX_CONCURRENT_STREAMS, QUERY_CHARGE_BYTES, WAITER_PERCENT};
+pub use sizes::{
+    BUFFER_BYTES, MAX_CONCURRENT_STREAMS, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, QUERY_CHARGE_BYTES,
+    WAITER_PERCENT,
+};
 pub use tls::{TlsContext, find_common_name, find_earliest_expiry_ms};
 pub use usage::{ClientLoad, Demand, HeaviestClients};

@@ -25,3 +25,6 @@ pub const WAITER_PERCENT: usize = 75;
 /// Charged for each query in the service's queue, so that one client cannot fill it. Queries get half of the client's
 /// in-flight bytes.
 pub const QUERY_CHARGE_BYTES: usize = 256 << 10;
+/// The newest pages, which subscribers share. They are kept outside every client's quota.
+pub const MAX_SHARED_PAGES: usize = 24;
+pub const MAX_SHARED_PAGE_BYTES: usize = 256 << 10;

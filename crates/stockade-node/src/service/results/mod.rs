@@ -24,7 +24,7 @@ use std::{
 use bytes::Bytes;
 use stockade_recovery::StoredLog;
 use stockade_replica::{ResultGroup, ServiceInput};
-use stockade_results::{RESULT_DIRECTORY, ResultProver, ResultStore, SignerGoal};
+use stockade_results::{MAX_RESPONSE_BYTES, RESULT_DIRECTORY, ResultProver, ResultStore, SignerGoal};
 use stockade_storage::Reader;
 use stockade_types::{
     DeliverySummary, EpochChain, HeightRanges, ReplicaId, ResultRequest, SecretKey, Signature,
@@ -270,6 +270,8 @@ impl Results {
     }
 
     pub fn handle_response(&self, peer: ReplicaId, request: ResultRequest, body: Bytes) {
+        // The reconciler ignores a larger body, which must not occupy memory while it is queued.
+        let body = if body.len() <= MAX_RESPONSE_BYTES { body } else { Bytes::new() };
         self.fetch_queue.send_event(FetchEvent::Response { peer, request, body });
     }
 
