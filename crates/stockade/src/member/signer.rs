@@ -277,7 +277,7 @@ impl Signer {
         let wait_for_outcome = async {
             tokio::select! {
                 result = self.wait_for_approval(&proposal, &mut preview) => result,
-                () = self.wait_for_epoch_without_entry(&next) => {
+                () = self.wait_for_epoch_without_entry(&next, &proposal.changes) => {
                     append_adoption(&mut preview, next.number);
                     Ok(())
                 }
@@ -296,14 +296,16 @@ impl Signer {
 
     /// Returns once any member proves `next`, if that epoch removes the entry replica or changes its key or address.
     /// The others may then close its links before it has the closing block.
-    async fn wait_for_epoch_without_entry(&self, next: &Epoch) {
+    async fn wait_for_epoch_without_entry(&self, next: &Epoch, changes: &[Change]) {
         if next.get_member(self.entry_replica)
             == self.epochs.get_newest().epoch.get_member(self.entry_replica)
         {
             return std::future::pending().await;
         }
         let has_next = |epochs: EpochChain| {
-            epochs.get_membership(next.number).is_some_and(|proven| proven.epoch == *next)
+            epochs
+                .get_membership(next.number)
+                .is_some_and(|proven| is_result_of_changes(&proven.epoch, next.clone(), changes))
         };
         while !self.client.refresh_epochs().await.is_ok_and(has_next) {
             tokio::time::sleep(POLL_INTERVAL).await;
