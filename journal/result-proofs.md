@@ -28,6 +28,8 @@ Keys that an epoch has retired may leak. The first design accepted any `f + 1` s
 - A client with an outdated group file does not know that a key is retired, so `f` hostile members and **one** leaked key deceive it. A receipt needs a quorum of keys.
   A replica therefore waits up to 250 ms for a quorum's signatures. With fewer, the libraries first confirm that their epoch is the newest, which takes a commit or two.
 
+`stockade verify` at first only named the retired signers of a result and exited with 0, as it does for a receipt. But a receipt needs a quorum of leaked keys, and a result only one, so it now fails without `--confirm`.
+
 Waiting for a quorum, not for `f + 1`, is most of the latency below. Confirming the epoch for every result would be slower, and would cost each member a read barrier.
 
 ## Where the signatures travel

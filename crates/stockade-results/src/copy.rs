@@ -67,6 +67,23 @@ pub fn copy_results(
     Ok(copy.report)
 }
 
+/// Returns the number of blocks whose results in `data_directory` fail their checksums. It only reads.
+pub fn count_damaged_blocks(data_directory: &Path) -> io::Result<u64> {
+    let mut damaged_heights = HeightRanges::default();
+    let damaged_slot_count = visit_segments(&data_directory.join(RESULT_DIRECTORY), |blocks| {
+        for block in blocks {
+            let height = block.entry.get_height();
+            // An inserted entry comes later, and replaces a damaged one.
+            match block.has_intact_body() {
+                true => damaged_heights.remove_range(height..=height),
+                false => damaged_heights.insert_range(height..=height),
+            }
+        }
+        Ok(())
+    })?;
+    Ok(damaged_heights.count_heights() + damaged_slot_count)
+}
+
 /// Passes the entries of each appended segment in order, and then those of each inserted one. Returns the number of
 /// damaged slots.
 fn visit_segments(

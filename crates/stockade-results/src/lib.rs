@@ -26,7 +26,7 @@ mod store;
 mod tests;
 
 pub use buffer::ResultBuffer;
-pub use copy::{ResultCopyReport, copy_proven_results, copy_results};
+pub use copy::{ResultCopyReport, copy_proven_results, copy_results, count_damaged_blocks};
 pub use memory::get_max_proof_memory_bytes;
 pub use prover::{ProvenResults, ResultLog, ResultProver, SignerGoal};
 pub use reconciler::{ReconcilerContext, ResultClaims, ResultReconciler};

@@ -13,6 +13,7 @@ use stockade_recovery::{
     Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, UnverifiedPolicy, create_backup,
     mark_backup_complete, mark_backup_incomplete, restore_member_backup, restore_stateless_backup,
 };
+use stockade_results::count_damaged_blocks;
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
 use crate::{files::lock_output_directory, options::GroupOption, output::OutputFormat};
@@ -221,6 +222,9 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
         .map(|part| format!("\nUnverified: {part}; `restore` needs --allow-unverified-state"));
     let mut result = json!(report);
     result["unverified_parts"] = json!(unverified_parts);
+    let damaged_count = count_damaged_blocks(directory)
+        .with_context(|| format!("cannot read the results of backup {}", directory.display()))?;
+    result["damaged_result_block_count"] = damaged_count.into();
     format.print_result(&result, describe_content(directory, &report) + &String::from_iter(notes))?;
     let damage = describe_damage(&report).map(|damage| format!("is usable except for damage to {damage}"));
     let uncertified = (report.uncertified_message_count > 0).then(|| {
@@ -232,7 +236,10 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
     let unverified = (!report.is_state_replayed).then(|| {
         "has a checkpoint that no replay verifies, so `restore` needs --allow-unverified-state".to_owned()
     });
-    let failures = Vec::from_iter(damage.into_iter().chain(uncertified).chain(unverified));
+    let result_damage = (damaged_count > 0)
+        .then(|| format!("is usable except for damage to the results of {damaged_count} blocks"));
+    let failures =
+        Vec::from_iter(damage.into_iter().chain(result_damage).chain(uncertified).chain(unverified));
     ensure!(failures.is_empty(), "backup {} {}", directory.display(), failures.join("; it "));
     Ok(())
 }

@@ -123,3 +123,27 @@ def test_page_that_ends_before_a_lacking_result_equals_the_page_of_its_messages(
         shortened, limited = (read_page(ReadRequest(limit=limit, results=True)) for limit in (0, 1))
     assert [section.results.results for section in shortened.sections] == [[b"1"]]
     assert shortened == limited
+
+
+def test_backup_with_a_damaged_result_does_not_verify(group):
+    submit_for_result(group, 0)
+    backup = group.directory / "backup"
+    run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    command = [BINARY, "backup", "verify", "--group", group.group_file, "--backup", backup]
+    run_command(*command[1:])
+    with next(backup.glob("results/*.results")).open("r+b") as segment:
+        # The first body follows 8,192 slots of 512 bytes.
+        segment.seek(4 << 20)
+        segment.write(b"7")
+    process = subprocess.run(command, capture_output=True, text=True)
+    assert process.returncode == 1 and "damage to the results of 1 blocks" in process.stderr, process
+
+
+def test_approval_through_a_leader_that_it_rekeys_is_confirmed(group):
+    """Replica 3 is not ready, so its approval enters at replica 0. The adoption also rotates the leader order."""
+    submit_for_result(group, 0)
+    group.kill_process("service", 3)
+    submit_for_result(group, 0)
+    group.wait_for_service(3, "down")
+    group.rotate_key(0)
+    assert group.read_results(0) == ["1"] * 4

@@ -54,8 +54,9 @@ def test_member_with_a_new_disk_passes_the_blocks_of_a_dropped_version(activatio
         for replica in REPLICAS:
             wait_until(
                 "a later snapshot is certified",
-                lambda replica=replica: (group.call_api(replica, "/v1/status")[1]["certified_snapshot_height"] or 0)
-                > height,
+                lambda replica=replica: (
+                    (group.call_api(replica, "/v1/status")[1]["certified_snapshot_height"] or 0) > height
+                ),
             )
 
         for role in ("replica", "service"):
