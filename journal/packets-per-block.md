@@ -53,6 +53,7 @@ They then shrink to what the body needs. A slice of over 12 symbols leaves no su
 | `8 + k / 30` | 8 | 9 | 10 | 11 | 16 | 32 |
 | The new rule | 5 | 7 | 8 | 10 | 16 | 34 |
 
+On lossier links the counts [follow the measured loss](bugs/spare-symbols-ignore-loss.md).
 A unit test repeats the calculation for 4 to 100 members. The worst case is 1.5 per 1,000. It assumes that symbols are lost independently, so the packer no
 longer puts two symbols into one packet, which it did for short ones.
 

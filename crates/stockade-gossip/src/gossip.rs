@@ -5,7 +5,7 @@
 //! survive a reconnect. What a third party makes this member send never exhausts a quota that its statuses need.
 //! Memory: the assembler's and the fetcher's bounds, and the frames of one call until they are polled.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use stockade_types::{
 };
 
 use crate::{
-    CodedBody, CreditHeader, FetchSpec, Fetcher, Frame, HolderCounters, Limits, Outcome, PacketSize,
+    CodedBody, CreditHeader, FetchSpec, Fetcher, Frame, HolderCounters, Limits, LinkProfile, Outcome,
     ResponseError, Symbol, TokenBucket,
     assembly::Assembler,
     credit::{CreditKind, CreditOverrun},
@@ -29,6 +29,15 @@ pub struct Transmit {
     pub peer: ReplicaId,
     pub channel: Channel,
     pub frame: Bytes,
+}
+
+/// What the transport has measured on the path to a linked member.
+#[derive(Clone, Copy, Debug)]
+pub struct PathState {
+    pub peer: ReplicaId,
+    pub udp_payload_bytes: usize,
+    /// Of the recent packets to `peer`.
+    pub loss_percent: u8,
 }
 
 /// The content of a frame that was within its sender's credit.
@@ -100,7 +109,7 @@ pub struct Gossip<A> {
     lagging: MemberSet,
     limits: Limits,
     /// What this member codes its bodies for.
-    packet_size: PacketSize,
+    link_profile: LinkProfile,
     links: Links,
     /// Indexed by replica id.
     quotas: Vec<Quotas>,
@@ -128,7 +137,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             leader: id,
             lagging: MemberSet::EMPTY,
             limits,
-            packet_size: PacketSize::MAX,
+            link_profile: LinkProfile::BEST,
             links: Links::new(&limits),
             quotas: (0..MAX_MEMBERS).map(|_| Quotas::new(&limits)).collect(),
             shared_responses: limits.shared_responses.create_bucket(),
@@ -205,15 +214,16 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         self.fetcher.set_round_trip(peer, round_trip);
     }
 
-    /// Takes the UDP payload of each link. Bodies are coded for the `f + 1`-th smallest, so that `f` members cannot
-    /// shorten the symbols. On their own paths, a symbol may then take two packets.
-    pub fn set_path_mtus(&mut self, paths: &[(ReplicaId, usize)]) {
-        let paths = paths.iter().filter(|(peer, _)| self.members.contains(*peer));
-        let mut sizes: Vec<_> =
-            paths.map(|&(_, payload_bytes)| PacketSize::from_path_mtu(payload_bytes)).collect();
-        sizes.sort_unstable();
+    /// Bodies are coded for the `f + 1`-th smallest MTU and the `f + 1`-th highest loss, so that `f` members cannot
+    /// lengthen the slices. On their own paths, a symbol may then take two packets.
+    pub fn set_paths(&mut self, paths: &[PathState]) {
+        let mut paths: Vec<_> = paths.iter().filter(|path| self.members.contains(path.peer)).collect();
         let max_faulty = Thresholds::from_member_count(self.members.len()).max_faulty;
-        self.packet_size = sizes.get(max_faulty).copied().unwrap_or(PacketSize::MIN);
+        paths.sort_unstable_by_key(|path| path.udp_payload_bytes);
+        let udp_payload_bytes = paths.get(max_faulty).map_or(0, |path| path.udp_payload_bytes);
+        paths.sort_unstable_by_key(|path| Reverse(path.loss_percent));
+        let loss_percent = paths.get(max_faulty).map_or(0, |path| path.loss_percent);
+        self.link_profile = LinkProfile::new(udp_payload_bytes, loss_percent);
     }
 
     /// Charges a frame to `peer`, and returns what the user must handle. `Err` names what `peer` is blamed for.
@@ -364,7 +374,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
 
     /// Codes `body` for the other members. `None` if it is empty or longer than [`MAX_BODY_BYTES`].
     pub fn encode_body(&self, body: Vec<u8>) -> Option<CodedBody> {
-        CodedBody::encode_as(self.id, self.members.without(self.id).len(), self.packet_size, false, body)
+        CodedBody::encode_as(self.id, self.members.without(self.id).len(), self.link_profile, false, body)
     }
 
     /// Sends each other member its slice, unless it is lagging.
@@ -382,7 +392,8 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     pub fn send_recoded_slice(&mut self, now: Instant, requesters: MemberSet, body: Vec<u8>) {
         let relays = self.members.without(self.leader);
         let Some(rank) = relays.iter().position(|relay| relay == self.id) else { return };
-        let Some(coded) = CodedBody::encode_as(self.leader, relays.len(), PacketSize::MIN, true, body) else {
+        let Some(coded) = CodedBody::encode_as(self.leader, relays.len(), LinkProfile::RECODED, true, body)
+        else {
             return;
         };
         let layout = coded.symbols[0].layout;

@@ -75,11 +75,11 @@ mod links;
 mod token_bucket;
 mod tuning;
 
-pub use coding::{BodyId, CodedBody, Layout, PacketSize, Symbol, decode_body, verify_paths};
+pub use coding::{BodyId, CodedBody, Layout, LinkProfile, Symbol, decode_body, verify_paths};
 pub use credit::{CREDIT_KIND_COUNT, CreditHeader, CreditKind, Grant};
 pub use fetcher::{FetchSpec, Fetcher, HolderCounters, Outcome, ResponseError, Urgency};
 pub use frame::{Frame, MalformedFrame};
-pub use gossip::{CheckPurpose, Gossip, Received, Transmit};
+pub use gossip::{CheckPurpose, Gossip, PathState, Received, Transmit};
 pub use lane_collector::LaneCollector;
 pub use lane_sender::LaneSender;
 pub use limits::Limits;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stockade_types::{MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
 
-use crate::{Layout, PacketSize, TokenBucket, credit::CREDIT_KIND_COUNT, tuning::*};
+use crate::{Layout, LinkProfile, TokenBucket, credit::CREDIT_KIND_COUNT, tuning::*};
 
 /// The encoding of a proposal with a tip for each of 256 lanes, and of a batch's prefix.
 const MAX_BODY_HEADER_BYTES: u64 = 17 << 10;
@@ -55,7 +55,7 @@ impl Limits {
         let get_slice_bytes = |payload_bytes: u64| {
             let get_bytes = |limit: usize| {
                 let body_bytes = (payload_bytes + BODY_OVERHEAD_BYTES).min(limit as u64) as usize;
-                Layout::for_coding(thresholds.member_count - 1, body_bytes, PacketSize::MIN, false)
+                Layout::for_coding(thresholds.member_count - 1, body_bytes, LinkProfile::WORST, false)
                     .map_or(0, |layout| layout.get_slice_bytes() as u64)
             };
             get_bytes(MAX_PACKET_BODY_BYTES).max(get_bytes(MAX_BODY_BYTES))

@@ -21,7 +21,7 @@ pub const SHARED_STATUS_BYTES: usize = 145;
 /// Beside a longer slice, that space costs more than two packets for the status alone.
 pub(crate) const MAX_SHARING_SLICE_LENGTH: usize = 12;
 
-/// A symbol states its packet size in one byte of these units.
+/// A symbol states its packet size in these units.
 pub(crate) const PACKET_SIZE_UNIT_BYTES: usize = 8;
 /// A large body is coded in tasks of this many bytes of each symbol, or somewhat more.
 pub(crate) const MIN_TASK_COLUMNS: usize = 8_000;

@@ -11,7 +11,9 @@ use std::{
     time::{self, Duration},
 };
 
-use stockade_replica::{Admission, BusyCause, Input, Output, Protocol, create_recovery_notification};
+use stockade_replica::{
+    Admission, BusyCause, Input, Output, PathState, Protocol, create_recovery_notification,
+};
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
 use stockade_transport::{Event, PeerConfig, ReadDeferral, Transport, Waker};
 use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
@@ -443,8 +445,12 @@ impl<P: Protocol> Driver<P> {
             service: self.service.refresh_status(now, &mut self.protocol),
         };
         let paths = node_status.links.iter().filter(|(_, link)| link.is_connected);
-        let paths = paths.map(|(peer, link)| (*peer, link.udp_payload_bytes.into()));
-        self.protocol.handle_input(now, Input::PathMtus(paths.collect()));
+        let paths = paths.map(|(peer, link)| PathState {
+            peer: *peer,
+            udp_payload_bytes: link.udp_payload_bytes.into(),
+            loss_percent: link.loss_percent,
+        });
+        self.protocol.handle_input(now, Input::Paths(paths.collect()));
         for latency in self.protocol.take_proposal_latencies() {
             self.latencies.record_latency(Stage::ToLeader, latency);
         }

@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_accountability::Governance;
+use stockade_gossip::PathState;
 use stockade_types::{
     Channel, DeliveredBlock, Digest, EpochChain, Instant, LogRecord, Member, Message, Now, PublicKey,
     ReplicaId, SecretKey, SigningState,
@@ -43,8 +44,8 @@ pub enum Input {
         peer: ReplicaId,
         round_trip: Duration,
     },
-    /// The UDP payload that the path to each linked member carries.
-    PathMtus(Vec<(ReplicaId, usize)>),
+    /// The MTU and the loss of the path to each linked member.
+    Paths(Vec<PathState>),
     /// A frame from the current link.
     Frame {
         peer: ReplicaId,

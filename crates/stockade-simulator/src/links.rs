@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use stockade_replica::Input;
-use stockade_types::Channel;
+use stockade_replica::{Input, PathState};
+use stockade_types::{Channel, MAX_PACKET_BYTES};
 
 use crate::{HostId, Simulation, event::Event, network::CHANNELS};
 
@@ -24,7 +24,26 @@ impl Simulation {
                     self.maintain_link(host, peer);
                 }
             }
+            if self.hosts[host].is_running() {
+                self.report_paths(host);
+            }
         }
+    }
+
+    /// States the configured loss at once, whereas the transport takes a few seconds to measure it.
+    fn report_paths(&mut self, host: HostId) {
+        let loss_percent = (100.0 * self.network.config.loss_probability).round() as u8;
+        self.network.has_been_lossy |= loss_percent > 1;
+        if !self.network.has_been_lossy {
+            return;
+        }
+        let linked = self.network.paths[host].iter().zip(&self.hosts).filter(|(path, _)| path.link.is_some());
+        let paths = linked.map(|(_, peer)| PathState {
+            peer: peer.replica,
+            udp_payload_bytes: MAX_PACKET_BYTES,
+            loss_percent,
+        });
+        self.push_input(host, Input::Paths(paths.collect()));
     }
 
     fn maintain_link(&mut self, host: HostId, peer: HostId) {

@@ -97,6 +97,8 @@ pub(crate) struct Network {
     /// Indexed by sender, then receiver.
     pub paths: Vec<Vec<Path>>,
     pub link_count: u64,
+    /// The loss has exceeded the 1% for which a replica codes until it learns of its paths.
+    pub has_been_lossy: bool,
     /// By receiver.
     pub dropped_frames: Vec<(HostId, FrameKind)>,
     uplinks: Vec<Uplink>,
@@ -119,6 +121,7 @@ impl Network {
             config,
             paths: Vec::new(),
             link_count: 0,
+            has_been_lossy: false,
             dropped_frames: Vec::new(),
             uplinks: Vec::new(),
             rng,

@@ -96,6 +96,10 @@ impl DatagramPath {
         self.queue.push_shards(data, parity);
     }
 
+    pub fn get_loss_percent(&self) -> u8 {
+        self.redundancy.get_loss_percent()
+    }
+
     /// Call it when the path's MTU falls.
     pub fn drop_oversized_frames(&mut self, path_payload_bytes: usize) {
         self.queue.drop_oversized_records(path_payload_bytes);

@@ -63,6 +63,8 @@ pub struct PeerStats {
     pub rtt: Duration,
     /// Current path MTU, as UDP payload.
     pub udp_payload_bytes: u16,
+    /// Of about the last thousand datagram packets to the peer, as the peer reports it.
+    pub loss_percent: u8,
     /// Current pacing rate of the repair, bulk and catch-up streams.
     pub pacing_bytes_per_s: u64,
 }

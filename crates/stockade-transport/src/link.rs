@@ -544,6 +544,7 @@ impl Link {
         let previous = std::mem::replace(&mut self.checked_totals, totals);
         stats.lost_packets = stats.lost_packets.saturating_add(totals.lost_packets - previous.lost_packets);
         stats.udp_payload_bytes = self.udp_payload_bytes;
+        stats.loss_percent = self.datagrams.get_loss_percent();
         stats.pacing_bytes_per_s = self.pacer.get_background_bytes_per_s();
         stats.rtt = self.monitor.get_recent_rtt();
         self.datagrams.reordering_window.update_bounds(stats.rtt, now);

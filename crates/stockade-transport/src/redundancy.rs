@@ -17,6 +17,8 @@ pub(crate) const MAX_RARE_LOSSES: u64 = 4;
 /// A protected frame has more parity while over [`MAX_NORMAL_LOSSES`] of this many packets are lost.
 pub(crate) const PARITY_WINDOW_PACKETS: u64 = 512;
 const MAX_NORMAL_LOSSES: u64 = 12;
+/// The loss rate decays by `1 / e` in this many packets. At 1% loss, its standard deviation is then 0.2%.
+const LOSS_DECAY_PACKETS: f64 = 1024.0;
 
 /// Whether over `MAX_LOSSES` packets were lost in the last window. A window has `LENGTH` packets, or ends at that loss.
 #[derive(Default)]
@@ -39,6 +41,9 @@ pub(crate) struct Redundancy {
     any_loss: LossWindow<LOSSLESS_WINDOW_PACKETS, 0>,
     normal_loss: LossWindow<LOSS_WINDOW_PACKETS, MAX_RARE_LOSSES>,
     heavy_loss: LossWindow<PARITY_WINDOW_PACKETS, MAX_NORMAL_LOSSES>,
+    totals: (u64, u64),
+    /// The decayed counts of sent and of lost packets.
+    recent: (f64, f64),
 }
 
 impl Redundancy {
@@ -47,6 +52,8 @@ impl Redundancy {
             any_loss: LossWindow::default(),
             normal_loss: LossWindow { is_exceeded: true, ..LossWindow::default() },
             heavy_loss: LossWindow::default(),
+            totals: (0, 0),
+            recent: (0.0, 0.0),
         }
     }
 
@@ -54,6 +61,16 @@ impl Redundancy {
         self.any_loss.record_totals(sent_packets, lost_packets);
         self.normal_loss.record_totals(sent_packets, lost_packets);
         self.heavy_loss.record_totals(sent_packets, lost_packets);
+        let previous = std::mem::replace(&mut self.totals, (sent_packets, lost_packets));
+        let (sent_count, lost_count) =
+            ((sent_packets - previous.0) as f64, (lost_packets - previous.1) as f64);
+        let decay = 1.0 / (1.0 + sent_count / LOSS_DECAY_PACKETS);
+        self.recent = (decay * self.recent.0 + sent_count, decay * self.recent.1 + lost_count);
+    }
+
+    /// Rounds up from a quarter of a percent, since too few spare symbols cost more than too many.
+    pub fn get_loss_percent(&self) -> u8 {
+        (100.0 * self.recent.1 / self.recent.0.max(1.0) + 0.75) as u8
     }
 
     /// Returns the number of packets that carry a frame of [`Channel::Duplicated`] or [`Channel::Cumulative`].
@@ -83,6 +100,19 @@ mod tests {
             redundancy.record_totals(sent_packets, sent_packets / packets_per_loss);
         }
         (f64::from(loss_count) / 200_000.0, redundancy.get_copy_count(Channel::Cumulative))
+    }
+
+    #[test]
+    fn loss_percent_follows_a_rise_and_a_fall() {
+        let (mut redundancy, mut sent_packets, mut lost_packets) = (Redundancy::new(), 0, 0);
+        let percents = [0, 1, 5, 3, 0].map(|loss_percent| {
+            for _ in 0..40 {
+                (sent_packets, lost_packets) = (sent_packets + 100, lost_packets + loss_percent);
+                redundancy.record_totals(sent_packets, lost_packets);
+            }
+            redundancy.get_loss_percent()
+        });
+        assert_eq!(percents, [0, 1, 5, 3, 0]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The size and number of a body's symbols.
 //!
-//! Invariant: the layout is a function of the relay count, the body's length and a [`PacketSize`], so a source cannot
-//! amplify the relays' work beyond that of the smallest packets. The slices of all but `f` relays restore the body.
+//! Invariant: the layout is a function of the relay count, the body's length and a [`LinkProfile`], so a source cannot
+//! amplify the relays' work beyond that of the worst links. The slices of all but `f` relays restore the body.
 //! Rationale: a slice has the fewest symbols that fit one packet each, and they are then as short as the body allows.
 //! See `journal/packets-per-block.md`.
 
@@ -29,27 +29,42 @@ fn get_path_length(symbol_count: usize) -> usize {
     symbol_count.next_power_of_two().ilog2() as usize
 }
 
-/// Returns how many of `symbol_count` honest symbols must be spare so that, with `f` relays silent and 1% loss on both
-/// hops, about one body in 1,000 needs a repair at any member: the mean loss, over four standard deviations, and one.
-fn get_spare_count(symbol_count: usize) -> usize {
-    1 + (2 * symbol_count + (3_600 * symbol_count).isqrt()).div_ceil(100)
-}
-
-/// The UDP payload for which a body is coded, in units of [`PACKET_SIZE_UNIT_BYTES`].
+/// The UDP payload and the packet loss for which a body is coded. The byte has a run of all packet sizes for each
+/// percent of loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct PacketSize(u8);
+pub struct LinkProfile(u8);
 
-impl PacketSize {
-    pub const MIN: Self = Self((MIN_PACKET_BYTES / PACKET_SIZE_UNIT_BYTES) as u8);
-    pub const MAX: Self = Self((MAX_PACKET_BYTES / PACKET_SIZE_UNIT_BYTES) as u8);
+impl LinkProfile {
+    const SIZE_COUNT: u8 = ((MAX_PACKET_BYTES - MIN_PACKET_BYTES) / PACKET_SIZE_UNIT_BYTES + 1) as u8;
+    const MAX_LOSS_PERCENT: u8 = u8::MAX / Self::SIZE_COUNT;
+    /// The profiles with the shortest and with the longest slices.
+    pub const BEST: Self = Self(Self::SIZE_COUNT - 1);
+    pub const WORST: Self = Self((Self::MAX_LOSS_PERCENT - 1) * Self::SIZE_COUNT);
+    /// A recoded body has one hop, to members whose paths its coders do not all know.
+    pub const RECODED: Self = Self(0);
 
-    /// Returns the largest size that a path with `udp_payload_bytes` carries.
-    pub fn from_path_mtu(udp_payload_bytes: usize) -> Self {
-        Self((udp_payload_bytes.clamp(MIN_PACKET_BYTES, MAX_PACKET_BYTES) / PACKET_SIZE_UNIT_BYTES) as u8)
+    /// Rounds `udp_payload_bytes` down, and clamps both values.
+    pub fn new(udp_payload_bytes: usize, loss_percent: u8) -> Self {
+        let excess_bytes = udp_payload_bytes.clamp(MIN_PACKET_BYTES, MAX_PACKET_BYTES) - MIN_PACKET_BYTES;
+        let loss_index = loss_percent.clamp(1, Self::MAX_LOSS_PERCENT) - 1;
+        Self(loss_index * Self::SIZE_COUNT + (excess_bytes / PACKET_SIZE_UNIT_BYTES) as u8)
+    }
+
+    fn get_loss_percent(self) -> u8 {
+        self.0 / Self::SIZE_COUNT + 1
     }
 
     fn get_frame_bytes(self) -> usize {
-        usize::from(self.0) * PACKET_SIZE_UNIT_BYTES - PACKET_OVERHEAD_BYTES - RECORD_HEADER_BYTES
+        let packet_bytes = MIN_PACKET_BYTES + usize::from(self.0 % Self::SIZE_COUNT) * PACKET_SIZE_UNIT_BYTES;
+        packet_bytes - PACKET_OVERHEAD_BYTES - RECORD_HEADER_BYTES
+    }
+
+    /// Returns how many of `symbol_count` honest symbols must be spare so that, with `f` relays silent and this loss on
+    /// both hops, about one body in 1,000 needs a repair at any member: the mean loss, over four standard deviations,
+    /// and one.
+    fn get_spare_count(self, symbol_count: usize) -> usize {
+        let weighted_count = symbol_count * usize::from(self.get_loss_percent());
+        1 + (2 * weighted_count + (3_600 * weighted_count).isqrt()).div_ceil(100)
     }
 }
 
@@ -70,19 +85,19 @@ pub struct Layout {
 fn choose_slice_length(
     (relay_count, honest_count): (usize, usize),
     body_bytes: usize,
-    packet_size: PacketSize,
+    link_profile: LinkProfile,
 ) -> (usize, usize) {
     let mut slice_length = 1;
     loop {
         let (frame_bytes, path_length) =
-            (packet_size.get_frame_bytes(), get_path_length(relay_count * slice_length));
+            (link_profile.get_frame_bytes(), get_path_length(relay_count * slice_length));
         let status_bytes = if slice_length <= MAX_SHARING_SLICE_LENGTH {
             RECORD_HEADER_BYTES + SHARED_STATUS_BYTES
         } else {
             0
         };
         // A queue that overflows drops a whole send, so one honest slice is spare too.
-        let spare_count = get_spare_count(honest_count * slice_length).max(slice_length);
+        let spare_count = link_profile.get_spare_count(honest_count * slice_length).max(slice_length);
         let source_count = (honest_count * slice_length).saturating_sub(spare_count);
         if source_count * get_max_symbol_bytes(frame_bytes - status_bytes, path_length) >= body_bytes {
             return (slice_length, source_count);
@@ -94,21 +109,21 @@ fn choose_slice_length(
 }
 
 impl Layout {
-    /// Returns the layout for an MTU of 1,500, or `None` if `relay_count` or `body_bytes` is out of range.
+    /// Returns the layout for an MTU of 1,500 and 1% loss, or `None` if `relay_count` or `body_bytes` is out of range.
     pub fn new(relay_count: usize, body_bytes: usize) -> Option<Self> {
-        Self::for_coding(relay_count, body_bytes, PacketSize::MAX, false)
+        Self::for_coding(relay_count, body_bytes, LinkProfile::BEST, false)
     }
 
     /// A recoded body is restored by the slices of the honest members of any quorum.
     pub(crate) fn for_coding(
         relay_count: usize,
         body_bytes: usize,
-        packet_size: PacketSize,
+        link_profile: LinkProfile,
         is_recoded: bool,
     ) -> Option<Self> {
         if !(MIN_MEMBERS - 1..MAX_MEMBERS).contains(&relay_count)
             || !(1..=MAX_BODY_BYTES).contains(&body_bytes)
-            || !(PacketSize::MIN..=PacketSize::MAX).contains(&packet_size)
+            || link_profile.get_loss_percent() > LinkProfile::MAX_LOSS_PERCENT
         {
             return None;
         }
@@ -127,7 +142,7 @@ impl Layout {
             });
         }
         let (slice_length, max_source_count) =
-            choose_slice_length((relay_count, honest_count), body_bytes, packet_size);
+            choose_slice_length((relay_count, honest_count), body_bytes, link_profile);
         // Shorter symbols would count toward the receivers' quota of small datagrams.
         let symbol_bytes = (body_bytes.div_ceil(max_source_count))
             .max(body_bytes.min(MIN_LARGE_DATAGRAM_BYTES))
@@ -192,18 +207,20 @@ mod tests {
     #[test]
     fn honest_slices_restore_every_body_with_a_slice_to_spare() {
         let sizes = [1, 960, 961, 87_000, MAX_PACKET_BODY_BYTES, MAX_PACKET_BODY_BYTES + 1, MAX_BODY_BYTES];
-        let packet_sizes = [1200, 1252, 1432, 1472].map(PacketSize::from_path_mtu);
+        let link_profiles =
+            [1200, 1252, 1432, 1472].map(|size| [1, 7].map(|loss| LinkProfile::new(size, loss)));
         for relay_count in MIN_MEMBERS - 1..MAX_MEMBERS {
-            for (body_bytes, packet_size) in
-                sizes.iter().flat_map(|&size| packet_sizes.map(|packet| (size, packet)))
+            for (body_bytes, link_profile) in sizes
+                .iter()
+                .flat_map(|&size| link_profiles.as_flattened().iter().map(move |&profile| (size, profile)))
             {
-                let layout = Layout::for_coding(relay_count, body_bytes, packet_size, false).unwrap();
+                let layout = Layout::for_coding(relay_count, body_bytes, link_profile, false).unwrap();
                 let is_streamed = body_bytes > MAX_PACKET_BODY_BYTES;
                 let spare_count =
                     count_honest_relays(relay_count) * layout.slice_length - layout.source_count;
                 assert!(is_streamed || spare_count >= layout.slice_length, "{layout:?}");
                 assert!(
-                    is_streamed || layout.get_frame_bytes() <= packet_size.get_frame_bytes(),
+                    is_streamed || layout.get_frame_bytes() <= link_profile.get_frame_bytes(),
                     "{layout:?}"
                 );
                 assert_eq!(layout.get_frame_bytes() > MAX_DATAGRAM_FRAME_BYTES, is_streamed, "{layout:?}");
@@ -212,38 +229,42 @@ mod tests {
             }
         }
         assert_eq!([Layout::new(2, 1), Layout::new(3, 0), Layout::new(3, MAX_BODY_BYTES + 1)], [None; 3]);
-        assert_eq!([0, 149, 185].map(|units| Layout::for_coding(3, 1, PacketSize(units), false)), [None; 3]);
+        assert_eq!([245, 255].map(|byte| Layout::for_coding(3, 1, LinkProfile(byte), false)), [None; 2]);
     }
 
-    /// Returns the probabilities of 0, 1, ... losses among `symbol_count` symbols at 1% loss.
-    fn list_loss_probabilities(symbol_count: usize) -> Vec<f64> {
-        let mut probabilities = vec![0.99f64.powi(symbol_count as i32)];
+    /// Returns the probabilities of 0, 1, ... losses among `symbol_count` symbols.
+    fn list_loss_probabilities(symbol_count: usize, loss: f64) -> Vec<f64> {
+        let mut probabilities = vec![(1.0 - loss).powi(symbol_count as i32)];
         for count in 0..symbol_count {
-            probabilities
-                .push(probabilities[count] * (symbol_count - count) as f64 / (count + 1) as f64 / 99.0);
+            let ratio = (symbol_count - count) as f64 / (count + 1) as f64 * loss / (1.0 - loss);
+            probabilities.push(probabilities[count] * ratio);
         }
         probabilities
     }
 
     /// A loss on the first hop is common to all members. A member's own slice has no second hop.
+    fn compute_repair_probability(layout: Layout, loss: f64) -> f64 {
+        let honest_count = count_honest_relays(layout.relay_count);
+        let spare_count = honest_count * layout.slice_length - layout.source_count;
+        let [first_hop, second_hop] = [honest_count, honest_count - 1]
+            .map(|count| list_loss_probabilities(count * layout.slice_length, loss));
+        let get_success = |lost_count: usize| {
+            let at_one_member: f64 = second_hop.iter().take(spare_count - lost_count + 1).sum();
+            first_hop[lost_count] * at_one_member.powi(honest_count as i32)
+        };
+        1.0 - (0..=spare_count).map(get_success).sum::<f64>()
+    }
+
     #[test]
-    fn repairs_are_rare_with_f_silent_relays_and_1_percent_loss() {
-        for relay_count in [3, 6, 12, 26, 39, 66, 99] {
-            for body_bytes in (1..=120).map(|step| step * step * 90) {
-                let Layout { source_count, slice_length, .. } = Layout::new(relay_count, body_bytes).unwrap();
-                let honest_count = count_honest_relays(relay_count);
-                let spare_count = honest_count * slice_length - source_count;
-                let [first_hop, second_hop] = [honest_count, honest_count - 1]
-                    .map(|count| list_loss_probabilities(count * slice_length));
-                let get_success = |lost_count: usize| {
-                    let at_one_member: f64 = second_hop.iter().take(spare_count - lost_count + 1).sum();
-                    first_hop[lost_count] * at_one_member.powi(honest_count as i32)
-                };
-                let failure = 1.0 - (0..=spare_count).map(get_success).sum::<f64>();
-                assert!(
-                    failure < 0.0015,
-                    "relay_count={relay_count}, body_bytes={body_bytes}, failure={failure}"
-                );
+    fn repairs_are_rare_with_f_silent_relays_at_the_loss_of_the_profile() {
+        for loss_percent in 1..=LinkProfile::MAX_LOSS_PERCENT {
+            for relay_count in [3, 6, 12, 26, 39, 66, 99] {
+                for body_bytes in (1..=120).map(|step| step * step * 90) {
+                    let profile = LinkProfile::new(MAX_PACKET_BYTES, loss_percent);
+                    let layout = Layout::for_coding(relay_count, body_bytes, profile, false).unwrap();
+                    let failure = compute_repair_probability(layout, f64::from(loss_percent) / 100.0);
+                    assert!(failure < 0.0015, "loss_percent={loss_percent}, {layout:?}, failure={failure}");
+                }
             }
         }
     }

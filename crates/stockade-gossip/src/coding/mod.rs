@@ -16,7 +16,7 @@ use stockade_types::{Digest, MAX_DATAGRAM_FRAME_BYTES, ReplicaId, hash_inputs, m
 
 pub(crate) use self::layout::get_max_symbol_bytes;
 pub use self::{
-    layout::{Layout, PacketSize},
+    layout::{Layout, LinkProfile},
     symbol::{BodyId, Symbol, verify_paths},
 };
 use crate::tuning::MIN_TASK_COLUMNS;
@@ -122,17 +122,17 @@ pub struct CodedBody {
 impl CodedBody {
     /// Returns `None` if [`Layout::new`] does.
     pub fn encode(source: ReplicaId, relay_count: usize, body: Vec<u8>) -> Option<Self> {
-        Self::encode_as(source, relay_count, PacketSize::MAX, false, body)
+        Self::encode_as(source, relay_count, LinkProfile::BEST, false, body)
     }
 
     pub(crate) fn encode_as(
         source: ReplicaId,
         relay_count: usize,
-        packet_size: PacketSize,
+        link_profile: LinkProfile,
         is_recoded: bool,
         mut body: Vec<u8>,
     ) -> Option<Self> {
-        let layout = Layout::for_coding(relay_count, body.len(), packet_size, is_recoded)?;
+        let layout = Layout::for_coding(relay_count, body.len(), link_profile, is_recoded)?;
         masking::toggle_mask(&mut body);
         let source_data = body.chunks(layout.symbol_bytes).chain(std::iter::repeat(&[][..]));
         let mut frames = create_frames(layout, source_data.take(layout.get_symbol_count()));
@@ -140,7 +140,7 @@ impl CodedBody {
         let known: Vec<_> =
             data.by_ref().take(layout.source_count).map(|(index, data)| (index, &*data)).collect();
         fill_symbols(layout, known.into_iter(), data)?;
-        Some(Self::add_paths(source, packet_size, is_recoded, body.len(), layout, frames))
+        Some(Self::add_paths(source, link_profile, is_recoded, body.len(), layout, frames))
     }
 
     /// Adds the Merkle paths to `data`, which must have one element per symbol of the layout.
@@ -152,12 +152,12 @@ impl CodedBody {
     ) -> Option<Self> {
         let layout = Layout::new(relay_count, body_bytes)?;
         let frames = create_frames(layout, data.iter().copied());
-        Some(Self::add_paths(source, PacketSize::MAX, false, body_bytes, layout, frames))
+        Some(Self::add_paths(source, LinkProfile::BEST, false, body_bytes, layout, frames))
     }
 
     fn add_paths(
         source: ReplicaId,
-        packet_size: PacketSize,
+        link_profile: LinkProfile,
         is_recoded: bool,
         body_bytes: usize,
         layout: Layout,
@@ -174,7 +174,7 @@ impl CodedBody {
         let body = BodyId {
             source,
             relay_count: layout.relay_count as u8,
-            packet_size,
+            link_profile,
             is_recoded,
             body_bytes: body_bytes as u32,
             root: hashes[0],

@@ -1,7 +1,7 @@
 //! One symbol of a coded body, as a frame that relays forward unchanged.
 //!
 //! ```text
-//! tag u8 | source u8 | relay_count u8 | packet_size u8 | is_recoded u8 | body_bytes u32 | root 8 B |
+//! tag u8 | source u8 | relay_count u8 | link_profile u8 | is_recoded u8 | body_bytes u32 | root 8 B |
 //! index u16 | Merkle path | data
 //! ```
 
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::ReplicaId;
 
-use super::{Hash, Layout, PacketSize, hash_leaves, hash_nodes, layout::SYMBOL_HEADER_BYTES};
+use super::{Hash, Layout, LinkProfile, hash_leaves, hash_nodes, layout::SYMBOL_HEADER_BYTES};
 use crate::frame::SYMBOL_TAG;
 
 /// Names one coding of a body. Symbols describe themselves, so they are usable before any announcement.
@@ -17,7 +17,7 @@ use crate::frame::SYMBOL_TAG;
 pub struct BodyId {
     pub source: ReplicaId,
     pub relay_count: u8,
-    pub packet_size: PacketSize,
+    pub link_profile: LinkProfile,
     /// The members that hold the source's body have coded it again, each for itself.
     pub is_recoded: bool,
     pub body_bytes: u32,
@@ -55,7 +55,7 @@ impl Symbol {
         let layout = Layout::for_coding(
             body.relay_count.into(),
             body.body_bytes as usize,
-            body.packet_size,
+            body.link_profile,
             body.is_recoded,
         )?;
         (frame.len() == layout.get_frame_bytes() && usize::from(index) < layout.get_symbol_count())

@@ -1,7 +1,7 @@
 //! What one relay among 13 members forwards, keeps and decodes.
 
 use bytes::Bytes;
-use stockade_gossip::{CodedBody, Symbol};
+use stockade_gossip::{CodedBody, PathState, Symbol};
 use stockade_types::{Channel, MemberSet, Parameters, ReplicaId};
 
 use crate::{
@@ -40,17 +40,29 @@ fn count_bodies(relay: &mut Member) -> u64 {
     std::iter::from_fn(|| relay.poll_body(at_ms(0))).count() as u64
 }
 
+/// Returns a symbol of a body that is coded while `bad_path_count` paths have the given MTU and loss.
+fn encode_for_paths(bad_path_count: usize, bad_path: (usize, u8)) -> Symbol {
+    let create_path = |index| {
+        let (udp_payload_bytes, loss_percent) = if index <= bad_path_count { bad_path } else { (1472, 0) };
+        PathState { peer: ReplicaId::from_index(index), udp_payload_bytes, loss_percent }
+    };
+    let mut source = create_member(0);
+    source.set_paths(&(1..13).map(create_path).collect::<Vec<_>>());
+    source.encode_body(create_body(85_000, 0)).unwrap().symbols.remove(0)
+}
+
 #[test]
 fn codes_for_smaller_packets_once_over_f_paths_need_them() {
-    let mut source = create_member(0);
-    let get_frame_bytes = |small_path_count: usize| {
-        let get_payload_bytes = |index| if index <= small_path_count { 1252 } else { 1472 };
-        let paths: Vec<_> =
-            (1..13).map(|index| (ReplicaId::from_index(index), get_payload_bytes(index))).collect();
-        source.set_path_mtus(&paths);
-        source.encode_body(create_body(85_000, 0)).unwrap().symbols[0].frame.len()
+    assert_eq!([0, 4, 5].map(|count| encode_for_paths(count, (1252, 0)).frame.len()), [1291, 1291, 1043]);
+}
+
+#[test]
+fn adds_spare_symbols_once_over_f_paths_are_lossy() {
+    let count_spare_symbols = |bad_path_count| {
+        let layout = encode_for_paths(bad_path_count, (1472, 3)).layout;
+        8 * layout.slice_length - layout.source_count
     };
-    assert_eq!([0, 4, 5].map(get_frame_bytes), [1291, 1291, 1043]);
+    assert_eq!([0, 4, 5].map(count_spare_symbols), [10, 10, 18]);
 }
 
 #[test]
@@ -156,7 +168,7 @@ fn is_slice_kept(run_between: impl FnOnce(&mut Member)) -> bool {
 
 #[test]
 fn keeps_a_bounded_number_of_bodies_and_bytes_per_member() {
-    for (size_bytes, max_count) in [(1, BODIES_PER_S - 1), (78_000, 4)] {
+    for (size_bytes, max_count) in [(1, BODIES_PER_S - 1), (78_000, 5)] {
         for body_count in [max_count, max_count + 1] {
             let is_kept = is_slice_kept(|relay| {
                 let bodies = (0..body_count).map(|seed| encode_body(size_bytes + seed as usize, seed));

@@ -117,7 +117,7 @@ impl Protocol for Replica {
                 self.group.peers.set_round_trip(peer, round_trip, self.group.membership.thresholds);
                 self.gossip.set_round_trip(peer, self.group.peers[peer].round_trip);
             }
-            Input::PathMtus(paths) => self.gossip.set_path_mtus(&paths),
+            Input::Paths(paths) => self.gossip.set_paths(&paths),
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
             Input::Backlog(duration) => {
                 self.group.timing.record_delay(now.instant, duration.min(MAX_BACKLOG_DELAY))

@@ -245,3 +245,17 @@ fn repairs_a_large_message_within_the_view_at_a_low_capacity() -> TestResult {
     assert_eq!(simulation.get_status(1).unwrap().view, 0);
     Ok(())
 }
+
+/// Every honest slice is needed, so the spare symbols must follow the loss.
+#[test]
+fn three_percent_loss_beside_f_silent_members_causes_few_repairs_and_no_view_change() -> TestResult {
+    let mut config = create_wide_area_config(13);
+    config.network.loss_probability = 0.03;
+    let mut simulation = start_steady_group(config)?;
+    (9..13).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host)))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    run_load(&mut simulation, &[1, 2, 3, 4, 5], 9_000, 150)?;
+    let repair_count = frames.list_frames().iter().filter(|frame| is_repair_request(frame)).count();
+    assert!(repair_count <= 2 && get_highest_view(&simulation) == 0, "repair_count={repair_count}");
+    Ok(())
+}
