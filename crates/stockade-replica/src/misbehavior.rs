@@ -82,6 +82,11 @@ impl MisbehaviorDetector {
         self.members[member.to_index()] = Observations::default();
     }
 
+    /// A new link may be that of a new process, whose count of forwarded symbols starts at zero and so seems to have wrapped.
+    pub fn reset_link(&mut self, member: ReplicaId) {
+        self.members[member.to_index()].skipped_interval_count = 0;
+    }
+
     /// Counts a violation, and returns whether the transport is due to be told again.
     pub fn record_violation(&mut self, now: Instant, member: ReplicaId) -> bool {
         let observations = &mut self.members[member.to_index()];

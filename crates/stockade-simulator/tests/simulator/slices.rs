@@ -120,6 +120,21 @@ fn demotes_relays_that_claim_to_forward_slices_and_withhold_them() -> TestResult
     Ok(())
 }
 
+/// Each start counts its forwarded symbols from zero, so the count is lower at each of several watches in a row.
+#[test]
+fn reports_no_member_that_restarts_once_per_watch_interval() -> TestResult {
+    let mut simulation = start_steady_group(create_config(None, COLLUDERS))?;
+    simulation.set_message_rate(100.0);
+    for _ in 0..12 {
+        [Fault::Crash(6), Fault::Restart(6)]
+            .into_iter()
+            .try_for_each(|fault| simulation.apply_fault(fault))?;
+        simulation.run_for(Duration::from_millis(1_100))?;
+    }
+    assert_eq!(get_reported_members(&simulation, COLLUDERS, Reason::PartialAdverts), MemberSet::EMPTY);
+    Ok(())
+}
+
 /// The leader gives host 6 its proposals but no slice, so that host 6 votes and forwards nothing.
 #[test]
 fn reports_no_member_that_the_leader_gives_no_slice() -> TestResult {
