@@ -94,6 +94,9 @@ repeated sequence only under another start id and with at most one batch that ha
 Each rule has a planted bug: `prepare_at_reserved_height`, `prepare_above_forgotten_fork`, `unsynced_reservation`, `reservation_covers_commit`, `reservation_covers_bulk_lane`,
 `proposal_with_unsynced_batch`, `lane_without_resumption`, `rewound_lane_keeps_start_id` and `torn_sync_forgets_reservation`.
 
+`random_restarts_lose_no_message_and_convict_no_member` combines power losses, short rollbacks, key changes, read barriers and hostile leaders on slow disks.
+A model tester ran its seeds 0 to 239 without a violation.
+
 | `availability-check` with power losses | States | Result |
 |---|---|---|
 | Its defaults: `--tree 0012 --views 2 --reserved-heights 1` | 3,021,443 | No violation |
@@ -102,6 +105,8 @@ Each rule has a planted bug: `prepare_at_reserved_height`, `prepare_above_forgot
 | `--tree 0122 --views 1 --pipeline-bound 3 --reserved-heights 2` | 10,751,363 | No violation |
 
 Seven processes with 25 ms of one-way delay and syncs of 5 ms were killed with SIGKILL under 500 messages/s, three times for each count. All 42,500 messages were saved, without a rejoin or a proof.
+
+These times precede the view change without a timeout.
 
 | Killed at once | All ready after | View |
 |---|---|---|

@@ -57,6 +57,7 @@ fn orders_messages_in_the_closing_block() -> TestResult {
 #[test]
 fn replaces_a_silent_leader_five_delays_after_the_timeout() -> TestResult {
     // The duration depends on the time since the leader's last status, so the pauses cover one heartbeat interval.
+    // It falls by 1 ms per ms of phase, so these steps miss its peak by under 2 ms, and the limit bounds every phase by 508 ms.
     let (mut total_duration, timeout) = (Duration::ZERO, Duration::from_millis(185));
     for phase_index in 0..25 {
         let mut simulation = start_group(add_delay(create_idle_config(4)))?;
