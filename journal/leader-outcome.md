@@ -41,6 +41,7 @@ The real runs lasted 20 s on a machine that other work kept 92 to 100% busy, so 
 | The meter rolls back when the member loses its quorum | Each partition of 500 ms counted for the 200 ms before it showed; after twelve, a member refused for 5 minutes | No member is late |
 | A refusal lasts 5 s beyond its cause, and a retry is admitted | Liveness failed for 7 of 1,600 seeds: a leader that cut off one member denied its clients all service | Seeds 0 to 3,000 pass |
 | Clients hear of the lateness a round trip later, or 500 ms later beside `f + 1` late members | On uneven links they avoided all nearby members for 30 s after the leader had gone: p50 556 instead of 330 ms | Shown only in a unit test |
+| Clients avoid a late member for 10 s, and four times as long after each repetition | On real processes, a member that lost its link to the leader for 2 s stayed `avoided`, and so outside its load balancer, for what would have been 5 minutes | 10 s. The member still states its lateness for 5 minutes, so that a leader cannot change its victims |
 | Only late batches earn slack on the deadline | Reasoned: views that fail in a network fault would excuse seconds of lateness | |
 
 Wrong guesses:

@@ -196,16 +196,32 @@ fn short_delays_add_up_unless_they_are_rare() {
 }
 
 #[test]
-fn refusal_ends_soon_after_its_cause_and_lateness_after_five_minutes() {
+fn refusal_and_avoidance_end_soon_after_their_cause_and_lateness_after_five_minutes() {
     let mut member = Member::start();
     member.run_for(2_000, with_finality(500));
     assert_eq!(member.get_timeliness(), Timeliness::Refusing);
     member.run_for(6_000, TIMELY);
     assert_eq!(member.get_timeliness(), Timeliness::Avoided);
-    member.run_for(290_000, TIMELY);
-    assert_eq!(member.get_timeliness(), Timeliness::Avoided);
+    member.run_for(5_000, TIMELY);
+    assert_eq!(member.get_timeliness(), Timeliness::Late);
+    member.run_for(285_000, TIMELY);
+    assert_eq!(member.get_timeliness(), Timeliness::Late);
     member.run_for(5_000, TIMELY);
     assert_eq!(member.get_timeliness(), Timeliness::Timely);
+}
+
+/// The leader serves the member in time exactly while clients avoid it.
+#[test]
+fn avoidance_lengthens_with_each_repetition_until_the_member_is_timely() {
+    let mut member = Member::start();
+    for expected_s in [10, 40, 160, 300, 10] {
+        member.run_for(1_000, with_finality(300));
+        let is_over = |_: &u64| {
+            member.run_for(1_000, TIMELY);
+            !member.get_timeliness().is_avoided()
+        };
+        assert_eq!((0..400).find(is_over), Some(expected_s));
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Sums the time in which the replica is served late, and derives from that what it tells members and clients.
 //!
 //! Invariant: a member that is not late has been overdue for at most [`LATENESS_LIMIT`] and as much again per
-//! [`LATENESS_MEMORY`], which p99 excuses.
+//! [`LATENESS_MEMORY`], which p99 excuses. Clients return to a late member at most three times before it is timely again.
 //! Memory: constant.
 
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub enum Timeliness {
     /// The batches become final by their deadline.
     #[default]
     Timely,
-    /// They do not, and no other entry replica is known to be better.
+    /// They do not, and no other entry replica is known to be better; or they do again, but did not in the last minutes.
     Late,
     /// They do not, and `f + 1` other members state that theirs do. Clients should use those.
     Avoided,
@@ -74,9 +74,20 @@ impl LeakySum {
 struct Sums {
     overdue: LeakySum,
     beyond_retry: LeakySum,
-    /// When the replica was last not late.
-    timely_at: Instant,
+    /// How often the delays have returned after clients stopped avoiding the replica, since it became late.
+    repetition_count: u32,
+    /// When clients last had no reason to avoid the replica.
+    usable_at: Instant,
     updated_at: Instant,
+}
+
+impl Sums {
+    /// A single network fault diverts clients only briefly. The duration quadruples with each repetition, because a
+    /// leader can serve a member in time exactly while it has no clients.
+    fn has_recent_delays(&self, now: Instant) -> bool {
+        let duration = (2 * REFUSAL_DURATION).saturating_mul(4u32.saturating_pow(self.repetition_count));
+        self.overdue.is_exceeded_within(now, duration.min(LATE_DURATION))
+    }
 }
 
 /// The lateness within one view.
@@ -95,10 +106,14 @@ impl LatenessMeter {
         let get_time =
             |least_delay| if delay >= least_delay { elapsed.min(MAX_METER_STEP) } else { Duration::ZERO };
         let get_forgiven_time = |memory| LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(memory));
+        let (was_late, had_recent_delays) =
+            (sums.overdue.is_exceeded_within(now, LATE_DURATION), sums.has_recent_delays(now));
         sums.overdue.add_time(now, get_forgiven_time(LATENESS_MEMORY), get_time(Delay::Overdue));
         sums.beyond_retry.add_time(now, get_forgiven_time(REFUSAL_DURATION), get_time(Delay::BeyondRetry));
-        if !sums.overdue.is_exceeded_within(now, LATE_DURATION) {
-            sums.timely_at = now;
+        if !sums.has_recent_delays(now) {
+            sums.usable_at = now;
+        } else if !had_recent_delays {
+            sums.repetition_count = if was_late { sums.repetition_count + 1 } else { 0 };
         }
         if now - self.checkpoints[1].updated_at > ECHO_TIMEOUT {
             self.checkpoints = [self.checkpoints[1], *sums];
@@ -126,7 +141,7 @@ impl LatenessMeter {
     pub fn get_timeliness(&self, now: Instant, has_timely_peers: bool, notice_delay: Duration) -> Timeliness {
         if !self.is_late(now) {
             Timeliness::Timely
-        } else if !has_timely_peers || now - self.sums.timely_at < notice_delay {
+        } else if !has_timely_peers || now - self.sums.usable_at < notice_delay {
             Timeliness::Late
         } else if self.sums.beyond_retry.is_exceeded_within(now, REFUSAL_DURATION) {
             Timeliness::Refusing
