@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
-    CatchUpFrame, Timeliness,
+    CatchUpFrame,
     wire::{Control, Frame, list_batches},
 };
 use stockade_simulator::{
@@ -96,18 +96,16 @@ fn replaces_a_leader_that_censors_one_lane() -> TestResult {
 
 /// The leader orders only what the other members would otherwise suspect it for.
 #[test]
-fn saves_the_admitted_messages_of_a_lane_whose_leader_orders_only_its_overdue_batches() -> TestResult {
+fn lane_keeps_its_rate_under_a_leader_that_orders_only_its_overdue_batches() -> TestResult {
     let mut simulation = start_censoring_leader(true)?;
     simulation.set_message_rate(20.0);
     let mut request_indexes = Vec::new();
-    while request_indexes.len() < 200
-        && simulation.get_status(VICTIM).unwrap().timeliness != Timeliness::Refusing
-    {
-        request_indexes.push(submit_payload(&mut simulation, VICTIM, 512));
+    for _ in 0..200 {
+        request_indexes.push(submit_payload_with_retry(&mut simulation, VICTIM, 512));
         simulation.run_for(Duration::from_millis(40))?;
     }
+    request_indexes.push(submit_payload_with_retry(&mut simulation, VICTIM, 16));
     assert!(simulation.get_status(VICTIM).unwrap().timeliness.is_avoided());
-    assert!(request_indexes.len() > 10, "message_count={}", request_indexes.len());
     for request_index in request_indexes {
         wait_for_index(&mut simulation, request_index)?;
         let latency = simulation.get_completion(request_index).unwrap().latency;

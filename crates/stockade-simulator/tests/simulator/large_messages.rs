@@ -109,6 +109,9 @@ fn refuses_messages_only_while_it_has_no_link_to_the_leader() -> TestResult {
     let admissions = [100, 40_000].map(|payload_bytes| offer_payload(&mut simulation, 3, payload_bytes));
     let is_late = |admission| matches!(admission, Admission::Busy { cause: BusyCause::Late, .. });
     assert!(admissions.into_iter().all(is_late), "{admissions:?}");
+    let large_message = simulation.create_message(40_000, LIFETIME);
+    simulation.offer_message(3, large_message.clone());
+    assert_eq!(simulation.offer_message(3, large_message), Admission::Unavailable);
     // The retry of a small message is admitted, and travels through the other members.
     assert!(measure_save_latency(&mut simulation, 3)? < Duration::from_secs(3));
     simulation.run_for(Duration::from_secs(30))?;

@@ -70,16 +70,30 @@ fn has_accusation(frames: &FrameLog, host: HostId) -> bool {
     })
 }
 
-#[test]
-fn leaves_the_view_within_a_second_of_the_first_body_that_does_not_arrive() -> TestResult {
+/// Returns the time from the first body that does not arrive to the next view.
+fn measure_view_change_without_bodies() -> Result<Duration, Violation> {
     let mut simulation = start_loaded_group(create_wide_area_config(4))?;
     let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
         sender != 0 || !matches!(frame, Frame::Symbol(_) | Frame::Response { .. })
     });
     simulation.mark_hostile(0);
+    let started_at = simulation.get_elapsed();
     simulation.run_until(Duration::from_secs(1), |simulation| get_view(simulation) > 0)?;
     assert!((1..4).all(|host| has_accusation(&frames, host)));
-    Ok(())
+    Ok(simulation.get_elapsed() - started_at)
+}
+
+#[test]
+fn leaves_the_view_within_a_second_of_the_first_body_that_does_not_arrive() -> TestResult {
+    measure_view_change_without_bodies().map(drop)
+}
+
+/// The members tolerate 400 ms beyond the deadline.
+#[test]
+#[should_panic(expected = "the view change took")]
+fn leaves_the_view_within_half_a_second_of_the_first_body_that_does_not_arrive() {
+    let duration = measure_view_change_without_bodies().unwrap();
+    assert!(duration <= Duration::from_millis(550), "the view change took {duration:?}");
 }
 
 #[test]
@@ -94,8 +108,7 @@ fn accuses_a_leader_whose_bodies_are_steadily_late() -> TestResult {
 }
 
 /// The members hold every body, but the tip of the first block has a forged signature.
-#[test]
-fn replaces_a_leader_whose_blocks_cannot_be_prepared_in_an_idle_group() -> TestResult {
+fn start_idle_group_with_unpreparable_blocks() -> Result<(Simulation, FrameLog), Violation> {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     let height = get_final_header(&simulation).height;
     wait_for_honest_members(&mut simulation, |status| status.height > height)?;
@@ -111,47 +124,71 @@ fn replaces_a_leader_whose_blocks_cannot_be_prepared_in_an_idle_group() -> TestR
         header = create_child(&header, 0, &[]);
         broadcast_block(&mut simulation, 0, &header, &[]);
     }
+    Ok((simulation, frames))
+}
+
+#[test]
+fn replaces_a_leader_whose_blocks_cannot_be_prepared_in_an_idle_group() -> TestResult {
+    let (mut simulation, frames) = start_idle_group_with_unpreparable_blocks()?;
     simulation.run_until(Duration::from_secs(1), |simulation| get_view(simulation) > 0)?;
     assert!(has_accusation(&frames, 2));
     Ok(())
 }
 
-/// Every certificate needs host 2, whose votes are 300 ms late although its statuses are not. Host 3 withholds its votes.
-/// No member can tell that from a leader that delays its blocks, until `f + 1` leaders have failed.
+/// An idle member has no batch to time.
 #[test]
-fn settles_on_a_leader_whose_certificates_wait_for_a_slow_voter() -> TestResult {
+#[should_panic(expected = "host 2 does not accuse the leader")]
+fn accuses_a_leader_whose_blocks_cannot_be_prepared_before_the_progress_timeout() {
+    let (mut simulation, frames) = start_idle_group_with_unpreparable_blocks().unwrap();
+    simulation.run_for(Duration::from_millis(160)).unwrap();
+    assert!(has_accusation(&frames, 2), "host 2 does not accuse the leader");
+}
+
+/// Every certificate needs host 2, whose votes are 300 ms late, while host 3 withholds its votes.
+#[test]
+fn keeps_a_leader_whose_certificates_wait_for_a_slow_voter() -> TestResult {
     let mut config = create_wide_area_config(4);
     let delay_votes = |_, frame: &Frame| Duration::from_millis(300) * u32::from(has_vote(frame, |_, _| true));
     config.adversaries.insert(2, create_delayer(delay_votes));
     let mut simulation = start_loaded_group(config)?;
-    FrameLog::install(&mut simulation, |sender, _, frame| {
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
         get_status_mut(frame).filter(|_| sender == 3).into_iter().for_each(|status| status.votes.clear());
         true
     });
-    simulation.run_for(Duration::from_secs(20))?;
-    let view = get_view(&simulation);
-    simulation.run_for(Duration::from_secs(60))?;
-    assert_eq!(get_view(&simulation), view);
+    simulation.run_for(Duration::from_secs(80))?;
+    assert!(!frames.has_status(|sender, status| sender != 3 && status.position.is_late));
+    assert_eq!(get_view(&simulation), 0);
     Ok(())
 }
 
-/// Once per period the slices of one block are 160 ms late. Every second, that delays over 5% of the messages.
+/// Returns the view after 30 s in which the slices of one block per `period_s` are 160 ms late.
+fn get_view_after_periodic_delays(period_s: u64) -> Result<u64, Violation> {
+    let mut config = create_wide_area_config(4);
+    config.adversaries.insert(
+        0,
+        create_delayer(move |now, frame| {
+            let is_delayed = now.0 % (period_s * 1_000_000) < 40_000 && matches!(frame, Frame::Symbol(_));
+            Duration::from_millis(160) * u32::from(is_delayed)
+        }),
+    );
+    let mut simulation = start_loaded_group(config)?;
+    simulation.run_for(Duration::from_secs(30))?;
+    Ok(get_view(&simulation))
+}
+
+/// One delay per second affects over 5% of the messages.
 #[test]
 fn forgives_short_delays_only_if_they_are_rare() -> TestResult {
     for (period_s, is_replaced) in [(15, false), (1, true)] {
-        let mut config = create_wide_area_config(4);
-        config.adversaries.insert(
-            0,
-            create_delayer(move |now, frame| {
-                let is_delayed = now.0 % (period_s * 1_000_000) < 40_000 && matches!(frame, Frame::Symbol(_));
-                Duration::from_millis(160) * u32::from(is_delayed)
-            }),
-        );
-        let mut simulation = start_loaded_group(config)?;
-        simulation.run_for(Duration::from_secs(30))?;
-        assert_eq!(get_view(&simulation) > 0, is_replaced, "period_s={period_s}");
+        assert_eq!(get_view_after_periodic_delays(period_s)? > 0, is_replaced, "period_s={period_s}");
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the leader was replaced")]
+fn forgives_a_short_delay_every_two_seconds() {
+    assert_eq!(get_view_after_periodic_delays(2).unwrap(), 0, "the leader was replaced");
 }
 
 fn set_distance(simulation: &mut Simulation, host: HostId, member_count: usize, round_trip: Duration) {
@@ -160,29 +197,43 @@ fn set_distance(simulation: &mut Simulation, host: HostId, member_count: usize, 
         .for_each(|peer| simulation.set_round_trip(host, peer, round_trip));
 }
 
+/// Returns the view after host 0 has been 200 ms from the others, which are 20 ms from each other, for 6 s.
+fn get_view_after_distant_leader(
+    is_distant_from_start: bool,
+    max_round_trip_ms: u64,
+) -> Result<u64, Violation> {
+    let mut config = create_wide_area_config(7);
+    config.max_round_trip = Duration::from_millis(max_round_trip_ms);
+    config.load.messages_per_s = 30.0;
+    config.network.round_trip = Duration::from_millis(20)..=Duration::from_millis(20);
+    let mut simulation = Simulation::start(config)?;
+    simulation.run_for(Duration::from_secs(if is_distant_from_start { 0 } else { 3 }))?;
+    // Steps below the silence timeout.
+    for step in (1..=5).skip(if is_distant_from_start { 4 } else { 0 }) {
+        set_distance(&mut simulation, 0, 7, Duration::from_millis(40) * step);
+        simulation.run_for(Duration::from_millis(200))?;
+    }
+    simulation.run_for(Duration::from_secs(6))?;
+    Ok(get_view(&simulation))
+}
+
 /// A leader can fake its distance, also from the start.
 #[test]
 fn replaces_a_leader_that_is_distant_from_all_members_beyond_max_round_trip() -> TestResult {
     for (is_distant_from_start, max_round_trip_ms) in [(true, 0), (false, 0), (true, 100), (true, 210)] {
-        let mut config = create_wide_area_config(7);
-        config.max_round_trip = Duration::from_millis(max_round_trip_ms);
-        config.load.messages_per_s = 30.0;
-        config.network.round_trip = Duration::from_millis(20)..=Duration::from_millis(20);
-        let mut simulation = Simulation::start(config)?;
-        simulation.run_for(Duration::from_secs(if is_distant_from_start { 0 } else { 3 }))?;
-        // Steps below the silence timeout.
-        for step in (1..=5).skip(if is_distant_from_start { 4 } else { 0 }) {
-            set_distance(&mut simulation, 0, 7, Duration::from_millis(40) * step);
-            simulation.run_for(Duration::from_millis(200))?;
-        }
-        simulation.run_for(Duration::from_secs(6))?;
         assert_eq!(
-            get_view(&simulation) > 0,
+            get_view_after_distant_leader(is_distant_from_start, max_round_trip_ms)? > 0,
             max_round_trip_ms < 200,
             "is_distant_from_start={is_distant_from_start}"
         );
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn keeps_a_distant_first_leader_without_max_round_trip() {
+    assert_eq!(get_view_after_distant_leader(true, 0).unwrap(), 0, "an honest leader was replaced");
 }
 
 /// The nearby colluders vote but forward no slices, so each body needs a slice from 300 ms away.
@@ -277,22 +328,32 @@ fn accuses_no_leader_for_the_wait_of_a_lane_above_its_share() -> TestResult {
     Ok(())
 }
 
-/// Slow disks confirm that the hosts are loaded, and the slices are later than the hosts' delays excuse. The leader
-/// chooses the load, so it excuses nothing.
+/// Slow disks confirm that the hosts are loaded, and the slices are later than the hosts' delays excuse.
+fn get_view_after_late_slices(is_heavy: bool) -> Result<u64, Violation> {
+    let mut config = create_wide_area_config(4);
+    config.disk.sync_latency = Duration::from_millis(15)..=Duration::from_millis(20);
+    config.adversaries.insert(0, create_slice_delayer(Duration::from_millis(230)));
+    let mut simulation = start_steady_group(config)?;
+    simulation.set_message_rate(50.0);
+    if is_heavy {
+        run_large_messages(&mut simulation, 1, 5)?
+    } else {
+        simulation.run_for(Duration::from_millis(4_500))?
+    }
+    Ok(get_view(&simulation))
+}
+
+/// The leader chooses the load, so it excuses nothing.
 #[test]
 fn replaces_a_leader_with_late_slices_under_any_load() -> TestResult {
     for is_heavy in [true, false] {
-        let mut config = create_wide_area_config(4);
-        config.disk.sync_latency = Duration::from_millis(15)..=Duration::from_millis(20);
-        config.adversaries.insert(0, create_slice_delayer(Duration::from_millis(230)));
-        let mut simulation = start_steady_group(config)?;
-        simulation.set_message_rate(50.0);
-        if is_heavy {
-            run_large_messages(&mut simulation, 1, 5)?
-        } else {
-            simulation.run_for(Duration::from_millis(4_500))?
-        }
-        assert!(get_view(&simulation) > 0, "is_heavy={is_heavy}");
+        assert!(get_view_after_late_slices(is_heavy)? > 0, "is_heavy={is_heavy}");
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the leader was replaced")]
+fn keeps_a_leader_whose_slices_are_late_under_a_heavy_load() {
+    assert_eq!(get_view_after_late_slices(true).unwrap(), 0, "the leader was replaced");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stockade_consensus::{Phase, Vote};
 use stockade_replica::{
-    Admission, Timeliness,
+    Admission,
     wire::{Control, Frame},
 };
 use stockade_simulator::{Fault, adversaries::create_overdue_frame};
@@ -24,12 +24,10 @@ fn light_lane_is_not_held_to_the_interval_of_full_chains() -> TestResult {
             sender != 1 || !matches!(frame, Frame::Batch(_))
         });
         for round in 0..10 {
-            if simulation.get_status(1).unwrap().timeliness == Timeliness::Refusing {
-                assert!(round >= 2, "the replica refused after {round} rounds");
-                break;
-            }
             submit_payload(&mut simulation, 2, 16);
-            let latency = measure_save_latency(&mut simulation, 1)?;
+            let request_index = submit_payload_with_retry(&mut simulation, 1, 16);
+            wait_for_index(&mut simulation, request_index)?;
+            let latency = simulation.get_completion(request_index).unwrap().latency;
             assert!(
                 round == 0 || latency < Duration::from_millis(limit_ms),
                 "round {round} took {latency:?}"

@@ -75,6 +75,15 @@ pub fn submit_payload(simulation: &mut Simulation, entry: HostId, payload_bytes:
     simulation.submit_message(entry, message)
 }
 
+/// Like [`submit_payload`], but repeats the message at once if `entry` refuses first offers.
+pub fn submit_payload_with_retry(simulation: &mut Simulation, entry: HostId, payload_bytes: usize) -> usize {
+    let message = simulation.create_message(payload_bytes, LIFETIME);
+    if simulation.get_status(entry).unwrap().timeliness == stockade_replica::Timeliness::Refusing {
+        simulation.offer_message(entry, message.clone());
+    }
+    simulation.submit_message(entry, message)
+}
+
 /// Submits a new message to `entry` once, and returns the immediate result.
 pub fn offer_payload(simulation: &mut Simulation, entry: HostId, payload_bytes: usize) -> Admission {
     let message = simulation.create_message(payload_bytes, LIFETIME);

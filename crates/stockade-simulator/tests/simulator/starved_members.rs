@@ -43,6 +43,19 @@ fn starved_member_needs_no_request_and_waits_no_round_trip() -> TestResult {
 
 /// Such a host requests no recoded slices, because it cannot tell withheld symbols from those that it has dropped.
 #[test]
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn starved_member_that_is_short_of_cpu_stays_within_the_bound() {
+    let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
+    simulation.report_cpu_wait(1, 0.5);
+    let measure_latency =
+        |simulation: &mut Simulation| measure_p99(simulation, &[1], Duration::from_secs(2), |_| {}).unwrap();
+    let baseline = measure_latency(&mut simulation);
+    starve_member(&mut simulation);
+    run_load(&mut simulation, &[1], 4_000, 25).unwrap();
+    assert_within_bound(measure_latency(&mut simulation), baseline);
+}
+
+#[test]
 fn clients_avoid_a_starved_member_that_is_short_of_cpu() -> TestResult {
     let mut simulation = start_steady_group(create_wide_area_config(4))?;
     simulation.report_cpu_wait(1, 0.5);

@@ -200,21 +200,40 @@ fn false_claims_of_overdue_batches_do_not_replace_an_honest_leader() {
     assert_eq!((outcome.view, count_slow_seconds(&outcome)), (0, 0), "{outcome:?}");
 }
 
+const DISPERSAL_MODES: [&str; 3] = ["partial", "inconsistent", "invalid"];
+
+fn simulate_hostile_dispersal(mode: &str) -> Outcome {
+    let strategy = format!(
+        "{{ name = 'hostile_dispersal', start_s = 0.5, targets = 'busiest:f', parameters = {{ mode = '{mode}' }} }}"
+    );
+    simulate_attack(
+        "duration_s = 6\nhostile.leads = true\nload.sizes = [{ bytes = 2000, weight = 1 }]",
+        &strategy,
+    )
+}
+
 #[test]
 fn leader_that_chooses_who_can_decode_delays_its_targets_only_briefly() {
-    for mode in ["partial", "inconsistent", "invalid"] {
-        let strategy = format!(
-            "{{ name = 'hostile_dispersal', start_s = 0.5, targets = 'busiest:f', parameters = {{ mode = '{mode}' }} }}"
-        );
-        let outcome = simulate_attack(
-            "duration_s = 6\nhostile.leads = true\nload.sizes = [{ bytes = 2000, weight = 1 }]",
-            &strategy,
-        );
+    for mode in DISPERSAL_MODES {
+        let outcome = simulate_hostile_dispersal(mode);
         // The members tolerate 0.4 s of late batches, so the second after the onset may be slow.
         let is_recovered = outcome.seconds[..2].iter().all(|second| second.p99_ms < 1_000.0)
             && outcome.seconds[1].p50_ms < MAX_P99_MS
             && outcome.seconds[2..].iter().all(|second| second.p99_ms < MAX_P99_MS);
-        assert!(outcome.repair_request_count > 0 && is_recovered, "{strategy}: {outcome:?}");
+        assert!(outcome.repair_request_count > 0 && is_recovered, "mode={mode}: {outcome:?}");
+    }
+}
+
+/// The p99 of a minute tolerates 0.6 s of slow messages.
+#[test]
+#[should_panic(expected = "messages are slow half a second after the onset")]
+fn leader_that_chooses_who_can_decode_delays_its_targets_for_at_most_half_a_second() {
+    for mode in DISPERSAL_MODES {
+        let p99_ms = simulate_hostile_dispersal(mode).seconds[1].p99_ms;
+        assert!(
+            p99_ms < MAX_P99_MS,
+            "messages are slow half a second after the onset: mode={mode}, p99_ms={p99_ms}"
+        );
     }
 }
 
