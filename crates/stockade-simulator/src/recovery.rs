@@ -61,6 +61,13 @@ impl Simulation {
         2 * (4 * hop + Duration::from_millis(interval_ms)) + STEADY_MARGIN
     }
 
+    fn is_refusing_under_hostile_leader(&self, host: HostId) -> bool {
+        self.get_status(host).is_some_and(|status| {
+            status.timeliness == Timeliness::Refusing
+                && self.hosts.iter().any(|other| other.replica == status.leader && !other.is_honest)
+        })
+    }
+
     fn wait_for_steady_state(&mut self) -> Result<(), Violation> {
         let deadline = self.events.now + RECOVERY_TIMEOUT;
         let mut steady_count = 0;
@@ -70,8 +77,8 @@ impl Simulation {
             let mut probes = Vec::new();
             for host in self.get_honest_members() {
                 let probe = self.create_message(1, self.get_default_lifetime());
-                // A late replica refuses the first offer, and a client without another entry repeats it.
-                if self.get_status(host).is_some_and(|status| status.timeliness == Timeliness::Refusing) {
+                // A client without another entry repeats a refused offer. Under an honest leader, no refusal may remain.
+                if self.is_refusing_under_hostile_leader(host) {
                     self.offer_message(host, probe.clone());
                 }
                 probes.push((host, self.submit_message(host, probe)));
