@@ -55,8 +55,10 @@ Wrong guesses:
 
 - **Slower replacement in some attacks.** A leader whose bodies do not arrive is replaced within a second, where the earlier monitor took 0.55 s.
 - **Honest leaders.** None was replaced on real processes in `burst`, `overload`, `low_loss`, or with 13 replicas on four cores. In `large_messages` with 13 members, one of two runs replaced a leader,
-  on a machine that was 97% busy; the cause was not found. The deadline no longer allows for the size of a block, since the leader chooses it.
-- **Delays that no status measures** replace `f + 2` leaders, and then one every 2 minutes: a needed voter whose votes alone are slow, or nearby liars that claim starvation while the quorum needs a distant member.
+  on a machine that was 97% busy; a model tester saw it again in one of two runs. There, the three members that one thread of the link emulator serves sent nothing for about 150 ms as the first
+  large message was ordered. Beside the withholders every honest vote is needed, so no block became final for a second, and all members were late at once. In the simulator, five pauses of
+  150 ms at three needed followers replace the leader, which the earlier monitor kept through eleven. Why one real stall lasted a whole second is not established. The deadline no longer allows for the size of a block, since the leader chooses it.
+- **Delays that no status measures** replace `f + 2` leaders, and then one every 2 minutes: nearby liars that claim starvation while the quorum needs a distant member.
   They look like the victims of a leader whose colluders seem distant.
 - **A distant first leader is replaced,** unless `max_round_trip_ms` covers it.
 - **A client that knows one entry and does not retry** gets `busy` from a member without a link to the leader. That member saved 22% of such a load before.

@@ -200,6 +200,26 @@ fn false_claims_of_overdue_batches_do_not_replace_an_honest_leader() {
     assert_eq!((outcome.view, count_slow_seconds(&outcome)), (0, 0), "{outcome:?}");
 }
 
+/// Beside the withholders every other member is needed, so each pause delays all batches.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn keeps_an_honest_leader_whose_needed_followers_pause_briefly() {
+    let pauses: Vec<_> = (0..6)
+        .map(|index| {
+            let start_s = 3.0 + 1.37 * f64::from(index);
+            format!("{{ kind = 'pause', start_s = {start_s}, duration_s = 0.15, targets = [1, 4, 7] }}")
+        })
+        .collect();
+    let text = format!(
+        "replicas = 13\nduration_s = 12\nnetwork.rtt_ms = 100\nfaults = [{}]\n\
+        load = {{ rate_per_s = 1000, entry_skew = 0, sizes = [{{ bytes = 512, weight = 999 }}, {{ bytes = 2097152, weight = 1 }}] }}\n\
+        hostile.strategies = [{{ name = 'withholding', parameters = {{ mode = 'stall' }} }}]",
+        pauses.join(", ")
+    );
+    let outcome = simulate_run(&Scenario::from_toml(&text, &[]).unwrap(), RunKind::Attack).unwrap();
+    assert_eq!(outcome.view, 0, "an honest leader was replaced");
+}
+
 const DISPERSAL_MODES: [&str; 3] = ["partial", "inconsistent", "invalid"];
 
 fn simulate_hostile_dispersal(mode: &str) -> Outcome {
