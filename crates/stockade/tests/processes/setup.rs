@@ -124,7 +124,7 @@ fn config_check_compares_the_link_and_estimates_the_disk() {
     assert_command_fails(
         path,
         "config check --config slow/replica-0/config.toml",
-        "32000000 exceeds 14062500",
+        "that a leader needs: 85333333 for capacity_bytes_per_s 32000000",
     );
 }
 
