@@ -4,15 +4,16 @@
 //! - The limit follows the median main lane's rate, so `f` members can raise it only to what an honest member's load
 //!   implies, however slowly they grow. Nobody can lower it below `provisioned_bytes_per_s`.
 //! - A lane's guarantee is an equal share plus a reservation of up to [`RESERVATION_FACTOR`] times its rate.
-//!   Reservations are first come, first served, so no other lane can lower one.
+//!   Reservations are first come, first served, so no other lane can lower one. Those from the provisioned rate are kept
+//!   apart from those that a higher limit adds, and only the latter shrink when the limit falls again.
 //! - A reservation falls by at most a sixtieth per second of block time. A leader that throttles a lane, or that makes
 //!   block time jump within the clock skew, therefore lowers no guarantee to the lane's rate before it is replaced.
 //!
 //! A replica that has not seen the earlier blocks derives reservations in proportion to the current rates within a
 //! second.
-//! Memory: four values per member.
+//! Memory: six values per member.
 
-use std::time::Duration;
+use std::{array::from_fn, time::Duration};
 
 use stockade_types::{BlockHeader, LaneId, MAX_LANES, MAX_MEMBERS, Membership, Parameters, ReplicaId};
 
@@ -37,12 +38,39 @@ pub struct Allocation {
     pub limit_bytes_per_s: u64,
     bulk_rate: u64,
     equal_rate: u64,
-    /// Of each member's main lane, beyond `equal_rate`.
-    reserved_rates: [f64; MAX_MEMBERS],
+    /// The reservations from the provisioned rate, and from the rest of the limit.
+    provisioned_pool: ReservationPool,
+    raised_pool: ReservationPool,
     mean_rates: [f64; MAX_LANES],
     /// `None` until a recorded block has advanced the lane.
     offsets: [Option<u64>; MAX_LANES],
     timestamp_ms: u64,
+}
+
+/// What each member's main lane has reserved beyond its equal share.
+#[derive(Clone, Debug)]
+struct ReservationPool {
+    rates: [f64; MAX_MEMBERS],
+}
+
+impl ReservationPool {
+    const EMPTY: Self = Self { rates: [0.0; MAX_MEMBERS] };
+
+    /// Lets the reservations fade toward `needed_rates` by at most the factor `decay`, and rise within `pool_rate`.
+    fn update_reservations(&mut self, pool_rate: u64, needed_rates: [f64; MAX_MEMBERS], decay: f64) {
+        let kept_rates: [f64; MAX_MEMBERS] =
+            from_fn(|index| needed_rates[index].clamp(self.rates[index] * decay, self.rates[index]));
+        let claimed_rates: [f64; MAX_MEMBERS] =
+            from_fn(|index| (needed_rates[index] - kept_rates[index]).max(0.0));
+        // If the pool has shrunk, all reservations shrink in proportion. Otherwise the claims share what is free.
+        let get_fraction =
+            |free_rate: f64, rates: &[f64]| (free_rate / rates.iter().sum::<f64>().max(1.0)).clamp(0.0, 1.0);
+        let kept_fraction = get_fraction(pool_rate as f64, &kept_rates);
+        let claimed_fraction =
+            get_fraction(pool_rate as f64 - kept_rates.iter().sum::<f64>(), &claimed_rates);
+        self.rates =
+            from_fn(|index| kept_rates[index] * kept_fraction + claimed_rates[index] * claimed_fraction);
+    }
 }
 
 /// Returns the limit for the main lanes' `rates`. It exceeds the provisioned rate once most members exceed an equal share
@@ -99,7 +127,8 @@ impl Allocation {
             limit_bytes_per_s: 0,
             bulk_rate: 0,
             equal_rate: 0,
-            reserved_rates: [0.0; MAX_MEMBERS],
+            provisioned_pool: ReservationPool::EMPTY,
+            raised_pool: ReservationPool::EMPTY,
             mean_rates: [0.0; MAX_LANES],
             offsets: [None; MAX_LANES],
             timestamp_ms: 0,
@@ -110,7 +139,8 @@ impl Allocation {
 
     /// Returns the rate of `member`'s main lane that a correct leader serves before any other load.
     pub fn get_guaranteed_rate(&self, member: ReplicaId) -> u64 {
-        self.equal_rate + self.reserved_rates[member.to_index()] as u64
+        let index = member.to_index();
+        self.equal_rate + (self.provisioned_pool.rates[index] + self.raised_pool.rates[index]) as u64
     }
 
     /// Returns the rate that the waiting bulk lanes share at least, unless the block interval is stretched.
@@ -131,27 +161,24 @@ impl Allocation {
         let limit_rate = compute_limit(members.iter().map(get_member_rate), membership);
         self.limit_bytes_per_s = limit_rate;
         self.bulk_rate = compute_bulk_rate(limit_rate, parameters);
-        let pool_rate = limit_rate / 2;
-        let shared_rate = limit_rate.min(parameters.capacity_bytes_per_s - self.bulk_rate - pool_rate);
-        self.equal_rate = shared_rate / members.len() as u64;
+        let compute_equal_rate = |limit_rate: u64| {
+            let other_rate = compute_bulk_rate(limit_rate, parameters) + limit_rate / 2;
+            limit_rate.min(parameters.capacity_bytes_per_s - other_rate) / members.len() as u64
+        };
+        self.equal_rate = compute_equal_rate(limit_rate);
 
         let decay = (-elapsed.div_duration_f64(RESERVATION_DURATION)).exp();
-        let (mut kept_rates, mut claimed_rates) = ([0.0; MAX_MEMBERS], [0.0; MAX_MEMBERS]);
+        let mut target_rates = [0.0; MAX_MEMBERS];
         for member in members.iter() {
-            let (index, mean_rate) = (member.to_index(), self.mean_rates[LaneId::main_of(member).to_index()]);
-            let needed_rate = (RESERVATION_FACTOR * mean_rate - self.equal_rate as f64).max(0.0);
-            kept_rates[index] =
-                needed_rate.clamp(self.reserved_rates[index] * decay, self.reserved_rates[index]);
-            claimed_rates[index] = (needed_rate - kept_rates[index]).max(0.0);
+            target_rates[member.to_index()] =
+                RESERVATION_FACTOR * self.mean_rates[LaneId::main_of(member).to_index()];
         }
-        // If the pool has shrunk, all reservations shrink in proportion. Otherwise the claims share what is free.
-        let get_fraction =
-            |free_rate: f64, rates: &[f64]| (free_rate / rates.iter().sum::<f64>().max(1.0)).clamp(0.0, 1.0);
-        let kept_fraction = get_fraction(pool_rate as f64, &kept_rates);
-        let claimed_fraction =
-            get_fraction(pool_rate as f64 - kept_rates.iter().sum::<f64>(), &claimed_rates);
-        self.reserved_rates = std::array::from_fn(|index| {
-            kept_rates[index] * kept_fraction + claimed_rates[index] * claimed_fraction
+        let provisioned_rate = parameters.provisioned_bytes_per_s.min(limit_rate);
+        let needed_rates = target_rates.map(|rate| rate - compute_equal_rate(provisioned_rate) as f64);
+        self.provisioned_pool.update_reservations(provisioned_rate / 2, needed_rates, decay);
+        let needed_rates = from_fn(|index| {
+            target_rates[index] - self.equal_rate as f64 - self.provisioned_pool.rates[index]
         });
+        self.raised_pool.update_reservations((limit_rate - provisioned_rate) / 2, needed_rates, decay);
     }
 }

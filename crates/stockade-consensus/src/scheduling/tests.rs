@@ -218,6 +218,24 @@ fn tenfold_burst_at_most_members_raises_the_limit_within_a_few_blocks() {
 }
 
 #[test]
+fn reservations_outlast_a_burst_beside_filler() {
+    let honest_rates = create_zipf_rates(27, HONEST_RATE);
+    let (mut model, rates) = (start_loaded_model(&honest_rates), add_fillers(&honest_rates, FILLER_RATE));
+    model.run_blocks(2 * BLOCKS_PER_S, &rates);
+    let initial_rate = model.get_guaranteed_rate(0);
+    let burst_rates: Vec<_> = honest_rates.iter().map(|&rate| rate.max(300_000)).collect();
+    model.run_blocks(2 * BLOCKS_PER_S, &add_fillers(&burst_rates, FILLER_RATE));
+    model.run_blocks(10 * BLOCKS_PER_S, &rates);
+    let outcome = model.run_blocks(2 * BLOCKS_PER_S, &rates);
+    assert_eq!(outcome.waiting_counts[..27], [0; 27]);
+    let guaranteed_rate = model.get_guaranteed_rate(0);
+    assert!(
+        guaranteed_rate > initial_rate * 99 / 100,
+        "{guaranteed_rate} against initial_rate={initial_rate}"
+    );
+}
+
+#[test]
 fn load_that_moves_to_another_member_beside_filler_is_served() {
     let mut rates = add_fillers(&create_zipf_rates(9, HONEST_RATE), FILLER_RATE);
     let mut model = Model::new(13);
