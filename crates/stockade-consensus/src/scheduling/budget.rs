@@ -90,7 +90,7 @@ fn to_bytes(bytes_per_s: u64, duration: Duration) -> u64 {
 }
 
 /// Returns the bytes per second for the bulk lanes, besides what the main lanes leave of `limit_rate`. Large messages are
-/// too rare for a median rate, so it follows their total rate while most members have one waiting.
+/// too rare for a median rate, so it is twice their total rate while most members have one waiting.
 fn choose_bulk_rate(queues: &[LaneQueue], limit_rate: u64, conditions: &BlockConditions) -> u64 {
     let BlockConditions { allocation, membership, .. } = conditions;
     let parameters = &membership.epoch.parameters;
@@ -101,7 +101,7 @@ fn choose_bulk_rate(queues: &[LaneQueue], limit_rate: u64, conditions: &BlockCon
         _ => {
             let rates =
                 membership.members.iter().map(|member| allocation.get_ordered_rate(LaneId::bulk_of(member)));
-            rates.sum::<u64>().min(parameters.capacity_bytes_per_s - limit_rate).max(min_rate)
+            (2 * rates.sum::<u64>()).min(parameters.capacity_bytes_per_s - limit_rate).max(min_rate)
         }
     }
 }
