@@ -12,7 +12,10 @@ pub enum BusyCause {
     GroupCapacity,
     #[error("this replica's unordered messages fill lane_window_bytes")]
     LaneWindow,
-    #[error("the large messages that wait at this replica exceed its share of the group's rate")]
+    #[error(
+        "the large messages that wait at this replica exceed its share of the group's rate, which \
+         provisioned_bytes_per_s raises"
+    )]
     BulkRate,
     #[error("this replica has used its share of max_live_messages; shorter lifetimes need less of it")]
     DeduplicationTable,
@@ -28,7 +31,10 @@ pub enum BusyCause {
     Late,
     #[error("this replica's disk or event loop is behind")]
     HostQueue,
-    #[error("this replica's service is not current, or has not judged the message in time")]
+    #[error(
+        "this replica's service is not current, has more messages to apply than service.max_lag_ms allows, or has not \
+         judged the message in time"
+    )]
     Service,
 }
 

@@ -21,7 +21,9 @@ pub(super) struct Backlog {
     delivered_timestamp_ms: u64,
     /// The block time by which the log was ahead of the newest applied block, once that was applied.
     lag: Duration,
-    /// The decaying sums of the seconds that the service has spent on messages, and of their number.
+    /// The mean time that the service takes for a block without messages. Larger blocks do not add to it.
+    empty_block_duration: Option<Duration>,
+    /// The decaying sums of the seconds that the service has spent on messages beyond that, and of their number.
     work: (f64, f64),
     /// The decaying number of admitted messages, and its time.
     admitted: Option<(f64, Instant)>,
@@ -42,14 +44,18 @@ impl Backlog {
     pub fn record_applied_block(&mut self, summary: &DeliverySummary, duration: Duration) {
         self.applied_index = Some(summary.get_end_index());
         self.lag = Duration::from_millis(self.delivered_timestamp_ms.saturating_sub(summary.timestamp_ms));
-        if summary.message_count > 0 {
-            let (decay, (duration_s, message_count)) =
-                ((-duration.div_duration_f64(AVERAGED_DURATION)).exp(), self.work);
-            self.work = (
-                duration_s * decay + duration.as_secs_f64(),
-                message_count * decay + f64::from(summary.message_count),
-            );
+        if summary.message_count == 0 {
+            let mean_duration = self.empty_block_duration.unwrap_or(duration);
+            self.empty_block_duration = Some((3 * mean_duration + duration) / 4);
+            return;
         }
+        let (decay, (duration_s, message_count)) =
+            ((-duration.div_duration_f64(AVERAGED_DURATION)).exp(), self.work);
+        let messages_duration = duration.saturating_sub(self.empty_block_duration.unwrap_or_default());
+        self.work = (
+            duration_s * decay + messages_duration.as_secs_f64(),
+            message_count * decay + f64::from(summary.message_count),
+        );
     }
 
     pub fn get_lag(&self) -> Duration {
@@ -90,11 +96,8 @@ mod tests {
     /// The service applies 1,000 messages per second.
     const COUNT_PER_STEP: usize = 40;
 
-    /// Offers `offered_counts[i]` messages in step `i`. Returns the refused and the applied messages, and the largest
-    /// number that waited for the service.
-    fn run_steps(offered_counts: &[usize]) -> (usize, usize, usize) {
-        let (mut backlog, started_at) = (Backlog::default(), Instant::now());
-        let create_summary = |first_index: usize, message_count: usize| DeliverySummary {
+    fn create_summary(first_index: usize, message_count: usize) -> DeliverySummary {
+        DeliverySummary {
             previous: Digest::ZERO,
             height: 0,
             block: Digest::ZERO,
@@ -102,7 +105,13 @@ mod tests {
             first_index: first_index as u64,
             message_count: message_count as u32,
             root: Digest::ZERO,
-        };
+        }
+    }
+
+    /// Offers `offered_counts[i]` messages in step `i`. Returns the refused and the applied messages, and the largest
+    /// number that waited for the service.
+    fn run_steps(offered_counts: &[usize]) -> (usize, usize, usize) {
+        let (mut backlog, started_at) = (Backlog::default(), Instant::now());
         let mut unordered_counts = VecDeque::from([0; ORDERING_STEPS]);
         let (mut refused_count, mut delivered_count, mut applied_count, mut max_waiting_count) = (0, 0, 0, 0);
         for (step, &offered_count) in (0..).zip(offered_counts) {
@@ -125,6 +134,18 @@ mod tests {
     #[test]
     fn load_that_the_service_sustains_is_never_refused() {
         assert_eq!(run_steps(&[COUNT_PER_STEP; 1_000]).0, 0);
+    }
+
+    /// Each block takes 10 ms for its commit, and each message 10 µs.
+    #[test]
+    fn time_per_block_does_not_count_as_time_per_message() {
+        let (mut backlog, mut first_index) = (Backlog::default(), 0);
+        for message_count in [0, 1, 1, 0, 1] {
+            let duration = Duration::from_millis(10) + Duration::from_micros(10 * message_count as u64);
+            backlog.record_applied_block(&create_summary(first_index, message_count), duration);
+            first_index += message_count;
+        }
+        assert_eq!(backlog.admit_messages(Instant::now(), 10_000, MAX_WAIT), 10_000);
     }
 
     #[test]
