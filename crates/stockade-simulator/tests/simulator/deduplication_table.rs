@@ -75,6 +75,28 @@ fn saves_every_admitted_message_of_a_burst_at_all_members() -> TestResult {
 }
 
 #[test]
+#[should_panic(expected = "the burst got too little of the table")]
+fn admits_a_burst_of_70_percent_of_the_table_within_3_seconds() {
+    let mut simulation = start_group_with_table(7, 2_000).unwrap();
+    let admitted_count = offer_load(&mut simulation, 0..7, 600, 1).unwrap()
+        + offer_load(&mut simulation, 0..7, 4, 150).unwrap();
+    assert_eq!(count_saved_messages(&mut simulation).unwrap(), admitted_count);
+    assert!(admitted_count > 1_400, "the burst got too little of the table: admitted_count={admitted_count}");
+}
+
+#[test]
+#[should_panic(expected = "the burst got too little of the reserves")]
+fn admits_70_percent_of_each_reserve_at_once_after_colluders_fill_the_table() {
+    let mut simulation = start_group_with_table(13, 2_600).unwrap();
+    mute_lanes(&mut simulation, 9);
+    (9..13).try_for_each(|owner| fill_table(&mut simulation, owner, 1_400)).unwrap();
+    let filler_count = count_saved_messages(&mut simulation).unwrap();
+    let admitted_count = offer_load(&mut simulation, 0..9, 70, 1).unwrap();
+    assert_eq!(count_saved_messages(&mut simulation).unwrap() - filler_count, admitted_count);
+    assert_eq!(admitted_count, 9 * 70, "the burst got too little of the reserves");
+}
+
+#[test]
 fn honest_members_keep_their_reserves_after_colluders_fill_the_table_in_turn() -> TestResult {
     let mut simulation = start_group_with_table(13, 2_600)?;
     mute_lanes(&mut simulation, 9);
