@@ -153,6 +153,11 @@ impl Allocation {
         self.mean_rates[lane.to_index()] as u64
     }
 
+    /// Returns the rate at which all bulk lanes were ordered in about the last second.
+    pub(crate) fn sum_bulk_rates(&self, membership: &Membership) -> u64 {
+        membership.members.iter().map(|member| self.get_ordered_rate(LaneId::bulk_of(member))).sum()
+    }
+
     /// Sets the limit and the guarantees from the mean rates. The guarantees sum to one and a half times the limit, since
     /// steady lanes use half of theirs, but always fit the capacity together with the bulk rate.
     fn divide_limit(&mut self, elapsed: Duration, membership: &Membership) {

@@ -98,11 +98,9 @@ fn choose_bulk_rate(queues: &[LaneQueue], limit_rate: u64, conditions: &BlockCon
     match queues.iter().filter(|queue| queue.previous.lane.is_bulk()).count() {
         0 => 0,
         lane_count if 2 * lane_count <= membership.thresholds.member_count => min_rate,
-        _ => {
-            let rates =
-                membership.members.iter().map(|member| allocation.get_ordered_rate(LaneId::bulk_of(member)));
-            (2 * rates.sum::<u64>()).min(parameters.capacity_bytes_per_s - limit_rate).max(min_rate)
-        }
+        _ => (2 * allocation.sum_bulk_rates(membership))
+            .min(parameters.capacity_bytes_per_s - limit_rate)
+            .max(min_rate),
     }
 }
 

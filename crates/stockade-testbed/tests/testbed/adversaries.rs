@@ -55,7 +55,7 @@ fn reports_a_strategy_that_no_member_carried_out() {
 #[test]
 fn filler_ignores_the_admission_limits_that_protect_other_members() {
     for (settings, payload_bytes, min_message_count) in [
-        ("duration_s = 3", 2 << 20, 40.0),
+        ("duration_s = 3\nparameters.provisioned_bytes_per_s = 10666666", 2 << 20, 40.0),
         ("duration_s = 3\nparameters.max_live_messages = 30000", 0, 22_000.0),
     ] {
         let strategy = format!("{{ name = 'filler', parameters = {{ payload_bytes = {payload_bytes} }} }}");

@@ -85,7 +85,6 @@ fn colluders_that_withhold_their_votes_replace_at_most_one_honest_leader_on_unev
 }
 
 #[test]
-#[should_panic(expected = "honest messages were refused")]
 fn leaders_that_hold_batches_beside_filler_cause_no_refusal() {
     let summary = summarize_attack(
         &format!("{UNEVEN}\nduration_s = 9\nhostile.members = 'in_turn:f'"),

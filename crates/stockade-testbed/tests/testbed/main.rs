@@ -1,4 +1,5 @@
 mod adversaries;
+mod capacity;
 mod emulator;
 mod findings;
 mod scenarios;
