@@ -54,6 +54,20 @@ Real processes ran only on a machine that other work kept 87 to 99% busy, and th
 | The same with 13 members | 259, **598**, **494**, **397**; nothing unsaved |
 | `burst`, twice | **518** and **483**; nothing unsaved |
 
+## Corrections by a model tester
+
+Figures are single simulated runs, unless they say otherwise.
+
+| Problem | Cause and change | Result |
+|---|---|---|
+| In `filler_with_leader`, p99 stayed at 318 ms to the end of the run | The backlog raised the limit, filler claimed the added reservations, and all shrank in proportion when it fell. Reservations from the provisioned rate now have their own pool | 258 ms from 2 s after the replacement. On uneven geography it ends at 389 ms, against 357 before the attack |
+| 20 MB/s of 100 kB messages at 4 members: p50 1,216 ms in the first 6 s. Real processes had 1,414 ms, and 60 ms before the allocation | The bulk rate grew only linearly. It is now twice the ordered rate | 391 ms, but 1,468 ms after 10 s |
+| That lasting queue | Wrong guess: the bulk rate collapses whenever half of the lanes are empty. Deriving it from the median lane gave 385 instead of 391 ms, and was dropped. Lane credit followed only the main lanes' limit, and now follows the ordered bulk rate too | 65 ms in the first 6 s, and 54 ms later. No leader is replaced in four cases on 100 Mbit/s links |
+| On a local network the window was one interval, so a commit that took longer halved the shared bytes | It is at least two intervals, as on round trips of 27 ms and more | 24 MB/s from idle at 7 members: p99 is normal after 2 s instead of 3 s. Real runs on a busy machine varied too much to show a gain |
+
+With `provisioned_bytes_per_s = 9000000`, `large_messages` at 13 members takes at most 830 ms instead of 1,761.
+Load of 10 MB/s that prefers one entry replica alternates between a p99 of 70 and 380 ms on real processes. Clients spread it after a refusal, which raises the limit, and return once the refusals end.
+
 ## Costs and what remains
 
 - Load at fewer than half of the members gets the provisioned rate, or twice that at more than `f`. `provisioned_bytes_per_s` restores the old behavior.

@@ -18,4 +18,10 @@ The block time lag is sampled after a block is applied, so the first block after
 ## Limits
 
 These are reasoned, not measured. Replicas do not see each other's admissions, so a sudden burst at `k` of them can wait `k` times as long.
-A service that has applied no message has no measured speed. A fixed cost per block overstates the time per message at light load, until the first large block.
+A service that has applied no message has no measured speed.
+
+## Correction by a model tester
+
+The first version divided each block's whole time by its messages. In a unit test with 10 ms per block and 10 µs per message, it admitted 200 of 10,000 messages
+after light load, which the service applies in 110 ms. The mean time of an empty block is now subtracted. On real processes, before that change, a Python service with 2 ms
+per message was offered 3,000/s and saved 280 to 500 in each second after the first, and one without that delay took a step from 5 to 5,000/s without a refusal.

@@ -34,3 +34,5 @@ The figures are admitted messages per second from the unit test: 13 members, 260
 A burst gets `busy` after an eighth of the share instead of three quarters: 250,000 messages of the default table, plus 56,000/s at the default lifetime.
 The eighth returns once per lifetime under overload. `load_after_full_table` on real processes, on a busy machine, saved 5,442/s during its overload
 and still ended 103 messages as refused after it, so it misses its expectation.
+A second run refused 69, and saved only 2,460 to 3,370/s in the overload's last 6 s, against 4,840/s that the table sustains. The likely cause: the busiest member holds more than an equal share from
+its steady load, so it admits nothing, while `project_share` counts its entries as permanent for the others.
