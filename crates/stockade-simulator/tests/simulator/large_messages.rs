@@ -183,3 +183,21 @@ fn saves_a_large_message_that_is_admitted_just_after_the_link_to_the_leader_fail
     let message_count = simulation.get_status(1).unwrap().message_count;
     assert_eq!(message_count, 1, "the admitted large message was not saved within 10 s");
 }
+
+/// The six messages need 6 s of the capacity, but each retry at a further replica adds a copy, which is ordered too.
+#[test]
+#[should_panic(expected = "saving the messages took")]
+fn saves_large_messages_at_half_the_capacity_although_their_clients_retry_at_each_replica() {
+    let mut config = create_idle_config(13);
+    config.parameters.capacity_bytes_per_s = 1_000_000;
+    config.parameters.lane_window_bytes = 512 << 10;
+    config.parameters.max_lifetime_ms = 180_000;
+    let mut simulation = start_steady_group(config).unwrap();
+    for entry in 1..4 {
+        simulation
+            .apply_fault(Fault::SubmitBurst { entry, message_count: 2, payload_bytes: 1_000_000 })
+            .unwrap();
+    }
+    let duration = simulation.verify_recovery().unwrap();
+    assert!(duration < Duration::from_secs(12), "saving the messages took {duration:?}");
+}
