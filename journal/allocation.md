@@ -65,6 +65,8 @@ Figures are single simulated runs, unless they say otherwise.
 | That lasting queue | Wrong guess: the bulk rate collapses whenever half of the lanes are empty. Deriving it from the median lane gave 385 instead of 391 ms, and was dropped. Lane credit followed only the main lanes' limit, and now follows the ordered bulk rate too | 65 ms in the first 6 s, and 54 ms later. No leader is replaced in four cases on 100 Mbit/s links |
 | On a local network the window was one interval, so a commit that took longer halved the shared bytes | It is at least two intervals, as on round trips of 27 ms and more | 24 MB/s from idle at 7 members: p99 is normal after 2 s instead of 3 s. Real runs on a busy machine varied too much to show a gain |
 
+On real processes, 7 s of `saturation13` saved 164,000 and 166,000/s of 200,000 with the default `provisioned_bytes_per_s`, and all of them before the allocation. With that parameter at the
+capacity it saves all too, so the scenario and `dev --raise-caps` now raise it. Why the derived limit does not catch up within those seconds is not known.
 With `provisioned_bytes_per_s = 9000000`, `large_messages` at 13 members takes at most 830 ms instead of 1,761.
 Load of 10 MB/s that prefers one entry replica alternates between a p99 of 70 and 380 ms on real processes. Clients spread it after a refusal, which raises the limit, and return once the refusals end.
 

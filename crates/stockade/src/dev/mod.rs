@@ -136,6 +136,7 @@ fn create_group(
     let mut parameters = Parameters::for_new_group();
     if arguments.raise_caps {
         parameters.capacity_bytes_per_s = 2_000_000_000;
+        parameters.provisioned_bytes_per_s = parameters.capacity_bytes_per_s;
         parameters.lane_window_bytes = 32 << 20;
         parameters.max_live_messages = 100_000_000;
     }
