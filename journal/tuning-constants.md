@@ -104,5 +104,5 @@ The [bounded backoff](bugs/backoff-delays-recovery-after-heal.md) added `MAX_BAC
 
 ## The goal is missed again
 
-Judging the leader by outcome, the new credit and the new packet layout raised the count from 61 to 84: the gossip crate from 20 to 35, and consensus from 25 to 37, while
+Judging the leader by outcome, the new credit and the new packet layout raised the count from 61 to 85: the gossip crate from 20 to 35, and consensus from 25 to 38, while
 the replica's fell from 16 to 12. Those designs were meant to lower it. The script's limit was raised to the new count, so it now only prevents further growth.

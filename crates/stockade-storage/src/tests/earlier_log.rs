@@ -79,6 +79,7 @@ fn prunes_prepended_blocks_without_the_main_log() {
     let segment_count = count_segments();
     fixture.writer.prune_below(60);
     fixture.sync_state(None).unwrap();
+    assert!(fixture.writer.flush_items());
     let first_height = fixture.reader.get_first_height();
     assert!(
         (30..=60).contains(&first_height) && count_segments() < segment_count,
