@@ -24,7 +24,7 @@ pub(super) struct ThrottlingLeader {
     bytes_per_s: Option<u32>,
     /// Each batch also waits for this long.
     delay_ms: u32,
-    /// For this long after the strategy's start, the leader only pretends.
+    /// For this long after the strategy's start, the leader behaves correctly.
     onset_s: u32,
     #[serde(skip)]
     started_at: Option<Instant>,
