@@ -1,0 +1,59 @@
+# The new rules on real processes
+
+The [search](attack-search.md) and the rules' own figures were simulated, or measured on a busy machine. These runs used a quiet virtual machine with 32 AMD EPYC cores.
+
+## Reference conditions
+
+`stockade-testbed run scenarios/wan40.toml`, on disk, with `96fea77` and `4864fdec` alternating. Each cell has the three runs in order. † is invalid: the emulator was 2.27 ms late.
+
+| Figure | `96fea77` | `4864fdec` | Target |
+|---|---|---|---|
+| p99 in ms, all honest, 62 s | 295, 293, 301 | 270, 279†, 276 | 275 |
+| Cores per replica | 0.180, 0.177, 0.185 | 0.154, 0.181†, 0.168 | 0.135 |
+| Packets per second and replica, median | 6,776 | 4,962 | |
+| MB/s per replica | 7.33 | 5.17 | |
+| Peak RSS in MiB | 82, 84, 85 | 84, 85, 85 | 256 |
+| p99 in ms with a silent third, 22 s | 274, 307, 305 | 268, 272, 270 | |
+| Cores per replica with a silent third | 0.166, 0.194, 0.182 | 0.147, 0.157, 0.154 | |
+
+The median p99 misses its target by 1 ms, and the CPU by a quarter. The ranges of the all-honest CPU overlap.
+
+## Hostile leaders
+
+`a72e7c96`, one run of 30 s per stage, six groups side by side:
+
+```sh
+stockade-testbed table --real --replicas 13 --loss-percent 0 --only NAME --max-duration-s 30 \
+    --set storage=tmpfs --set sync_delay_ms=1 --set startup_s=5 --set load.timeout_s=12
+```
+
+Of 48 stages, 11 met their limits, 19 exceeded a ratio only while a leader was replaced, and 18 missed. No honest leader was replaced, and one message went unsaved.
+† marks 19 stages that are invalid, because the CPU pressure in one of their runs was 25.1 to 27.0% against a limit of 25%.
+A ratio is that of the worst entry replica: to the baseline for near clients on uniform links, and to the control on uneven ones. Late time is per replaced leader.
+
+| Scenario and stages | Uniform links | Uneven links |
+|---|---|---|
+| `throttling_leader` | 0.78 s late† | 1.11 s late |
+| `delayed_proposals` 0, 1 | 0.70 and 0.69 s late | **12.6 s late** in both |
+| `false_distance` 0 | 1.01 s late† | **26 s late** |
+| 1 | 0.98 s late† | **Stays, at 2.19** |
+| 2 | 1.00† | **Stays, at 1.75** |
+| `starving_leader` 0 | **Stays; 1.39,** from 0.38 s of late messages† | **1.92 s late** |
+| 1, 2 | 1.11 and 0.97 s late† | **12.6 and 1.47 s late** |
+| `leaders_in_turn` 0, 1, 3 | 0.64, 0.36 and 0.62 s late† | 0.48, 0.33 and 0.42 s late |
+| 2, blocks 80 ms late | **Stays, at 1.29**† | 0.61 s late |
+| `filler_with_leader` 0, 1 | **1.36 and 1.45 s late**† | **1.70 and 1.34 s late** |
+| `growing_filler` 0, 1 | | 1.03 |
+| `tolerated_leader` 0 | 1.13 | |
+| 1 | **Stays, at 1.30** | |
+| 2, 3 | **Stays; 2.25 and 1.42,** from 0.40 and 0.96 s of late messages | |
+| `slow_leader` 0, 1 | 1.03 and 1.14† | |
+| 2 to 4 | 0.38 to 0.65 s late† | |
+| 5 | **Stays; 1.38,** from 0.38 s of late messages† | |
+| `selective_leader` 0 to 3, 5 | 1.15 or less | |
+| 4 | 1.15 s late | |
+
+p99 excuses 0.3 s of a run this short, so the misses from less than a second of late messages should vanish in the scenarios' 135 s. That was not run.
+The delay of 80 ms is within its target in the simulator's test with seven members, but not here.
+
+With all members honest and on disk, no leader was replaced in `burst` (p99 326 ms), `low_loss` (582 ms), `overload` at 0.4 of its length, or `large_messages` (334 ms; invalid, with 10% steal time).
