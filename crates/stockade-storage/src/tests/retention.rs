@@ -87,6 +87,7 @@ fn prunes_below_a_block_whose_batch_was_pending_since_height_1() {
     let segment_path = list_paths(&directory.path().join("log")).remove(1);
     fixture.writer.prune_below(100);
     fixture.sync_state(None).unwrap();
+    assert!(fixture.writer.flush_items());
     assert!(!segment_path.exists(), "a superseded copy of a batch prevents pruning");
 }
 
