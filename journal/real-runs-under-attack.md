@@ -57,3 +57,20 @@ p99 excuses 0.3 s of a run this short, so the misses from less than a second of 
 The delay of 80 ms is within its target in the simulator's test with seven members, but not here.
 
 With all members honest and on disk, no leader was replaced in `burst` (p99 326 ms), `low_loss` (582 ms), `overload` at 0.4 of its length, or `large_messages` (334 ms; invalid, with 10% steal time).
+
+## Floods, filler and capacity
+
+`1f2b6c02`, 40 members on disk, one valid run of 30 to 36 s each, shortened with `time_scale` or `duration_s`. The limit is 1.15, and every message was saved.
+
+| Scenario | Group | Worst entry replica | Cores per replica, baseline and attack |
+|---|---|---|---|
+| `filler` | **1.17** | **1.19** | 0.152 and 0.200 |
+| `growing_filler` | 1.02 | 1.05 | 0.159 and 0.172 |
+| `advert_flood` | 1.09 | **1.27** | 0.149 and 0.168 |
+| `withholding` 0 | 1.03 | 1.04 | 0.144 and 0.161 |
+| `complaint_abuse` | 1.00 | 1.06 | 0.157 and 0.159 |
+
+`large_group`, with 100 members on tmpfs for 25 s, had a p99 of 447 ms, and 506 ms under attack. Both runs are invalid, since the load generator was 13 to 14 ms late.
+
+`stockade-testbed peak scenarios/saturation13.toml`, with runs of 11 s, sustained 300,000 messages/s at a p99 of 313 ms, and refused some of 332,000. The target is 400,000.
+Each replica used 1.5 cores at every rate from the peak on. With 600,000 offered, the worst 5 s saved 89% of the peak.
