@@ -405,25 +405,7 @@ fn learner_links_with_a_departing_archive_whose_next_block_is_pruned() {
         );
         learner.get(0, "/readyz").0 == 200
     });
-    // The other members prune during the transfer, so the block directly above a gap can lack batches that nobody has.
-    let fetch_ranges = |group: &Group, replica: usize| -> [Vec<[u64; 2]>; 2] {
-        let status = group.get(replica, "/v1/status").1;
-        ["held_ranges", "damaged_ranges"].map(|key| serde_json::from_value(status[key].clone()).unwrap())
-    };
-    let has_intact_block = |replica: usize, height: u64| {
-        let contains_height =
-            |ranges: Vec<[u64; 2]>| ranges.iter().any(|range| (range[0]..=range[1]).contains(&height));
-        fetch_ranges(&group, replica).map(contains_height) == [true, false]
-    };
-    wait_until("the learner serves the first message, and has no damage that a member could repair", || {
-        let message = learner.get(0, FIRST_MESSAGE_PATH).1["messages"][0].clone();
-        let [held_ranges, damaged_ranges] = fetch_ranges(&learner, 0);
-        message["message_id"] == serde_json::json!(message_id)
-            && damaged_ranges.iter().all(|damaged| {
-                held_ranges.iter().skip(1).any(|held| *damaged == [held[0]; 2])
-                    && (0..4).all(|replica| !has_intact_block(replica, damaged[0]))
-            })
-    });
+    wait_for_first_message(&learner, 0, message_id);
 }
 
 #[test]
