@@ -74,6 +74,7 @@ mod statements;
 mod status;
 mod status_encoding;
 mod status_sender;
+mod timeline;
 mod tuning;
 mod vote_graph;
 mod vote_monitor;
@@ -97,4 +98,5 @@ pub use stockade_sync::{
     SnapshotSource, StateSample, StorageInput, StoredHistory, build_history_response, compute_chunk_digest,
     create_recovery_notification,
 };
+pub use timeline::{TIMELINE_TARGET, TimelineStep};
 pub use vote_graph::VoteGraph;

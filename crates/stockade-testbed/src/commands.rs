@@ -119,6 +119,7 @@ impl ProcessArguments {
             work_directory: self.work_directory.clone(),
             records_directory: None,
             logs_directory: self.logs.clone(),
+            has_timeline: false,
             base_port: self.base_port,
             hostile_core_count: self.hostile_cores,
             fleet: None,
@@ -141,6 +142,9 @@ pub struct RunArguments {
     /// Write the records for an independent checker to this directory
     #[arg(long, value_name = "DIRECTORY")]
     records: Option<PathBuf>,
+    /// Time the steps of blocks and messages, for summarize_timeline.py
+    #[arg(long, requires = "output_directory", conflicts_with = "previous_binary")]
+    timeline: bool,
     #[command(flatten)]
     processes: ProcessArguments,
     /// The replica binary of an earlier release, which runs until the scenario's upgrade fault
@@ -156,7 +160,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "MILLISECONDS", requires = "inventory")]
     start_at_unix_ms: Option<u64>,
     /// Write this host's measurements, the input of `merge`, to this directory
-    #[arg(long, value_name = "DIRECTORY", requires = "inventory")]
+    #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
 }
 
@@ -177,7 +181,15 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
         has_upgrade == arguments.previous_binary.is_some(),
         "--previous-binary and a fault of kind \"upgrade\" must be given together"
     );
+    ensure!(
+        !(arguments.timeline && scenario.has_service()),
+        "--timeline does not support a scenario with [artifacts] or [results]"
+    );
+    if let Some(directory) = &arguments.output_directory {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    }
     let options = RunOptions {
+        has_timeline: arguments.timeline,
         previous_binary: arguments.previous_binary.as_ref().map(std::path::absolute).transpose()?,
         records_directory: arguments.records.clone(),
         ..arguments.processes.to_options()?
@@ -196,6 +208,9 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
                 hosts.push(
                     execute_run(&scenario, kind, &options).await.with_context(|| format!("{kind} run"))?,
                 );
+            }
+            if let Some(directory) = &arguments.output_directory {
+                hosts.iter().try_for_each(|host| write_measurements(directory, host))?;
             }
             return arguments.report.write_report(&Report::create(&scenario, hosts)?);
         };
@@ -248,8 +263,6 @@ async fn run_host_share(
         "the last run ends at Unix time {} ms; [network] delays and losses are not emulated",
         last_start_ms + end_ms
     );
-    fs::create_dir_all(&first.output_directory)
-        .with_context(|| format!("cannot create {}", first.output_directory.display()))?;
     for (&kind, index) in kinds.iter().zip(0..) {
         let fleet = FleetOptions { start_unix_ms: first.start_unix_ms + index * period_ms, ..first.clone() };
         if fleet.start_unix_ms + end_ms <= get_unix_ms() {
@@ -258,12 +271,7 @@ async fn run_host_share(
         let options = RunOptions { fleet: Some(fleet.clone()), ..options.clone() };
         let measurements =
             execute_run(scenario, kind, &options).await.with_context(|| format!("{kind} run"))?;
-        let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
-        encoder.write_all(&serde_json::to_vec(&measurements)?)?;
-        // `merge` never finds an incomplete file.
-        let path = fleet.output_directory.join(format!("{}-{kind}{MEASUREMENTS_SUFFIX}", fleet.host));
-        fs::write(path.with_extension("new"), encoder.finish()?)?;
-        fs::rename(path.with_extension("new"), path)?;
+        write_measurements(&fleet.output_directory, &measurements)?;
         if fleet.get_resume_directory().exists() {
             fs::remove_dir_all(fleet.get_resume_directory())?;
         }
@@ -283,6 +291,15 @@ pub struct MergeArguments {
     directory: PathBuf,
     #[command(flatten)]
     report: ReportArguments,
+}
+
+fn write_measurements(directory: &Path, measurements: &HostMeasurements) -> anyhow::Result<()> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
+    encoder.write_all(&serde_json::to_vec(measurements)?)?;
+    // `merge` never finds an incomplete file.
+    let path = directory.join(format!("{}-{}{MEASUREMENTS_SUFFIX}", measurements.host, measurements.run));
+    fs::write(path.with_extension("new"), encoder.finish()?)?;
+    Ok(fs::rename(path.with_extension("new"), path)?)
 }
 
 fn read_measurements(path: &Path) -> anyhow::Result<HostMeasurements> {

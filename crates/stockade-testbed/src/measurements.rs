@@ -1,6 +1,6 @@
 //! What one host measured in one run. A report is a function of the scenario and of these values from all hosts.
 //!
-//! Size: proportional to the host's replicas times the time bins, and independent of the number of messages.
+//! Size: proportional to the host's replicas times the time bins. Only `--timeline` adds samples of blocks and messages.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use stockade_types::{Digest, ReplicaId};
 
 use crate::{adversary::plan::AdversaryResult, histogram::DurationHistogram};
 
-pub const MEASUREMENTS_FORMAT_VERSION: u16 = 5;
+pub const MEASUREMENTS_FORMAT_VERSION: u16 = 6;
 /// Resolution of [`ReceiptTimes`].
 const SLOT_MS: u64 = 10;
 
@@ -94,6 +94,10 @@ pub struct MachineBin {
     pub busy_permille_sum: u64,
     pub pressure_permille_sum: u64,
     pub steal_permille_sum: u64,
+    pub user_permille_sum: u64,
+    /// In the kernel, including interrupts.
+    pub system_permille_sum: u64,
+    pub io_wait_permille_sum: u64,
     pub runner_cpu_ms: u64,
     pub hostile_cpu_ms: u64,
 }
@@ -189,7 +193,28 @@ pub struct ReplicaMeasurements {
     pub history_digests: BTreeMap<u64, Digest>,
     /// In a group that prunes, the digests of the newest equal ranges of indexes, by their first index.
     pub range_digests: BTreeMap<u64, Digest>,
+    /// Only with `--timeline`.
+    pub samples: Option<ReplicaSamples>,
 }
+
+/// All times are in units of 0.1 ms on the host's clock. The samples are tuples, because there are many.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaSamples {
+    /// Of each member of the group.
+    pub regions: Vec<String>,
+    pub blocks: Vec<BlockSample>,
+    pub messages: Vec<MessageSample>,
+}
+
+/// The height, the leader, the time of the proposal since the start of the load, and from there the times until the
+/// prepare, the body, the signed commit vote, the sent commit vote and the delivery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockSample(pub u64, pub usize, pub i64, pub [Option<i64>; 5]);
+
+/// The height, the scheduled time since the start of the load, and from there the times until the submission, the
+/// seal and the receipt. A message that another replica saved has no seal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageSample(pub u64, pub i64, pub i64, pub Option<i64>, pub i64);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ResourceBin {

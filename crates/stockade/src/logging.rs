@@ -4,16 +4,18 @@
 //! Memory: at most [`MAX_QUEUED_LINES`] lines wait; further lines are dropped and counted.
 
 use std::{
-    io::{self, Write},
+    fs::File,
+    io::{self, BufWriter, Write},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
         mpsc,
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use tracing_subscriber::{filter::Targets, prelude::*};
+use stockade_replica::TIMELINE_TARGET;
+use tracing_subscriber::{Layer, filter::Targets, fmt, prelude::*, registry::LookupSpan};
 
 const MAX_QUEUED_LINES: usize = 1024;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,24 +36,21 @@ pub struct LogQueue {
 
 impl LogQueue {
     /// Routes this process's `tracing` events and panic messages through a new queue.
-    pub fn install(max_level: tracing::Level, is_json: bool) -> io::Result<Self> {
+    pub fn install(max_level: tracing::Level, is_json: bool, timeline: Option<File>) -> io::Result<Self> {
         let (lines, receiver) = mpsc::sync_channel(MAX_QUEUED_LINES);
         let queue = Self { lines, counts: Arc::default() };
         let (counts, writer, panic_queue) = (queue.counts.clone(), queue.clone(), queue.clone());
         std::thread::Builder::new().name("log".into()).spawn(move || write_lines(&receiver, &counts))?;
-        let subscriber = tracing_subscriber::fmt()
-            .with_writer(move || writer.clone())
-            .log_internal_errors(false)
-            .with_max_level(max_level)
-            .with_target(false);
+        let log =
+            fmt::layer().with_writer(move || writer.clone()).log_internal_errors(false).with_target(false);
+        let log = if is_json { log.json().flatten_event(true).boxed() } else { log.boxed() };
         // Libraries warn about each bad frame of a client or peer, so they log only while debugging.
         let library_level = Some(max_level).filter(|&level| level >= tracing::Level::DEBUG);
         let targets = Targets::new().with_default(library_level).with_target("stockade", max_level);
-        if is_json {
-            subscriber.json().flatten_event(true).finish().with(targets).init()
-        } else {
-            subscriber.finish().with(targets).init()
-        }
+        tracing_subscriber::registry()
+            .with(log.with_filter(targets))
+            .with(timeline.map(create_timeline_layer))
+            .init();
         std::panic::set_hook(Box::new(move |panic| {
             tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
             panic_queue.wait_until_written();
@@ -98,4 +97,14 @@ fn write_lines(lines: &mpsc::Receiver<Vec<u8>>, counts: &LineCounts) {
             }
         }
     }
+}
+
+/// The event loop fills the buffer itself, since waking the log's thread for each step would distort the times.
+fn create_timeline_layer<S: tracing::Subscriber + for<'a> LookupSpan<'a>>(file: File) -> impl Layer<S> {
+    let write_unix_us: fn(&mut fmt::format::Writer<'_>) -> std::fmt::Result =
+        |writer| write!(writer, "{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_micros());
+    (fmt::layer().json().flatten_event(true).with_timer(write_unix_us).with_level(false).with_target(false))
+        .with_writer(Mutex::new(BufWriter::new(file)))
+        .log_internal_errors(false)
+        .with_filter(Targets::new().with_target(TIMELINE_TARGET, tracing::Level::TRACE))
 }

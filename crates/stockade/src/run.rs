@@ -1,7 +1,8 @@
 //! `run`: one replica in the foreground.
 
-use std::{io, path::PathBuf, process::ExitCode};
+use std::{fs::File, io, path::PathBuf, process::ExitCode};
 
+use anyhow::Context;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -23,13 +24,20 @@ pub struct RunArguments {
     /// Write each log line to standard error as a JSON object
     #[arg(long)]
     log_json: bool,
+    /// Append the time of each step of each block to this file as JSON lines, about 1 GB a day; for finding delays
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
     /// Also stop when standard input is closed, so that the replica does not outlive the process that started it
     #[arg(long)]
     stop_on_stdin_close: bool,
 }
 
 pub fn run_replica(arguments: RunArguments) -> anyhow::Result<ExitCode> {
-    let log = LogQueue::install(arguments.log_level, arguments.log_json)?;
+    let timeline = arguments.timeline.map(|path| {
+        (File::options().create(true).append(true).open(&path))
+            .with_context(|| format!("cannot open --timeline {}", path.display()))
+    });
+    let log = LogQueue::install(arguments.log_level, arguments.log_json, timeline.transpose()?)?;
     if arguments.stop_on_stdin_close {
         std::thread::spawn(|| {
             wait_for_stdin_close();

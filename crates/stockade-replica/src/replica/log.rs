@@ -24,6 +24,7 @@ use crate::{
     signing_guard::SigningGuard,
     statements::StatementTable,
     status_sender::StatusSender,
+    timeline::{TimelineStep, trace_step},
     tuning::*,
     vote_monitor::VoteMonitor,
     wire::{Artifact, Control, Gossip},
@@ -245,6 +246,7 @@ impl Replica {
             self.update_linked_members();
         }
         self.append_due_checkpoint(&block, parent_timestamp_ms);
+        trace_step(TimelineStep::Final, block.header.height);
         self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
         self.pass_read_barriers(&block);
     }

@@ -1,6 +1,6 @@
 //! Runs the orderer, and passes its events to the other components.
 
-use stockade_consensus::{BlockBody, Cause, OrderEvent, Signed, Vote};
+use stockade_consensus::{BlockBody, Cause, OrderEvent, Phase, Signed, Vote};
 use stockade_types::LaneId;
 
 use super::Replica;
@@ -8,6 +8,7 @@ use crate::{
     Output,
     outbox::Action,
     recoding::{relay_proposal, send_recoded_slices},
+    timeline::{TimelineStep, trace_proposal, trace_step},
     tuning::*,
 };
 
@@ -48,6 +49,7 @@ impl Replica {
             }
             self.early_bodies.push_back(body);
         } else if self.group.is_in_newest_epoch(&self.orderer) {
+            trace_step(TimelineStep::Body, body.proposal.header.height);
             self.orderer.handle_body(&self.group.to_context(), body);
         }
     }
@@ -62,6 +64,9 @@ impl Replica {
             match event {
                 OrderEvent::Append(record) => self.outputs.push_back(Output::Append(record)),
                 OrderEvent::Signed { epoch, view, mut statement } => {
+                    if let Signed::Vote(Vote { phase: Phase::Commit, height, .. }) = statement {
+                        trace_step(TimelineStep::CommitSigned, height);
+                    }
                     let body =
                         if let Signed::Proposal(_, body) = &mut statement { body.take() } else { None };
                     let coded_body = body.and_then(|body| self.gossip.encode_body(body.encode()));
@@ -73,6 +78,7 @@ impl Replica {
                     let leader = self.get_leader();
                     self.group.timing.echoes.record_proposal(now, proposal.header.height, leader);
                     let own_tip = self.orderer.get_proposed_tip(LaneId::main_of(self.group.id));
+                    trace_proposal(proposal.header.height, leader, own_tip.sequence);
                     self.proposal_latencies.record_proposed_sequence(now, own_tip.sequence);
                     self.statements.record_vote(
                         self.get_leader(),

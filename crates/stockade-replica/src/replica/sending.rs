@@ -12,6 +12,7 @@ use crate::{
     outbox::{Action, Synced},
     read_lease::has_signed_pending_recovery,
     status_sender::StatusContent,
+    timeline::{TimelineStep, trace_step},
     wire::{Artifact, Control},
 };
 
@@ -35,6 +36,7 @@ impl Replica {
             self.statuses.push_batch(&batch);
             self.collect_own_batch(Arc::clone(&batch));
             if !batch.header.lane.is_bulk() {
+                trace_step(TimelineStep::Seal, batch.header.sequence);
                 self.monitor.record_sent_batch(self.group.now.instant, batch.header.offset);
             }
         }
@@ -55,7 +57,10 @@ impl Replica {
         {
             self.has_unsent_commit_vote |= vote.phase == Phase::Commit;
             if vote.phase == Phase::Prepare {
+                trace_step(TimelineStep::Prepare, vote.height);
                 self.gossip.record_prepare(self.group.now.instant);
+            } else {
+                trace_step(TimelineStep::CommitSent, vote.height);
             }
             self.statuses.push_vote(vote);
         }

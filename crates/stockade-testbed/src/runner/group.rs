@@ -23,6 +23,7 @@ use super::{
     process::ReplicaProcess,
     records, resume,
     retention::{LogStart, RetentionCheck},
+    timeline::{collect_samples, start_sampling},
     upgrade,
 };
 use crate::{
@@ -202,6 +203,7 @@ impl Group {
             hostile,
             replicas,
         };
+        start_sampling(&group);
         faults::prepare_faults(&group)?;
         hardware::delay_syncs(&group)?;
         hardware::separate_hostile_cores(&group)?;
@@ -300,6 +302,7 @@ impl Group {
             });
         }
         self.measure_artifacts(timeline)?;
+        collect_samples(self, timeline)?;
         records::finish_records(self, timeline)
     }
 

@@ -4,7 +4,12 @@
 //! another, and its latency then includes the round trip to that replica.
 //! Memory: 32 bytes per index up to the greatest one that has a receipt.
 
-use std::{collections::VecDeque, fs::File, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    fs::File,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::Context;
 use nix::sys::signal::Signal;
@@ -28,6 +33,7 @@ use super::{
     records::{MessageLog, MessageRecord},
     resume,
     retention::RetentionCheck,
+    timeline::{TimedMessage, is_index_sampled},
 };
 use crate::{
     emulator::Network,
@@ -60,6 +66,7 @@ pub(super) struct LoadRecorder {
     /// Outcomes since the last progress line.
     pub progress: LoadBin,
     pub message_log: Option<MessageLog>,
+    pub timed_messages: Option<Vec<TimedMessage>>,
     pub receipt_journal: Option<File>,
     /// The first failure to write the receipt journal.
     pub write_error: Option<std::io::Error>,
@@ -150,6 +157,19 @@ impl LoadRecorder {
         match &outcome.result {
             Ok(saved) => {
                 self.record_message(saved);
+                if let Some(messages) = self.timed_messages.as_mut().filter(|_| is_index_sampled(saved.index))
+                {
+                    let (responder, height) = (saved.replica, saved.height);
+                    let submitted_s = scheduled_s + message.lateness.as_secs_f64();
+                    messages.push(TimedMessage {
+                        entry,
+                        responder,
+                        height,
+                        scheduled_s,
+                        submitted_s,
+                        completed_s,
+                    });
+                }
                 if self.progress_filter.accept_receipt(saved.height, scheduled_s, completed_s) {
                     self.measurements.receipt_times.record_receipt((completed_s * 1000.0) as u64);
                 }
@@ -256,8 +276,12 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
         let shares = local_shares.iter().map(|&(id, share)| (id, share * client_share)).collect();
         let (origin_s, group, reader, saved_sender) =
             (timeline.get_time_s(), group.clone(), client.clone(), saved_sender.clone());
-        loads.push(start_load(&client, create_schedule(scenario, shares, seed, origin_s)?, move |message| {
-            let scheduled_s = origin_s + message.scheduled.offset.as_secs_f64();
+        // The load starts some milliseconds after `origin_s`, which matters beside the replicas' own times.
+        let started_s = Arc::new(OnceLock::new());
+        let shared_started_s = started_s.clone();
+        let load = start_load(&client, create_schedule(scenario, shares, seed, origin_s)?, move |message| {
+            let scheduled_s =
+                shared_started_s.get().unwrap_or(&origin_s) + message.scheduled.offset.as_secs_f64();
             lock(&group.load).record_outcome(scheduled_s, message);
             if let Some(saved) =
                 message.outcome.result.as_ref().ok().filter(|_| rand::random_bool(read_share))
@@ -266,7 +290,9 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
                     .send((reader.clone(), saved.clone(), (start_s..end_s).contains(&(scheduled_s as u64))))
                     .ok();
             }
-        }));
+        });
+        started_s.get_or_init(|| timeline.get_time_s() - load.get_start_time().elapsed().as_secs_f64());
+        loads.push(load);
     }
     timeline.sleep_until(scenario.duration_s).await;
     for load in &loads {

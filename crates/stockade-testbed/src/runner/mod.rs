@@ -21,6 +21,7 @@ mod process;
 mod records;
 mod resume;
 mod retention;
+mod timeline;
 mod upgrade;
 
 use std::{
@@ -63,6 +64,8 @@ pub struct RunOptions {
     pub work_directory: Option<PathBuf>,
     pub records_directory: Option<PathBuf>,
     pub logs_directory: Option<PathBuf>,
+    /// Whether the measurements include samples of the steps of blocks and messages.
+    pub has_timeline: bool,
     pub base_port: u16,
     /// The hostile members get this many cores to themselves. It separates the protocol's share of a miss from the attackers' own
     /// CPU use. Reported figures leave it off, because they would look better than on shared hosts; see `journal/attack-search.md`.

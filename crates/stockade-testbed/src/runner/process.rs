@@ -104,6 +104,10 @@ impl ReplicaProcess {
         lock(&self.state).command_line = command_line;
     }
 
+    pub fn push_arguments(&self, arguments: impl IntoIterator<Item = OsString>) {
+        lock(&self.state).command_line.extend(arguments);
+    }
+
     pub fn set_binary(&self, stockade_binary: &Path) {
         let config_path = self.get_config_path();
         self.set_command_line(vec![
