@@ -169,6 +169,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | Entry | Status |
 |---|---|
 | [Forty members on real processes](reference-runs.md) | |
+| [Where the time goes](where-the-time-goes.md) | |
 | [Real machines: what broke at each size](fleet.md) | |
 | [Other systems, side by side](peers.md) | |
 | [The baseline commit](baseline.md) | |

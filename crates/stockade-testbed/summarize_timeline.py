@@ -372,6 +372,7 @@ def print_hosts(shares: list[dict[str, float]]) -> None:
     rows = [
         [label, *(compute_mean([host[name] for host in band]) for name in names)]
         for label, band in bands.items()
+        if band
     ]
     print_table(["Hosts, % of the time", *header], rows)
 

@@ -113,6 +113,29 @@ fn hosts_run_their_shares_of_an_upgrade_and_merge_notices_a_missing_host() {
 }
 
 #[test]
+fn timeline_splits_a_message_into_stages_that_include_the_link_delays() {
+    let directory = create_directory();
+    let scenario = "duration_s = 4\nwarmup_s = 1\nnetwork.rtt_ms = 40\nload.rate_per_s = 400\nexpect.check_performance = false";
+    fs::write(directory.path().join("timed.toml"), scenario).unwrap();
+    let arguments = "run timed.toml --timeline --output-directory output --work-directory work";
+    let run = create_command(directory.path(), arguments).output().unwrap();
+    let summary = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("summarize_timeline.py"))
+        .current_dir(directory.path())
+        .args(["timed.toml", "output", "--run", "baseline"])
+        .output();
+    let text = expect_exit_code(summary.unwrap(), 0);
+    let get_row = |name: &str| -> Vec<f64> {
+        let line = text.lines().find_map(|line| line.strip_prefix(&format!("| {name} |")));
+        line.expect(&text).split('|').filter_map(|cell| cell.trim().parse().ok()).collect()
+    };
+    // The third column is the time of the last member, and the fourth its limit.
+    for (step, limit_ms) in [("Proposal received", 20.0), ("Commit signed", 40.0), ("Final", 60.0)] {
+        assert!(get_row(step)[2] >= limit_ms && get_row(step)[3] == limit_ms, "{text}\n{run:?}");
+    }
+    assert!(get_row("Receipt")[0] >= 0.0 && get_row("Total")[0] >= get_row("Total")[1], "{text}");
+}
+
+#[test]
 fn service_artifacts_arrive_while_a_member_withholds_them() {
     let directory = create_directory();
     let scenario = "duration_s = 6\nwarmup_s = 0\nstartup_s = 6\nload.rate_per_s = 20\nexpect.check_performance = false\n\
