@@ -12,6 +12,7 @@ pub(super) struct Claim {
     intact: HeightRanges,
     /// The intact and the damaged blocks.
     pub stored: HeightRanges,
+    pub has_retention: bool,
 }
 
 impl Claim {
@@ -22,6 +23,7 @@ impl Claim {
             Self {
                 stored: inventory.damaged_ranges.compute_intersection(targets).compute_union(&intact),
                 intact,
+                has_retention: inventory.has_retention,
             }
         })
     }

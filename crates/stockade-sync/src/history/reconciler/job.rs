@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use stockade_types::{
     Batch, BlockHeader, BlockProof, Certificate, DeliverySummary, Digest, EpochChain, FinalBlock,
-    HistoryItem, MAX_LANES, MemberSet, ReplicaId,
+    HistoryItem, MAX_LANES, MemberSet, ReplicaId, is_bug_planted,
 };
 
 use super::{
@@ -84,6 +84,8 @@ pub(super) struct Job {
     tried_holders: MemberSet,
     /// Those of them whose record was not accepted.
     pub refused_holders: MemberSet,
+    /// Whether a holder of the record has stated that it cannot read an item.
+    is_damaged_at_holder: bool,
 }
 
 /// The backlog includes the block's charges, which exceed both its batches and its record's lists. A forked lane can
@@ -176,6 +178,7 @@ impl Job {
             attempt: None,
             tried_holders: MemberSet::EMPTY,
             refused_holders: MemberSet::EMPTY,
+            is_damaged_at_holder: false,
         }
     }
 
@@ -308,6 +311,7 @@ impl Job {
         let (previous_bytes, end_index) =
             (attempt.received_bytes, first_index.saturating_add(block.items.len() as u32));
         for (index, item) in (first_index..end_index).zip(block.items) {
+            self.is_damaged_at_holder |= item.is_none();
             let Some(encoding) = item else { continue };
             if attempt.insert_item(index, encoding, summary, self.best.as_ref()).is_none() {
                 return if attempt.is_confirmed { Err(InvalidItem) } else { Ok(0) };
@@ -321,6 +325,14 @@ impl Job {
             attempt.record = Record::False;
         }
         Ok(attempt.received_bytes - previous_bytes)
+    }
+
+    /// Discards a copy that is incomplete only because its transfer has ended.
+    pub fn discard_interrupted_copy(&mut self) {
+        if self.stored.is_none() && !self.is_damaged_at_holder {
+            self.best
+                .take_if(|copy| !copy.is_complete() && !is_bug_planted("pruned_block_is_stored_in_part"));
+        }
     }
 
     /// Returns the items to store, and the size of those that the disk lacks. A stored block that is intact is written again,

@@ -1,7 +1,11 @@
 //! One descent through a set of heights, in which every linked peer is asked for each item that the disk lacks.
 //!
-//! Invariant: blocks leave in descending order, which keeps the stored ranges few. Each leaves with all items that were
-//! verified for it, also after a timeout.
+//! Invariants:
+//! - Blocks leave in descending order, which keeps the stored ranges few.
+//! - A missing block leaves incomplete, and is then listed as damaged, only if a holder states that it is damaged, or if an
+//!   archive has offered it. Otherwise it stays missing, since its holders may prune the rest.
+//! - Any other block leaves with all items that were verified for it, also after a timeout.
+//!
 //! Memory: [`MAX_WINDOWS`] windows with [`MAX_JOBS`] jobs and one more window; [`MAX_BUFFERED_BYTES`], the responses to
 //! [`MAX_CHUNKS`] requests, one inspection and one block.
 
@@ -48,6 +52,8 @@ pub(super) struct Pass {
     is_inspecting: bool,
     /// The peers that have been available since the start, and have not claimed more since.
     pub witnesses: MemberSet,
+    /// The peers that have stated a retention period during the pass.
+    pruning_peers: MemberSet,
     pub has_obtained_items: bool,
     /// By peer: the heights that it offered and that could not be verified.
     pub unverifiable: BTreeMap<ReplicaId, HeightRanges>,
@@ -55,12 +61,13 @@ pub(super) struct Pass {
 
 impl Pass {
     pub fn new(purpose: Purpose, witnesses: MemberSet) -> Self {
-        let (windows, is_inspecting, has_obtained_items, unverifiable) = Default::default();
-        Self { purpose, windows, is_inspecting, witnesses, has_obtained_items, unverifiable }
+        let (windows, is_inspecting, pruning_peers, has_obtained_items, unverifiable) = Default::default();
+        Self { purpose, windows, is_inspecting, witnesses, pruning_peers, has_obtained_items, unverifiable }
     }
 
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.witnesses.remove(peer);
+        self.pruning_peers.remove(peer);
         self.windows.iter_mut().for_each(|window| window.remove_listing(peer));
     }
 
@@ -79,6 +86,8 @@ impl Pass {
         if !is_bug_planted("silent_holder_is_exhausted") {
             self.witnesses = self.witnesses & context.available;
         }
+        let pruning_claims = context.claims.iter().filter(|(_, claim)| claim.has_retention);
+        self.pruning_peers = self.pruning_peers | pruning_claims.map(|(&peer, _)| peer).collect();
         self.store_finished_blocks(context, holders, outbox);
         let jobs = self.windows.iter().flat_map(|window| &window.jobs);
         let (job_count, buffered_bytes) =
@@ -121,7 +130,12 @@ impl Pass {
                 JobState::AwaitsItem(need) => return holders.set_wait(Wait::ForAny(need.holders)),
                 JobState::Finished => {}
             }
-            let Some(job) = window.pop_job() else { return };
+            let Some(mut job) = window.pop_job() else { return };
+            if self.purpose == Purpose::Backfill
+                && (window.get_offering_peers(job.height) - self.pruning_peers).is_empty()
+            {
+                job.discard_interrupted_copy();
+            }
             for peer in
                 job.refused_holders.iter().filter(|_| !job.get_copy().is_some_and(|copy| copy.is_complete()))
             {

@@ -133,6 +133,12 @@ impl Window {
         self.listings.keys().copied().collect()
     }
 
+    /// Returns the peers whose listing has a record at `height`.
+    pub fn get_offering_peers(&self, height: u64) -> MemberSet {
+        let offering = self.listings.iter().filter(|(_, listing)| listing.records.contains_key(&height));
+        offering.map(|(&peer, _)| peer).collect()
+    }
+
     /// Returns whether a listing has had a record.
     pub fn has_offers(&self) -> bool {
         self.offered_at.is_some()
@@ -264,9 +270,7 @@ impl Window {
         self.anchor.certified_height =
             job.certificate.as_ref().map(|_| job.height).or(self.anchor.certified_height);
         if job.summary.is_none() {
-            let offering =
-                self.listings.iter().filter(|(_, listing)| listing.records.contains_key(&job.height));
-            job.refused_holders = offering.map(|(&peer, _)| peer).collect();
+            job.refused_holders = self.get_offering_peers(job.height);
         }
         job.summary.take_if(|summary| {
             job.certificate.is_none() && self.stored_summaries.get(&job.height) == Some(summary)

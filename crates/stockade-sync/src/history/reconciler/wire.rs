@@ -1,8 +1,8 @@
 //! The reconciler's two requests: what they mean, and how a holder answers them.
 //!
 //! Invariant: a holder always answers with a body, in which every item that it cannot read is absent.
-//! Bound: a listing reads [`MAX_LISTED_BLOCKS`] records and one proof. A response with items reads [`BLOCKS_PER_CHUNK`] records and one
-//! more, and has twice [`MAX_CHUNK_BYTES`] plus one item.
+//! Bound: a listing reads [`MAX_LISTED_BLOCKS`] records and one proof. A response with items reads [`BLOCKS_PER_CHUNK`] records and their
+//! predecessors, and has twice [`MAX_CHUNK_BYTES`] plus one item.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -169,6 +169,10 @@ fn read_items(
                 if size_bytes >= 2 * MAX_CHUNK_BYTES {
                     break;
                 }
+            }
+            // A block that was pruned between these reads is not damaged.
+            if entry.items.contains(&None) && reader.read_final_block(height).is_none() {
+                entry = BlockItems::default();
             }
         }
         blocks.push(entry);

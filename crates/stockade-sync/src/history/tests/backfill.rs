@@ -1,6 +1,11 @@
 //! Fetching of missing heights, with absent, damaged and hostile holders.
 
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use stockade_types::*;
@@ -130,6 +135,68 @@ fn stores_no_block_that_expires_during_its_transfer() {
     fixture.expired_height = 7;
     fixture.run_steps(10, |_, _, body| body);
     assert_eq!(fixture.list_stored_heights(), (7..=10).into());
+}
+
+/// Returns an archive that has received block 3 and a part of block 2, which exceeds a response, from three holders.
+fn start_interrupted_transfer(has_retention: bool) -> Fixture {
+    let mut history = create_short_history(1);
+    history.append_block(vec![history.seal_chain(history.lane_tips[0], 70, 50_000)], true, None);
+    history.append_blocks(1, 2, 100, 1);
+    let (mut fixture, has_served_items) = (Fixture::from_snapshot(history, &[2; 3]), Cell::new(false));
+    (1..=3).for_each(|index| fixture.edit_holder(index, |disk| disk.has_retention = has_retention));
+    fixture.run_steps(10, |_, request, body| {
+        body.filter(|_| is_listing(request) || !has_served_items.replace(true))
+    });
+    assert_eq!(fixture.list_stored_heights(), (3..=3).into());
+    fixture
+}
+
+#[test]
+fn block_that_is_pruned_during_its_transfer_stays_in_the_gap() {
+    for silent_step_count in [0, 300] {
+        let mut fixture = start_interrupted_transfer(true);
+        fixture.run_steps(silent_step_count, |_, _, _| None);
+        (1..=3).for_each(|index| fixture.edit_holder(index, |disk| disk.prune_below(3)));
+        fixture.run_steps(300, |_, _, body| body);
+        assert_eq!(fixture.list_stored_heights(), (3..=3).into(), "silent_step_count={silent_step_count}");
+        assert!(fixture.catch_up.has_retained_history());
+    }
+}
+
+#[test]
+fn keeps_the_verified_batches_of_an_archive_that_stops() {
+    let mut fixture = start_interrupted_transfer(false);
+    fixture.run_steps(300, |_, _, _| None);
+    assert_eq!(fixture.disk.list_readable_batches(2).iter().position(|is_readable| !is_readable), Some(21));
+}
+
+#[test]
+fn keeps_the_intact_batches_of_a_block_that_is_damaged_at_pruning_holders() {
+    let mut fixture = start_interrupted_transfer(true);
+    (1..=3).for_each(|index| fixture.edit_holder(index, |disk| disk.damage_batch(2, 30)));
+    fixture.run_steps(20, |_, _, body| body);
+    assert_eq!(fixture.disk.list_readable_batches(2), Vec::from_iter((0..70).map(|index| index != 30)));
+}
+
+#[test]
+fn holder_does_not_state_damage_of_a_block_that_it_prunes_during_the_read() {
+    struct PruningDisk(RefCell<MemoryDisk>);
+    impl HistoryReader for PruningDisk {
+        fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
+            self.0.borrow().read_final_block(height)
+        }
+
+        fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
+            let batches = self.0.borrow().read_batches(height, batch_indexes);
+            self.0.borrow_mut().prune_below(height + 1);
+            batches
+        }
+    }
+    let disk = PruningDisk(MemoryDisk::new(&create_short_history(1), 1..=1).into());
+    let content = BlockContent::Items { first_item: 0 };
+    let request = BlockRequest { purpose: Purpose::Backfill, first_height: 1, last_height: 1, content };
+    let blocks: Vec<BlockItems> = borsh::from_slice(&request.read_response(&disk)).unwrap();
+    assert_eq!((blocks[0].record_digest, blocks[0].items.len()), (None, 0));
 }
 
 #[test]

@@ -20,6 +20,7 @@ pub struct MemoryDisk {
     pub batches: BTreeMap<(u64, Digest), Bytes>,
     pub summaries: BTreeMap<u64, DeliverySummary>,
     pub proofs: Vec<Arc<BlockProof>>,
+    pub has_retention: bool,
 }
 
 impl MemoryDisk {
@@ -57,6 +58,12 @@ impl MemoryDisk {
     pub fn damage_record(&mut self, height: u64) {
         self.records.remove(&height);
         self.batches.retain(|&(batch_height, _), _| batch_height != height);
+    }
+
+    pub fn prune_below(&mut self, height: u64) {
+        self.held_ranges.remove_range(0..=height - 1);
+        self.records = self.records.split_off(&height);
+        self.batches = self.batches.split_off(&(height, Digest::ZERO));
     }
 
     /// Returns whether each batch of the record at `height` is readable.

@@ -77,6 +77,7 @@ impl Fixture {
             held_ranges,
             damaged_ranges: stored.damaged_ranges,
             unconfirmed_ranges: stored.unconfirmed_ranges,
+            has_retention: disk.has_retention,
             ..Inventory::default()
         };
         self.catch_up.handle_frame(

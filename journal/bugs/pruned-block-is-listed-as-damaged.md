@@ -1,0 +1,15 @@
+# A block that is pruned during its transfer is listed as damaged for ever
+
+`learner_links_with_a_departing_archive_whose_next_block_is_pruned` failed in about two of seven runs. An archive that filled its gap while the holders pruned kept a part of
+the lowest block of a fetched range, and nobody could repair it.
+
+**Cause.** A response ends at 1 MiB, within a block if necessary. When the holders had pruned the rest, the pass stored the part, as it does for a block that is damaged at its holder.
+
+**Fix.** A missing block is stored incomplete only if a holder of its record states that it cannot read a batch, or if an archive has offered it. An archive never prunes the rest,
+and may have the only copy. In any other case the block stays in the gap, also if the pruning holders are silent first. A holder reads the record again after a failed read
+of a batch, since it may have pruned the block between the two.
+
+The cost: after a timeout of every pruning holder, the next pass fetches that block from its start. The timeouts keep doubling until one arrives whole.
+
+**Tests.** `block_that_is_pruned_during_its_transfer_stays_in_the_gap`, with the planted bug `pruned_block_is_stored_in_part`, and
+`holder_does_not_state_damage_of_a_block_that_it_prunes_during_the_read`. Two more tests require the parts that must be kept.
