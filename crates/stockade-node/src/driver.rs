@@ -1,8 +1,7 @@
 //! The event loop: one thread that connects a [`Protocol`] to the transport, storage and the API.
 //!
 //! Invariant: the loop never waits for a disk or a client. When storage or the API falls behind, it refuses
-//! submissions and takes no other input, which peers cannot distinguish from a paused process. On a full disk it runs
-//! only the state sync.
+//! submissions and takes no other input, which peers cannot distinguish from a paused process.
 //! Memory: the bounds of the storage and API queues, plus the output of one iteration.
 
 use std::{
@@ -188,16 +187,14 @@ impl<P: Protocol> Driver<P> {
                 self.wait_for_queues(now);
                 continue;
             }
-            if self.state.is_space_exhausted {
-                self.wait_for_space(now);
-                continue;
-            }
-            self.handle_submissions(now, self.state.health.get_refusal(now));
+            self.handle_submissions(now, self.get_refusal(now));
             if let Some(token) = self.api.take_barrier_request() {
                 self.protocol.handle_input(now, Input::ReadBarrier { token });
             }
             self.protocol.make_progress(now);
-            self.state.progressed_at = now;
+            if !self.state.is_space_exhausted {
+                self.state.progressed_at = now;
+            }
             self.execute_outputs(now);
             let history_deadline =
                 self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
@@ -226,19 +223,10 @@ impl<P: Protocol> Driver<P> {
         self.transport.wait_with_deferral(self.clock.to_system_instant(deadline), deferral);
     }
 
-    fn wait_for_space(&mut self, now: Now) {
-        self.handle_submissions(
-            now,
-            Some(Admission::Busy { cause: BusyCause::DiskSpace, retry_after: BACK_PRESSURE_RETRY_AFTER }),
-        );
-        self.protocol.run_snapshot_transfer(now);
-        self.execute_outputs(now);
-        self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
-        self.transport.flush(time::Instant::now());
-        if now.instant >= self.state.node_status_deadline {
-            self.publish_node_status(now);
-        }
-        self.transport.wait(self.clock.to_system_instant(now.instant + FULL_DISK_POLL_INTERVAL));
+    fn get_refusal(&self, now: Now) -> Option<Admission> {
+        let full_disk =
+            Admission::Busy { cause: BusyCause::DiskSpace, retry_after: BACK_PRESSURE_RETRY_AFTER };
+        if self.state.is_space_exhausted { Some(full_disk) } else { self.state.health.get_refusal(now) }
     }
 
     fn wait_for_queues(&mut self, now: Now) {
@@ -275,6 +263,7 @@ impl<P: Protocol> Driver<P> {
             }
             StorageEvent::SpaceExhausted(is_exhausted) => {
                 self.state.is_space_exhausted = is_exhausted;
+                self.protocol.handle_input(now, Input::SpaceExhausted(is_exhausted));
                 if is_exhausted {
                     tracing::error!(
                         "the disk is full or max_disk_bytes is reached; paused until space is available"

@@ -61,6 +61,11 @@ pub enum Input {
     },
     /// While `true`, the replica replies busy. The driver sets it when disk space is low.
     SpaceLow(bool),
+    /// While `true`, the replica neither votes nor stores fetched blocks. It only confirms and restores snapshots, which
+    /// frees space.
+    SpaceExhausted(bool),
+    /// Follows the inputs that describe the disk to a new service. The replica then knows which snapshots it requires.
+    ServiceAttached,
     /// The epochs of the group file, which has changed. They only supply peers and reject forged branches.
     GroupFile(EpochChain),
     /// While `true`, the replica votes but is not ready, admits nothing and leaves leadership to others.
@@ -190,10 +195,6 @@ pub trait Protocol {
 
     /// Runs timers and every rule that the inputs since the last call have enabled.
     fn make_progress(&mut self, now: Now);
-
-    /// Replaces [`Self::make_progress`] while the disk is full. The replica neither votes nor stores fetched blocks,
-    /// but it confirms and restores snapshots, which frees space. By default a protocol only waits.
-    fn run_snapshot_transfer(&mut self, _now: Now) {}
 
     fn poll_output(&mut self) -> Option<Output>;
 

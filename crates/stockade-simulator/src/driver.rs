@@ -24,7 +24,6 @@ use crate::{
 
 /// Wall-clock time at the start of every simulation.
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
-const FULL_DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) enum Work {
     Input(Input),
@@ -201,10 +200,8 @@ impl Simulation {
             }
         }
         let is_disk_full = self.update_space(host) == Space::Exhausted;
-        match is_disk_full {
-            true => self.get_protocol_mut(host).run_snapshot_transfer(now),
-            false => self.get_protocol_mut(host).make_progress(now),
-        }
+        self.get_protocol_mut(host).handle_input(now, Input::SpaceExhausted(is_disk_full));
+        self.get_protocol_mut(host).make_progress(now);
         while let Some(output) = self.get_protocol_mut(host).poll_output() {
             if self.hosts[host].is_honest {
                 self.checkers.check_output(&self.hosts, host, time, &output)?;
@@ -214,10 +211,7 @@ impl Simulation {
         if self.hosts[host].is_honest {
             check_readiness(host, &self.hosts[host], time)?;
         }
-        let deadline = match is_disk_full {
-            true => now.instant + FULL_DISK_POLL_INTERVAL,
-            false => self.get_protocol_mut(host).get_deadline(),
-        };
+        let deadline = self.get_protocol_mut(host).get_deadline();
         self.schedule_wake(host, Instant(started_at.0.saturating_add(deadline.0)));
         Ok(())
     }

@@ -212,10 +212,6 @@ impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
         self.replica.make_progress(now);
     }
 
-    fn run_snapshot_transfer(&mut self, now: Now) {
-        self.replica.run_snapshot_transfer(now);
-    }
-
     fn poll_output(&mut self) -> Option<Output> {
         std::iter::from_fn(|| self.replica.poll_output()).find_map(&mut self.filter_output)
     }

@@ -250,7 +250,7 @@ impl ServiceHost {
                 attachment.iter().for_each(|attachment| attachment.results.allow_pruning(height));
                 writer.prune_below(height);
             }
-            (ServiceNotification::Attached, _) => protocol.run_snapshot_transfer(now),
+            (ServiceNotification::Attached, _) => protocol.handle_input(now, Input::ServiceAttached),
             (ServiceNotification::Requests, Some(attachment)) => {
                 for input in attachment.handle.take_inputs() {
                     protocol.handle_input(now, Input::Service(input));

@@ -12,10 +12,7 @@ use std::time::Duration;
 use stockade_consensus::{Context, LIMITED_BYTES_PER_S, LaneWriter, Orderer, is_large_message};
 use stockade_types::{LaneId, MAX_BATCH_BODY_BYTES, Message, Parameters};
 
-use super::{
-    LaneSealer, get_final_tips, get_normal_wait, has_leader_link, queue_delay::QueueDelay,
-    table_limit::TableLimit,
-};
+use super::{LaneSealer, get_normal_wait, has_leader_link, queue_delay::QueueDelay, table_limit::TableLimit};
 use crate::{Admission, BusyCause, Precedence, tuning::*};
 
 /// What the replica's state implies for every message.
@@ -179,6 +176,7 @@ impl AdmissionControl {
     }
 
     /// See [`crate::Replica::submit_filler`].
+    #[cfg(feature = "filler")]
     pub fn admit_filler(
         &mut self,
         context: &Context,
@@ -191,7 +189,7 @@ impl AdmissionControl {
         let fits_lane = match is_large_message(&message) {
             true => writer.has_capacity_for_message(
                 &message,
-                get_final_tips(context, orderer)[1],
+                super::get_final_tips(context, orderer)[1],
                 context.get_parameters(),
             ),
             false => {

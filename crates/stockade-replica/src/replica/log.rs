@@ -66,6 +66,7 @@ impl Replica {
         let mut replica = Self {
             ticked_at: now.instant,
             outputs: [Output::SetEpochs(epochs.clone())].into(),
+            mode: super::StepMode::Normal,
             outbox: Default::default(),
             gossip: Gossip::new(id, membership.members, get_gossip_limits(&membership), fetcher_seed)
                 .with_paced_artifacts(

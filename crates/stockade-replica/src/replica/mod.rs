@@ -5,6 +5,7 @@
 //! frames, and [`log`] follows the final blocks, snapshots and epochs.
 
 mod evidence;
+#[cfg(feature = "filler")]
 mod filler;
 mod ingress;
 mod lanes;
@@ -26,6 +27,7 @@ use stockade_gossip::{LaneCollector, Transmit};
 use stockade_sync::CatchUp;
 use stockade_types::{Instant, MemberSet, Message, Now, Reason, ReplicaId};
 
+use self::step::StepMode;
 use crate::{
     Admission, Input, Output, Precedence, Protocol, RecordRejection, ReplicaStatus, UnreadyCause,
     group::Group,
@@ -53,6 +55,7 @@ use crate::{
 /// One member of a group, as a deterministic state machine. See [`Protocol`] for the order of calls.
 pub struct Replica {
     group: Group,
+    mode: StepMode,
     ticked_at: Instant,
     /// Drained by the driver after each call of `make_progress`.
     outputs: VecDeque<Output>,
@@ -149,6 +152,9 @@ impl Protocol for Replica {
                 self.own_lanes.admission.set_space_low(is_space_low);
                 self.catch_up.set_space_low(is_space_low);
             }
+            Input::SpaceExhausted(true) => self.mode = StepMode::DiskFull,
+            Input::SpaceExhausted(false) => self.mode = StepMode::Normal,
+            Input::ServiceAttached => self.transfer_snapshots(now),
         }
     }
 
@@ -169,14 +175,7 @@ impl Protocol for Replica {
 
     fn make_progress(&mut self, now: Now) {
         self.group.now = now;
-        self.decide_actions();
-        self.persist_state();
-        self.send_frames();
-        self.forecast_quorums();
-    }
-
-    fn run_snapshot_transfer(&mut self, now: Now) {
-        self.transfer_snapshots(now);
+        self.run_step();
     }
 
     fn poll_output(&mut self) -> Option<Output> {

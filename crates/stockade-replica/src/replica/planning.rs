@@ -1,6 +1,6 @@
 //! Derives the driver's [`ReadPlan`] from the replica's state.
 
-use super::Replica;
+use super::{Replica, StepMode};
 use crate::{ReadPlan, Role, cadence::get_tolerance};
 
 impl Replica {
@@ -15,6 +15,9 @@ impl Replica {
     }
 
     pub(super) fn plan_reads(&self) -> ReadPlan {
+        if self.mode == StepMode::DiskFull {
+            return ReadPlan::default();
+        }
         let (context, leader) = (self.group.to_context(), self.get_leader());
         let interval = self.orderer.get_paced_interval(&context);
         // The leader may be waiting for any member's batch, and long slices could overflow their sockets.

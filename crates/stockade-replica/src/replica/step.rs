@@ -11,8 +11,30 @@ use stockade_types::{LaneId, is_bug_planted};
 use super::Replica;
 use crate::{Output, tuning::*};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum StepMode {
+    Normal,
+    /// Only the rules that free space run. They sign no vote and append no block.
+    DiskFull,
+}
+
 impl Replica {
-    pub(super) fn decide_actions(&mut self) {
+    pub(super) fn run_step(&mut self) {
+        match self.mode {
+            StepMode::Normal => {
+                self.decide_actions();
+                self.persist_state();
+                self.send_frames();
+                self.forecast_quorums();
+            }
+            StepMode::DiskFull => {
+                self.transfer_snapshots(self.group.now);
+                self.group.deadline.set(self.group.now.instant + MAX_TICK_INTERVAL);
+            }
+        }
+    }
+
+    fn decide_actions(&mut self) {
         let now = self.group.now;
         let lateness = now.instant - self.group.deadline.replace(now.instant + MAX_TICK_INTERVAL);
         self.group.timing.record_delay(now.instant, lateness);
@@ -43,7 +65,7 @@ impl Replica {
         self.handle_order_events();
     }
 
-    pub(super) fn persist_state(&mut self) {
+    fn persist_state(&mut self) {
         if let Some(token) = self.outbox.start_sync(self.group.now.instant, self.orderer.get_signing_state())
         {
             let signing_state =
@@ -70,7 +92,7 @@ impl Replica {
         has_actions
     }
 
-    pub(super) fn send_frames(&mut self) {
+    fn send_frames(&mut self) {
         let now = self.group.now;
         if self.group.is_in_newest_epoch(&self.orderer) {
             self.send_view_frames();
