@@ -27,6 +27,9 @@ pub struct ClientConfig {
     pub max_pending_bytes: usize,
     /// `host:port` values that replace the members' `api_address`.
     pub api_addresses: BTreeMap<ReplicaId, String>,
+    /// The `host:port` of up to 128 followers. Reads and subscriptions ask them first, and verify their answers like a
+    /// member's. Only members count for an answer without a proof.
+    pub followers: Vec<String>,
     /// `None` connects without TLS. Receipts and reads are verified either way.
     pub tls: Option<ClientTlsConfig>,
 }
@@ -41,6 +44,7 @@ impl Default for ClientConfig {
             allow_stale: false,
             max_pending_bytes: 1 << 30,
             api_addresses: BTreeMap::new(),
+            followers: Vec::new(),
             tls: None,
         }
     }

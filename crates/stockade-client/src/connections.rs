@@ -24,13 +24,14 @@ use crate::{
     activity::{Arrivals, ChannelActivity},
     channel::{MAX_HANDSHAKE_TIME, MemberChannel, create_channel},
     mutex::lock,
-    proto::{self, stockade_client::StockadeClient},
+    proto::{self, replication_client::ReplicationClient, stockade_client::StockadeClient},
 };
 
 /// A call that is abandoned after this long without a byte on its connection shows that the connection is silent.
 const MIN_SILENCE: Duration = Duration::from_secs(2);
 
 pub(crate) type Stub = StockadeClient<InterceptedService<MemberChannel, GroupHeader>>;
+pub(crate) type ReplicationStub = ReplicationClient<InterceptedService<MemberChannel, GroupHeader>>;
 
 #[derive(Clone)]
 pub(crate) struct GroupHeader(AsciiMetadataValue);
@@ -46,6 +47,7 @@ impl Interceptor for GroupHeader {
 pub(crate) struct Connection {
     address: String,
     pub stub: Stub,
+    pub replication_stub: ReplicationStub,
     pub activity: Arc<ChannelActivity>,
 }
 
@@ -80,9 +82,11 @@ impl Connections {
         }
         let activity = Arc::new(ChannelActivity::new(self.arrivals.clone()));
         let header = GroupHeader(group_id.to_string().parse().expect("hex is a valid header value"));
-        let stub = StockadeClient::with_interceptor(create_channel(address, tls, activity.clone())?, header)
+        let channel = create_channel(address, tls, activity.clone())?;
+        let replication_stub = ReplicationClient::with_interceptor(channel.clone(), header.clone());
+        let stub = StockadeClient::with_interceptor(channel, header)
             .max_decoding_message_size(proto::MAX_RESPONSE_BYTES);
-        let connection = Arc::new(Connection { address: address.into(), stub, activity });
+        let connection = Arc::new(Connection { address: address.into(), stub, replication_stub, activity });
         by_replica.insert(replica, connection.clone());
         Ok(connection)
     }

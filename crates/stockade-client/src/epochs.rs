@@ -181,7 +181,7 @@ impl EpochChecks {
             self.running.spawn(async move {
                 let is_confirmed = group.confirm_epoch(max_age).await.is_ok();
                 if is_confirmed && is_block_time_ahead {
-                    group.fetch_newest_block().await;
+                    group.fetch_newest_block().await.ok();
                 }
                 (tags, is_confirmed)
             });

@@ -140,10 +140,17 @@ impl Group {
         get_unix_ms().max(self.get_newest_summary().map_or(0, |summary| summary.timestamp_ms))
     }
 
+    pub fn list_followers(&self) -> Vec<ReplicaId> {
+        (0..self.config.followers.len()).map_while(ReplicaId::from_follower_index).collect()
+    }
+
     pub fn get_connection(&self, replica: ReplicaId) -> Result<Arc<Connection>, ReplicaFailure> {
         let membership = self.get_membership();
-        let member_address = membership.epoch.get_member(replica).map(|member| &member.api_address);
-        let address = (self.config.api_addresses.get(&replica).or(member_address)).ok_or_else(|| {
+        let listed_address = match replica.to_follower_index() {
+            Some(index) => self.config.followers.get(index),
+            None => membership.epoch.get_member(replica).map(|member| &member.api_address),
+        };
+        let address = (self.config.api_addresses.get(&replica).or(listed_address)).ok_or_else(|| {
             ReplicaFailure::new(
                 replica,
                 FailureKind::Connection,

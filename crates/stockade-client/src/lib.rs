@@ -18,6 +18,7 @@
 #![warn(missing_docs)]
 
 mod activity;
+mod block_stream;
 mod channel;
 mod client;
 mod config;
@@ -40,6 +41,7 @@ mod query;
 mod reads;
 mod recovered_chain;
 mod refusals;
+mod replication;
 mod results;
 mod retired_keys;
 mod service;
@@ -51,12 +53,14 @@ pub mod testing;
 mod uploads;
 mod window;
 
+pub use block_stream::{BlockStream, VerifiedBlock};
 pub use client::Client;
 pub use config::ClientConfig;
 pub use error::{ClientError, Rejection};
 pub use failure::{FailureKind, Failures, ReplicaFailure};
 pub use proto::ErrorCode;
 pub use reads::{LogMessage, Lookup};
+pub use replication::{Inventory, LogEnd};
 pub use results::ProvenResult;
 pub use service::QueryResult;
 pub use status::{MemberState, MemberStatus, ReplicaRole, ReplicaStatus};

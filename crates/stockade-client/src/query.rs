@@ -5,7 +5,7 @@
 //! states that it lacks it, because any member can be an archive.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
 use stockade_types::{Membership, ReplicaId, Thresholds};
@@ -103,6 +103,12 @@ pub(crate) fn shuffle_members(membership: &Membership) -> Vec<ReplicaId> {
     let mut members: Vec<_> = membership.members.iter().collect();
     members.shuffle(&mut rand::rng());
     members
+}
+
+pub(crate) fn shuffle_followers(group: &Group) -> Vec<ReplicaId> {
+    let mut followers = group.list_followers();
+    followers.shuffle(&mut rand::rng());
+    followers
 }
 
 /// Returns the error for `code` if a quorum cannot answer and a correct member gives that code.
@@ -238,8 +244,48 @@ fn evaluate_stale_claims<Q: Query>(
     Q::evaluate_claims(claims, &Thresholds { quorum: claims.len(), ..membership.thresholds })
 }
 
-/// Starts no further round after `timeout`, except in a newly learned epoch.
+/// Returns the first proven answer. A follower's claims and refusals count for nothing.
+async fn ask_followers<Q: Query>(group: &Group, query: Q) -> Option<Q::Output> {
+    for follower in shuffle_followers(group) {
+        match query.ask_replica(group, follower).await {
+            Ok(Answer::Proven(output)) => return Some(output),
+            Ok(Answer::Claimed(_)) => {}
+            Err(failure) => tracing::debug!(%failure, "a follower has failed"),
+        }
+    }
+    None
+}
+
+/// Asks the followers, and the members once those have failed or `HEDGE_DELAY` has passed.
 pub(crate) async fn run_query<Q: Query>(
+    group: &Arc<Group>,
+    query: Q,
+    timeout: Duration,
+) -> Result<Q::Output, ClientError> {
+    if !Q::HAS_PROOFS || group.config.followers.is_empty() {
+        return ask_members(group, query, timeout).await;
+    }
+    let mut followers = pin!(ask_followers(group, query.clone()));
+    let mut members = pin!(ask_members(group, query, timeout));
+    let output = match tokio::time::timeout(HEDGE_DELAY, &mut followers).await {
+        Ok(output) => output,
+        Err(_) => tokio::select! {
+            output = &mut followers => output,
+            result = &mut members => return match result {
+                // A follower may have what the members have pruned.
+                Err(error) => followers.await.ok_or(error),
+                result => result,
+            },
+        },
+    };
+    match output {
+        Some(output) => Ok(output),
+        None => members.await,
+    }
+}
+
+/// Starts no further round after `timeout`, except in a newly learned epoch.
+async fn ask_members<Q: Query>(
     group: &Arc<Group>,
     mut query: Q,
     timeout: Duration,

@@ -13,7 +13,7 @@ use stockade_types::{
 use tokio::task::JoinSet;
 
 use crate::{
-    Client, ClientError, ErrorCode, FailureKind, ProvenResult, ReplicaFailure,
+    Client, ClientError, ErrorCode, FailureKind, Failures, ProvenResult, ReplicaFailure,
     connections::Stub,
     group::Group,
     log_position::LogPosition,
@@ -250,28 +250,35 @@ impl Group {
         proto::ReadRequest { from_index, limit, allow_stale: self.config.allow_stale, ..Default::default() }
     }
 
-    /// Verifies the newest block of a quorum, or of as many members as answer. It updates the estimate of the block time.
-    pub async fn fetch_newest_block(self: &Arc<Self>) {
+    /// Verifies the newest block of a quorum, or of as many members as answer, which updates the estimate of the block time.
+    /// Returns the highest of those blocks if a quorum has answered.
+    pub async fn fetch_newest_block(self: &Arc<Self>) -> Result<Option<DeliverySummary>, Failures> {
         let start_fetch = |replica| {
-            let group = self.clone();
+            let (group, request) = (self.clone(), self.create_read_request(MAX_INDEX, 1));
             async move {
-                PageQuery(group.create_read_request(MAX_INDEX, 1)).ask_replica(&group, replica).await.is_ok()
+                let page =
+                    group.call_replica(replica, async |mut stub: Stub| stub.read(request).await).await?;
+                Ok(verify_page(&group, replica, request, page).await?.1.map(|position| position.summary))
             }
         };
-        let (membership, mut answer_count) = (self.get_membership(), 0);
+        let (membership, mut summaries, mut failures) =
+            (self.get_membership(), Vec::new(), Failures::default());
         let mut fetches: JoinSet<_> = membership.members.iter().map(start_fetch).collect();
-        while answer_count < membership.thresholds.quorum
-            && let Some(Ok(is_answered)) = fetches.join_next().await
-        {
-            answer_count += usize::from(is_answered);
+        while summaries.len() < membership.thresholds.quorum {
+            match fetches.join_next().await {
+                Some(Ok(Ok(summary))) => summaries.push(summary),
+                Some(Ok(Err(failure))) => failures.record_failure(failure),
+                _ => return Err(failures),
+            }
         }
+        Ok(summaries.into_iter().flatten().max_by_key(|summary| summary.height))
     }
 }
 
 impl Client {
     /// Returns the local clock, or the timestamp of the newest block that the reachable members prove if that is later.
     pub async fn fetch_block_time_ms(&self) -> u64 {
-        self.group.fetch_newest_block().await;
+        self.group.fetch_newest_block().await.ok();
         self.group.estimate_block_time_ms()
     }
 

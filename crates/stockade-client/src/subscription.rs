@@ -4,6 +4,8 @@
 //! without sending anything invalid, so it is replaced after `STALL_TIMEOUT` without a proof of
 //! a recent block. An idle group makes a block every second. A subscriber that is far behind therefore changes
 //! replicas until it has caught up, and a hostile replica delays a message by at most twice `STALL_TIMEOUT`.
+//! The configured followers are tried before the members, and again after `FOLLOWER_RETRY_DELAY`. One is also kept while it
+//! replays at twice the speed of block time. Its failures establish nothing.
 //! A recovery that abandons a block below `next_index` ends the subscription.
 //! Memory: two pages and one HTTP/2 stream window.
 
@@ -24,7 +26,7 @@ use crate::{
     group::{Group, get_unix_ms},
     log_position::{BlockStatus, LogPosition},
     proto,
-    query::{find_established_refusal, shuffle_members},
+    query::{find_established_refusal, shuffle_followers, shuffle_members},
     reads::verify_page,
 };
 
@@ -44,6 +46,9 @@ const PAGE_LIMITS: [u32; 6] = [0, 256, 64, 16, 4, 1];
 const GROWTH_PAGE_COUNT: u32 = 16;
 /// Pause before the next round after every member has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
+
+/// How long the members serve a subscription after every follower has failed.
+const FOLLOWER_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// The messages of a verified page, and the block up to which the reader then has the log.
 type PageResult = Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure>;
@@ -204,6 +209,12 @@ pub struct Subscription {
     membership: Arc<Membership>,
     /// The next one is last.
     untried: Vec<ReplicaId>,
+    /// They precede `untried`.
+    untried_followers: Vec<ReplicaId>,
+    /// When a follower was last the source.
+    follower_left_at: Instant,
+    /// The block time at which a follower's replay earns it another timeout.
+    sufficient_timestamp_ms: u64,
     /// Since the last progress.
     failures: Failures,
     /// Runs between two rounds, and returns whether the epoch is confirmed.
@@ -238,6 +249,9 @@ impl Client {
             position_check: JoinSet::new(),
             source: None,
             untried: shuffle_members(&membership),
+            untried_followers: shuffle_followers(&self.group),
+            follower_left_at: Instant::now(),
+            sufficient_timestamp_ms: 0,
             membership,
             failures: Failures::default(),
             epoch_check: JoinSet::new(),
@@ -293,8 +307,9 @@ impl Subscription {
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
             self.check_position().await?;
+            self.return_to_followers();
             let Some(source) = &mut self.source else {
-                match self.untried.pop() {
+                match self.untried_followers.pop().or_else(|| self.untried.pop()) {
                     Some(replica) => {
                         self.source = Some(Source::open(self.group.clone(), replica, self.create_request()))
                     }
@@ -322,8 +337,29 @@ impl Subscription {
                         return Ok(messages);
                     }
                 }
+                Err(failure) if failure.replica.to_follower_index().is_some() => {
+                    tracing::debug!(%failure, "subscription leaves a follower");
+                    (self.source, self.follower_left_at) = (None, Instant::now());
+                }
                 Err(failure) => self.record_failure(failure),
             }
+        }
+    }
+
+    fn has_follower_source(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.replica.to_follower_index().is_some())
+    }
+
+    /// Leaves a member only between two pages, which may be slow to arrive.
+    fn return_to_followers(&mut self) {
+        if self.has_follower_source() {
+            self.follower_left_at = Instant::now();
+        } else if !self.group.config.followers.is_empty()
+            && self.follower_left_at.elapsed() >= FOLLOWER_RETRY_DELAY
+            && self.source.as_ref().is_none_or(|source| source.waiting_since.is_none())
+        {
+            self.untried.extend(self.source.take().map(|source| source.replica));
+            self.untried_followers = shuffle_followers(&self.group);
         }
     }
 
@@ -402,11 +438,14 @@ impl Subscription {
         let now_ms =
             get_unix_ms().max(self.group.get_newest_summary().map_or(0, |summary| summary.timestamp_ms));
         let is_current = Duration::from_millis(now_ms.saturating_sub(timestamp_ms)) < STALL_TIMEOUT;
+        if (is_current || (self.has_follower_source() && timestamp_ms >= self.sufficient_timestamp_ms))
+            && let Some(source) = &mut self.source
+        {
+            (source.waited, source.current_at) = (Duration::ZERO, Instant::now());
+            self.sufficient_timestamp_ms =
+                timestamp_ms.saturating_add(2 * self.stall_timeout.as_millis() as u64);
+        }
         if is_current {
-            if let Some(source) = &mut self.source {
-                source.waited = Duration::ZERO;
-                source.current_at = Instant::now();
-            }
             self.stall_timeout = STALL_TIMEOUT;
         }
         self.raise_page_limit(message_count, is_current);
@@ -512,7 +551,8 @@ impl Subscription {
                 error = self.check_archive_deadline(self.failures.clone()).err();
             }
         }
-        self.untried = shuffle_members(&membership);
+        (self.untried, self.untried_followers) =
+            (shuffle_members(&membership), shuffle_followers(&self.group));
         self.membership = membership;
         self.round_index = self.next_index;
         error.map_or(Ok(()), Err)

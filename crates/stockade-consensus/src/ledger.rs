@@ -84,7 +84,7 @@ impl LedgerState {
         }
     }
 
-    fn advance(&mut self, block: &FinalBlock) {
+    pub fn advance(&mut self, block: &FinalBlock) {
         self.head = LedgerHead::from_block(block);
         block.header.cut.iter().for_each(|tip| self.lane_tips[tip.lane.to_index()] = *tip);
     }

@@ -161,6 +161,10 @@ pub enum ConfigError {
     MemoryLimitTooLow { max_memory_bytes: u64, required_bytes: u64 },
     #[error("api_thread_count {0} exceeds the limit {MAX_API_THREADS}")]
     TooManyApiThreads(NonZeroUsize),
+    #[error("{0} is set, but only a member can use it")]
+    MemberSetting(&'static str),
+    #[error("the number of upstreams, {0}, exceeds the limit {limit}", limit = crate::follower::MAX_UPSTREAMS)]
+    TooManyUpstreams(usize),
     #[error("max_round_trip_ms {0} exceeds {ROUND_TRIP_LIMIT_MS}")]
     RoundTripTooLong(u64),
     #[error(

@@ -43,6 +43,15 @@ pub enum NodeError {
          directory for another recovery, delete its file `{ABANDONED_FILE}`"
     )]
     HistoryAbandoned,
+    #[error(
+        "a recovery has abandoned blocks in the follower's data directory {0}, which is kept since it may have their only \
+         copy; move it away, reset a service that stores its state, and start the follower again"
+    )]
+    FollowerAbandoned(PathBuf),
+    #[error(
+        "data directory {0} belongs to a member, or is a backup; a follower needs a directory of its own"
+    )]
+    MemberDirectory(PathBuf),
     #[error("the API server failed: {0}")]
     Api(ServeError),
     #[error("the API server failed: {0}")]

@@ -99,6 +99,7 @@ struct Shared {
     submissions: Mutex<Queue<Submission>>,
     events: Mutex<Queue<(Instant, NodeEvent)>>,
     event_notify: Notify,
+    barrier_notify: Notify,
     node_status: Mutex<Arc<NodeStatus>>,
     waker: Option<Waker>,
     /// Beyond it, the event loop waits for the API before it takes more input.
@@ -147,6 +148,7 @@ pub fn create_handles(
         submissions: Queue::new(),
         events: Queue::new(),
         event_notify: Notify::new(),
+        barrier_notify: Notify::new(),
         node_status: Mutex::new(Arc::new(node_status)),
         waker,
         max_event_bytes,
@@ -182,6 +184,7 @@ impl NodeHandle {
         requests.newest_token += 1;
         if !std::mem::replace(&mut requests.is_untaken, true) {
             self.0.wake_event_loop();
+            self.0.barrier_notify.notify_one();
         }
         requests.newest_token
     }
@@ -242,6 +245,16 @@ impl DriverHandle {
     pub fn take_barrier_request(&self) -> Option<u64> {
         let mut requests = lock(&self.0.barrier_requests);
         std::mem::take(&mut requests.is_untaken).then_some(requests.newest_token)
+    }
+
+    /// Like [`Self::take_barrier_request`], for an event loop that has no waker. Cancel-safe.
+    pub async fn wait_for_barrier_request(&self) -> u64 {
+        loop {
+            match self.take_barrier_request() {
+                Some(token) => return token,
+                None => self.0.barrier_notify.notified().await,
+            }
+        }
     }
 
     /// While `is_deferred`, the event loop takes the submissions before it seals its pending batch.

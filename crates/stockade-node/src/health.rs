@@ -14,6 +14,7 @@ use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 use crate::{
     NodeStatus,
     event_loop_load::{EventLoopLoad, LoadMeter},
+    follower::FollowerStatus,
 };
 
 /// An idle group delivers a block every second, and replaces a dead leader within a few more.
@@ -125,6 +126,8 @@ pub(crate) struct Health {
     pub verdict: Verdict,
     /// `None` during the first seconds, and if the kernel keeps no scheduler statistics.
     pub event_loop: Option<EventLoopLoad>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follower: Option<FollowerStatus>,
 }
 
 impl Health {
@@ -135,7 +138,39 @@ impl Health {
         };
         let verdict =
             Verdict { state, message: problem.message.clone(), since_unix_ms: problem.since_unix_ms };
-        Self { problem: Some(problem), warnings, verdict, event_loop: None }
+        Self { problem: Some(problem), warnings, verdict, ..Self::default() }
+    }
+
+    /// Keeps the times since which the cause and the verdict are the same.
+    pub fn create_successor(
+        &self,
+        now: Now,
+        cause: Option<(Cause, String)>,
+        warnings: Vec<String>,
+        healthy_message: &str,
+    ) -> Self {
+        let mut health = match cause {
+            Some((cause, message)) => {
+                let previous = self.problem.as_ref().filter(|previous| previous.cause == cause);
+                let since_unix_ms = previous.map_or(now.unix_ms, |previous| previous.since_unix_ms);
+                Self::from_problem(Problem { cause, message, since_unix_ms }, warnings)
+            }
+            None => {
+                let (state, message) = match warnings.is_empty() {
+                    true => (VerdictState::Healthy, healthy_message.into()),
+                    false => (VerdictState::Degraded, warnings.join("; ")),
+                };
+                Self {
+                    warnings,
+                    verdict: Verdict { state, message, since_unix_ms: now.unix_ms },
+                    ..Self::default()
+                }
+            }
+        };
+        if self.verdict.state == health.verdict.state && self.verdict.since_unix_ms > 0 {
+            health.verdict.since_unix_ms = self.verdict.since_unix_ms;
+        }
+        health
     }
 
     pub fn get_cause(&self) -> Option<Cause> {
@@ -360,33 +395,9 @@ impl HealthMonitor {
         let (event_loop, mut warnings) =
             (self.load_meter.measure_load(now.instant), list_warnings(node_status));
         warnings.extend(event_loop.filter(|load| load.is_saturated()).map(|load| load.to_string()));
-        let mut health = match self.find_cause(now, node_status) {
-            Some((cause, message)) => {
-                let previous = self.previous.problem.as_ref().filter(|previous| previous.cause == cause);
-                let since_unix_ms = previous.map_or(now.unix_ms, |previous| previous.since_unix_ms);
-                Health {
-                    event_loop,
-                    ..Health::from_problem(Problem { cause, message, since_unix_ms }, warnings)
-                }
-            }
-            None => {
-                let (state, message) = match warnings.is_empty() {
-                    true => {
-                        (VerdictState::Healthy, "all members vote, and this replica saves messages".into())
-                    }
-                    false => (VerdictState::Degraded, warnings.join("; ")),
-                };
-                Health {
-                    problem: None,
-                    event_loop,
-                    warnings,
-                    verdict: Verdict { state, message, since_unix_ms: now.unix_ms },
-                }
-            }
-        };
-        if self.previous.verdict.state == health.verdict.state && self.previous.verdict.since_unix_ms > 0 {
-            health.verdict.since_unix_ms = self.previous.verdict.since_unix_ms;
-        }
+        let (cause, message) =
+            (self.find_cause(now, node_status), "all members vote, and this replica saves messages");
+        let health = Health { event_loop, ..self.previous.create_successor(now, cause, warnings, message) };
         self.previous = health.clone();
         health
     }

@@ -13,7 +13,7 @@ use std::{
 use stockade_replica::{Protocol, Replica, ReplicaConfig};
 use stockade_storage::Storage;
 use stockade_transport::{Limits, Transport, TransportConfig, TransportError};
-use stockade_types::{Epoch, EpochChain, SecretKey, WIRE_VERSION};
+use stockade_types::{Epoch, EpochChain, PublicKey, SecretKey, WIRE_VERSION};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -37,7 +37,7 @@ use crate::{
 };
 
 /// Bounds the wait for a read that hangs on the disk.
-const SHUTDOWN_TIMEOUT: time::Duration = time::Duration::from_secs(2);
+pub(crate) const SHUTDOWN_TIMEOUT: time::Duration = time::Duration::from_secs(2);
 
 /// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails. SIGTERM drains
 /// the replica first. SIGHUP reloads the TLS files.
@@ -98,7 +98,7 @@ fn run_replica<P: Protocol>(
     let tls = start_tls_reloader(&runtime, config.api.tls.clone())?;
     let has_service = service.is_some() || config.service.socket_path.is_some();
     let Storage { recovered, mut replay, writer, reader } =
-        open_storage(config, &key, &mut epochs, has_service, &notifier)?;
+        open_storage(config, key.get_public_key(), &mut epochs, has_service, &notifier)?;
     check_member_key(config, &key, &epochs)?;
     let memory = MemoryBudget::from_parts(config, epochs.get_newest(), has_service);
     memory.check_limit(config.max_memory_bytes)?;
@@ -116,7 +116,7 @@ fn run_replica<P: Protocol>(
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     let limits = get_transport_limits(config, &epochs.get_newest().epoch, &memory);
-    let service = ServiceHost::start(config, (&key, &epochs), service, reader.clone(), &notifier)?;
+    let service = ServiceHost::start(config, (Some(&key), &epochs), service, reader.clone(), &notifier)?;
     crate::setup::record_embedded_service(
         &config.data_directory,
         has_service && config.service.socket_path.is_none(),
@@ -202,14 +202,14 @@ fn read_checked_identity(config: &NodeConfig) -> Result<(SecretKey, EpochChain),
 }
 
 /// Opens the data directory, and extends `epochs` by the stored epoch proofs.
-fn open_storage(
+pub(crate) fn open_storage(
     config: &NodeConfig,
-    key: &SecretKey,
+    public_key: PublicKey,
     epochs: &mut EpochChain,
     has_service: bool,
     notifier: &Notifier,
 ) -> Result<Storage, NodeError> {
-    let storage_config = config.to_storage_config(key.get_public_key());
+    let storage_config = config.to_storage_config(public_key);
     // An earlier release refuses a converted directory, so a start that is known to fail must not convert it.
     if stockade_storage::needs_conversion(&storage_config) {
         MemoryBudget::from_parts(config, &read_stored_membership(config, epochs.get_newest()), has_service)
@@ -258,7 +258,7 @@ fn bind_transport(config: &NodeConfig, key: &SecretKey, limits: Limits) -> Resul
 }
 
 /// The event loop stops when the server ends.
-fn spawn_api_server(
+pub(crate) fn spawn_api_server(
     runtime: &tokio::runtime::Runtime,
     config: NodeConfig,
     resources: ApiResources,
@@ -285,7 +285,7 @@ fn log_start(config: &NodeConfig, height: u64) {
     );
 }
 
-fn mark_abandoned(data_directory: &Path) {
+pub(crate) fn mark_abandoned(data_directory: &Path) {
     let path = data_directory.join(ABANDONED_FILE);
     if let Err(error) = std::fs::File::create(&path) {
         tracing::warn!(%error, path = %path.display(), "cannot mark the data directory as abandoned");
@@ -293,7 +293,7 @@ fn mark_abandoned(data_directory: &Path) {
 }
 
 /// Starts the API's threads and the signal handlers. A signal during start-up takes effect when that has finished.
-fn start_runtime(
+pub(crate) fn start_runtime(
     config: &NodeConfig,
     notifier: Notifier,
     started_node: Arc<OnceLock<NodeHandle>>,
@@ -320,7 +320,7 @@ fn start_runtime(
 
 /// Loads the TLS files, and loads them again on each SIGHUP. Files that are not usable then leave the previous ones
 /// in effect.
-fn start_tls_reloader(
+pub(crate) fn start_tls_reloader(
     runtime: &tokio::runtime::Runtime,
     config: Option<TlsConfig>,
 ) -> Result<Option<watch::Receiver<Arc<TlsContext>>>, NodeError> {

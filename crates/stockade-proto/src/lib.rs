@@ -1,5 +1,8 @@
-//! The code generated from `proto/stockade/v1/stockade.proto`, and the limits that both ends share.
+//! The code generated from `stockade.proto` and `replication.proto`, and the limits that both ends share.
 
+mod block_item;
+
+pub use block_item::{BlockItem, MAX_STREAMED_PROOF_SUMMARIES};
 use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{self, DecodeContext, WireType};
 use stockade_types::{Digest, MAX_PAYLOAD_BYTES};

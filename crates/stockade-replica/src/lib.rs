@@ -49,6 +49,7 @@
 mod cadence;
 mod checkpoint;
 mod file_copy;
+mod follower;
 mod group;
 mod join_sender;
 mod lag;
@@ -81,6 +82,7 @@ mod vote_monitor;
 pub mod wire;
 
 pub use checkpoint::{StartError, write_replica_state};
+pub use follower::Follower;
 pub use memory::get_max_data_path_bytes;
 pub use protocol::{Admission, DropCause, Input, Output, Protocol, RecordRejection, ReplicaConfig};
 pub use read_plan::ReadPlan;

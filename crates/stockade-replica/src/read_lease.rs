@@ -54,6 +54,11 @@ pub(crate) fn has_signed_pending_recovery(state: &SigningState, known_epochs: &E
     signed.is_some_and(|block| known_epochs.get_proofs().iter().all(|proof| proof.certificate.block != block))
 }
 
+/// Returns the end of the lease that a quorum grants by running at `time` or later.
+pub(crate) fn compute_lease_expiry(time: Instant) -> Instant {
+    time + (READ_LEASE_DURATION - CLOCK_TOLERANCE)
+}
+
 impl ReadLease {
     /// Records that the holder of `public_key` was running `age` before `now`, and knew `last_recovery`.
     pub fn record_echo(

@@ -14,6 +14,8 @@ pub enum Role {
     /// Following the log without signing: the signing state is lost or stale, or the key is not a member's.
     Observer,
     Voter,
+    /// Not a replica, but a [`crate::Follower`].
+    Follower,
 }
 
 /// Whether the replica's key is a member's.

@@ -72,8 +72,8 @@ struct GroupState {
 pub struct ResultProver {
     pub(crate) store: Arc<ResultStore>,
     pub(crate) log: Arc<dyn ResultLog>,
-    pub replica: ReplicaId,
-    key: SecretKey,
+    /// `None` at a follower.
+    signer: Option<(ReplicaId, SecretKey)>,
     group: Mutex<GroupState>,
     signatures: RecentSignatures,
 }
@@ -99,12 +99,18 @@ impl ResultProver {
     pub fn new(
         store: Arc<ResultStore>,
         log: Arc<dyn ResultLog>,
-        (replica, key): (ReplicaId, SecretKey),
+        signer: impl Into<Option<(ReplicaId, SecretKey)>>,
         known_epochs: EpochChain,
     ) -> Self {
         let group =
             GroupState { known_epochs: known_epochs.into(), signing_id: None, cache: VecDeque::new() };
-        Self { store, log, replica, key, group: group.into(), signatures: RecentSignatures::default() }
+        Self {
+            store,
+            log,
+            signer: signer.into(),
+            group: group.into(),
+            signatures: RecentSignatures::default(),
+        }
     }
 
     /// `signing_id` is that of the newest epoch of the delivered log, which `known_epochs` may extend.
@@ -114,6 +120,10 @@ impl ResultProver {
             (group.known_epochs, group.cache) = (known_epochs.clone().into(), VecDeque::new());
         }
         group.signing_id = Some(signing_id);
+    }
+
+    pub fn get_signer(&self) -> Option<ReplicaId> {
+        self.signer.as_ref().map(|(replica, _)| *replica)
     }
 
     pub fn get_epochs(&self) -> Arc<EpochChain> {
@@ -135,7 +145,7 @@ impl ResultProver {
     /// `statement` is of blocks from [`Self::list_own_blocks`].
     pub(crate) fn sign_statement(&self, statement: &ResultStatement) -> Option<Signature> {
         let signing_id = self.group.lock().signing_id?;
-        Some(self.key.sign_statement(signing_id, statement))
+        Some(self.signer.as_ref()?.1.sign_statement(signing_id, statement))
     }
 
     /// Returns this member's signature of `block` alone, if its results are durable. `block` is in the log.

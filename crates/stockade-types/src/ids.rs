@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::is_bug_planted;
 
-/// Upper bound on the members of a group. Every [`ReplicaId`] is below it.
+/// Upper bound on the members of a group. Every member's [`ReplicaId`] is below it.
 pub const MAX_MEMBERS: usize = 128;
 
 /// Identifies a member. It is stable across epochs, so the ids of an epoch need not be dense.
@@ -34,6 +34,16 @@ impl ReplicaId {
 
     pub const fn to_index(self) -> usize {
         self.0 as usize
+    }
+
+    /// Returns the id under which a client calls the follower at `index` of its configuration, if there is one for it.
+    /// It is never a member's, decodes from no input, and must not enter a [`MemberSet`].
+    pub fn from_follower_index(index: usize) -> Option<Self> {
+        u8::try_from(MAX_MEMBERS.checked_add(index)?).ok().map(Self)
+    }
+
+    pub const fn to_follower_index(self) -> Option<usize> {
+        self.to_index().checked_sub(MAX_MEMBERS)
     }
 }
 

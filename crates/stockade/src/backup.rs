@@ -14,6 +14,7 @@ use stockade_recovery::{
     mark_backup_complete, mark_backup_incomplete, restore_member_backup, restore_stateless_backup,
 };
 use stockade_results::count_damaged_blocks;
+use stockade_storage::StorageConfig;
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
 use crate::{files::lock_output_directory, options::GroupOption, output::OutputFormat};
@@ -31,12 +32,18 @@ pub struct BackupArguments {
 
 #[derive(clap::Subcommand)]
 enum BackupCommand {
-    /// Copy the log and the snapshots of a running or stopped replica, and verify the copy
+    /// Copy the log and the snapshots of a running or stopped replica or follower, and verify the copy
     #[command(after_help = CREATE_EXAMPLE)]
     Create {
         /// The replica's configuration file
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
+        #[arg(long, value_name = "FILE", required_unless_present = "data_directory")]
+        config: Option<PathBuf>,
+        /// A follower's data directory, instead of --config
+        #[arg(long, value_name = "DIR", conflicts_with = "config", requires = "group")]
+        data_directory: Option<PathBuf>,
+        /// The group file, for --data-directory
+        #[arg(long, value_name = "FILE", env = "STOCKADE_GROUP")]
+        group: Option<PathBuf>,
         /// A new or empty directory
         #[arg(long, value_name = "DIR")]
         output_directory: PathBuf,
@@ -302,12 +309,26 @@ fn print_restore_report(
     format.print_result(&result, text)
 }
 
+/// `follower` is a data directory and a group file.
+fn read_source(
+    config_path: Option<PathBuf>,
+    follower: Option<(PathBuf, PathBuf)>,
+) -> anyhow::Result<(StorageConfig, EpochChain)> {
+    // A backup needs no key, and is bound to none.
+    let public_key = PublicKey([0; 32]);
+    if let Some((data_directory, group_file)) = follower {
+        let epochs = GroupFile::read_from(&group_file)?.epochs;
+        return Ok((StorageConfig::new(data_directory, epochs.get_group_id(), public_key), epochs));
+    }
+    let (config, epochs) =
+        read_config_and_epochs(&config_path.context("--config or --data-directory is required")?)?;
+    Ok((config.to_storage_config(public_key), epochs))
+}
+
 pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
     match arguments.command {
-        BackupCommand::Create { config, output_directory, format } => {
-            // A backup needs no key, and is bound to none.
-            let (config, epochs) = read_config_and_epochs(&config)?;
-            let source = config.to_storage_config(PublicKey([0; 32]));
+        BackupCommand::Create { config, data_directory, group, output_directory, format } => {
+            let (source, epochs) = read_source(config, data_directory.zip(group))?;
             let results =
                 fill_backup_directory(&output_directory, || Ok(create_backup(&source, &output_directory)?))?;
             verify_backup(&output_directory, &epochs, format)?;

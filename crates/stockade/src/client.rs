@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use stockade_client::{Client, ClientConfig, ClientTlsConfig, TlsCertificate, TlsIdentity};
-use stockade_types::{GroupFile, ReplicaId};
+use stockade_types::{GroupFile, ReplicaId, is_advertisable};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::options::{GroupOption, read_input};
@@ -113,6 +113,19 @@ pub fn check_member(client: &Client, replica: Option<ReplicaId>) -> anyhow::Resu
         membership.epoch.number
     );
     Ok(())
+}
+
+/// Returns the `host:port` of `url`, which is the value of `option`. Its scheme is optional, and must agree with `has_tls`.
+pub fn parse_api_url(option: &str, url: &str, has_tls: bool) -> anyhow::Result<String> {
+    let (scheme, address) = url.split_once("://").map_or((None, url), |(scheme, rest)| (Some(scheme), rest));
+    let (address, expected_scheme) = (address.trim_end_matches('/'), if has_tls { "https" } else { "http" });
+    ensure!(
+        scheme.is_none_or(|scheme| scheme.eq_ignore_ascii_case(expected_scheme)),
+        "{option} {url} must start with {expected_scheme}://, because --tls-ca-file is {}",
+        if has_tls { "set" } else { "not set" }
+    );
+    ensure!(is_advertisable(address), "{option} {url} is not {expected_scheme}://HOST:PORT");
+    Ok(address.into())
 }
 
 /// Parses a positive number of seconds, up to a year.

@@ -11,6 +11,7 @@ mod diagnosis;
 mod drain;
 mod files;
 mod fleet;
+mod follow;
 mod group_show;
 mod group_update;
 mod load;
@@ -75,6 +76,7 @@ enum Command {
     Config(ConfigCommand),
     Fleet(fleet::FleetArguments),
     Run(run::RunArguments),
+    Follow(follow::FollowArguments),
     Submit(messages::SubmitArguments),
     Subscribe(messages::SubscribeArguments),
     Status(status::StatusArguments),
@@ -118,6 +120,7 @@ fn run_command() -> anyhow::Result<ExitCode> {
         Command::Group(GroupCommand::Check(arguments)) => check::run_group_check(arguments),
         Command::Config(ConfigCommand::Check(arguments)) => check::run_config_check(arguments),
         Command::Run(arguments) => return run::run_replica(arguments),
+        Command::Follow(arguments) => return follow::run_follow(arguments),
         Command::Fleet(arguments) => fleet::run_fleet(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Keygen(arguments) => setup::run_keygen(arguments),

@@ -13,7 +13,7 @@ use stockade_client::{ClientError, LogMessage, ProvenResult, SubmitOptions};
 use stockade_types::{MAX_PAYLOAD_BYTES, Message, ReplicaId, encode};
 
 use crate::{
-    client::{ClientOptions, check_member, parse_seconds},
+    client::{ClientOptions, check_member, parse_api_url, parse_seconds},
     options::{parse_replica_id, read_input},
     output::{OutputFormat, format_preview, print_progress},
 };
@@ -137,6 +137,9 @@ pub struct SubscribeArguments {
     /// The replica to read from first; another takes over if it fails [default: random]
     #[arg(long, value_name = "ID", value_parser = parse_replica_id)]
     replica: Option<ReplicaId>,
+    /// A follower to read from instead of the members, which take over while all followers fail; repeatable
+    #[arg(long, value_name = "URL", conflicts_with = "replica")]
+    follower: Vec<String>,
     /// Also read from replicas that have no quorum. A recovery from backups may have abandoned their newest messages
     #[arg(long)]
     allow_stale: bool,
@@ -150,7 +153,12 @@ pub struct SubscribeArguments {
 }
 
 pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> {
-    let client = arguments.client.create_client(|config| config.allow_stale = arguments.allow_stale)?;
+    let parse_follower =
+        |url: &String| parse_api_url("--follower", url, arguments.client.tls.tls_ca_file.is_some());
+    let followers = arguments.follower.iter().map(parse_follower).collect::<Result<_, _>>()?;
+    let client = (arguments.client).create_client(|config| {
+        (config.allow_stale, config.followers) = (arguments.allow_stale, followers)
+    })?;
     check_member(&client, arguments.replica)?;
     let mut subscription = client.subscribe(arguments.from_index);
     if let Some(replica) = arguments.replica {

@@ -7,7 +7,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
-use stockade_node::{NodeConfig, run_node};
+use stockade_node::{NodeConfig, NodeError, run_node};
 
 use crate::{logging::LogQueue, output::format_error};
 
@@ -18,18 +18,44 @@ pub struct RunArguments {
     /// The replica's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Append the time of each step of each block to this file as JSON lines, about 1 GB a day; for finding delays
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
+    #[command(flatten)]
+    process: ProcessOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ProcessOptions {
     /// Least severe level that is logged: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     log_level: tracing::Level,
     /// Write each log line to standard error as a JSON object
     #[arg(long)]
     log_json: bool,
-    /// Append the time of each step of each block to this file as JSON lines, about 1 GB a day; for finding delays
-    #[arg(long, value_name = "FILE")]
-    timeline: Option<PathBuf>,
-    /// Also stop when standard input is closed, so that the replica does not outlive the process that started it
+    /// Also stop when standard input is closed, so that this process does not outlive the one that started it
     #[arg(long)]
     stop_on_stdin_close: bool,
+}
+
+impl ProcessOptions {
+    pub fn run_process(
+        &self,
+        timeline: Option<File>,
+        run: impl FnOnce() -> Result<(), NodeError>,
+    ) -> anyhow::Result<ExitCode> {
+        let log = LogQueue::install(self.log_level, self.log_json, timeline)?;
+        if self.stop_on_stdin_close {
+            std::thread::spawn(|| {
+                wait_for_stdin_close();
+                kill(Pid::this(), Signal::SIGTERM)
+            });
+        }
+        // The error passes through the queue too, so that a blocked standard error cannot prevent the exit.
+        let result = run().map_err(|error| log.enqueue_line((format_error(&error.into()) + "\n").into()));
+        log.wait_until_written();
+        Ok(if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
 }
 
 pub fn run_replica(arguments: RunArguments) -> anyhow::Result<ExitCode> {
@@ -37,19 +63,8 @@ pub fn run_replica(arguments: RunArguments) -> anyhow::Result<ExitCode> {
         (File::options().create(true).append(true).open(&path))
             .with_context(|| format!("cannot open --timeline {}", path.display()))
     });
-    let log = LogQueue::install(arguments.log_level, arguments.log_json, timeline.transpose()?)?;
-    if arguments.stop_on_stdin_close {
-        std::thread::spawn(|| {
-            wait_for_stdin_close();
-            kill(Pid::this(), Signal::SIGTERM)
-        });
-    }
-    let config = NodeConfig::read_from(&arguments.config)?;
-    let result = run_node(&config, |replica, _| replica);
-    // The error passes through the queue too, so that a blocked standard error cannot prevent the exit.
-    let result = result.map_err(|error| log.enqueue_line((format_error(&error.into()) + "\n").into()));
-    log.wait_until_written();
-    Ok(if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let run = || run_node(&NodeConfig::read_from(&arguments.config)?, |replica, _| replica);
+    arguments.process.run_process(timeline.transpose()?, run)
 }
 
 pub fn wait_for_stdin_close() {

@@ -15,7 +15,7 @@ use stockade_recovery::LogExecutor;
 use stockade_replica::{Input, Protocol, ServiceInput};
 use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
-use stockade_types::{Digest, EpochChain, Now, SecretKey};
+use stockade_types::{Digest, EpochChain, Now, ReplicaId, SecretKey};
 
 use super::{
     Application, ServiceGateway, ServiceHandle, ServiceNotification, ServiceSetupError, ServiceState,
@@ -51,6 +51,7 @@ impl Service {
     /// Returns `embedded`, or else the service at `service.socket_path`, if there is one.
     pub fn from_config(
         config: &NodeConfig,
+        replica: Option<ReplicaId>,
         embedded: Option<(Arc<dyn Application>, ServiceHandle)>,
         reader: &Reader,
     ) -> Result<Option<Self>, ServiceSetupError> {
@@ -61,7 +62,7 @@ impl Service {
                 let application = Arc::new(RemoteApplication::start(
                     path,
                     config.service.artifact_socket_path.as_deref(),
-                    (&config.data_directory, config.replica),
+                    (&config.data_directory, replica),
                     &handle,
                     reader.clone(),
                 )?);
@@ -94,7 +95,7 @@ impl Attachment {
     pub fn start(
         Service { application, handle, is_embedded }: Service,
         config: &NodeConfig,
-        (key, epochs): (&SecretKey, &EpochChain),
+        (key, epochs): (Option<&SecretKey>, &EpochChain),
         (reader, store, jobs): (&Reader, &Arc<SnapshotStore>, &SnapshotJobs),
         notifier: &Notifier,
     ) -> Result<Self, ServiceSetupError> {
@@ -171,7 +172,11 @@ impl Attachment {
             service_error: outage.map(|outage| outage.message),
             service_applied_height: Some(self.progress.get_applied_height()),
             supported_service_versions: Some(lock(&self.progress.health).supported_versions.clone()),
-            gateway: Some(ServiceGateway { progress: self.progress.clone(), results: self.results.clone() }),
+            gateway: Some(ServiceGateway {
+                progress: self.progress.clone(),
+                results: self.results.clone(),
+                has_service: true,
+            }),
             ..status
         }
     }

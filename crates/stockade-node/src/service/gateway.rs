@@ -5,6 +5,7 @@
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use stockade_types::ResultRequest;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -69,6 +70,8 @@ pub(crate) enum ServiceCallError {
 pub(crate) struct ServiceGateway {
     pub(super) progress: Arc<Progress>,
     pub(super) results: Arc<Results>,
+    /// `false` at a follower that only copies results.
+    pub(super) has_service: bool,
 }
 
 impl fmt::Debug for ServiceGateway {
@@ -118,6 +121,17 @@ impl ServiceGateway {
         let applied_height = attachment.map(|()| self.progress.get_applied_height());
         // A stored result stays right when the service stops, but a missing one will not come soon.
         self.check_state(|state| state != ServiceState::Foreign).map(|()| applied_height)
+    }
+
+    /// Blocks on the disk. Answers a follower like a peer.
+    pub fn serve_request(&self, request: ResultRequest) -> Vec<u8> {
+        self.results.serve_request(request)
+    }
+
+    /// A follower can have a block before the members have its results.
+    fn awaits_members(&self, height: u64) -> bool {
+        self.results.prover.get_signer().is_none()
+            && height + MAX_NEW_BLOCKS > self.progress.get_delivered_height()
     }
 
     /// Blocks on the disk. Returns `None` if the results or their requested proof are lacking.
@@ -171,8 +185,10 @@ impl ServiceGateway {
                     let read = Box::new(move || results.read_results(&query, applied_height));
                     match (state.insert(run_read(read).await?), demand.has_finished_attempt) {
                         (ResultState::Answered(section), _) => return Ok(section.clone()?),
-                        (ResultState::Lacking(_, error), true) => return Err(error.clone().into()),
-                        (ResultState::Lacking(height, _), false) => {
+                        (ResultState::Lacking(height, error), true) if !self.awaits_members(*height) => {
+                            return Err(error.clone().into());
+                        }
+                        (ResultState::Lacking(height, _), _) => {
                             self.demand_block(&mut demand, *height, Duration::ZERO)
                         }
                         (ResultState::Unproven(section), true)
@@ -229,6 +245,8 @@ impl ServiceGateway {
     ) -> Result<ServiceAnswer, ServiceCallError> {
         if query.len() > MAX_QUERY_BYTES {
             return Err(ServiceCallError::TooLarge { name: "query", limit_bytes: MAX_QUERY_BYTES });
+        } else if !self.has_service {
+            return Err(ServiceCallError::Unsupported("queries, since the follower runs none"));
         }
         self.check_state(|_| false)?;
         let (reply, answer) = oneshot::channel();

@@ -17,6 +17,7 @@ use super::{
     admission::Screening,
     attachment::{Attachment, Service},
     lock,
+    result_mirror::ResultMirror,
     results::Results,
     snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
 };
@@ -102,6 +103,8 @@ pub(crate) struct ServiceHost {
     retention: Option<Retention>,
     catch_up: CatchUpStatus,
     attachment: Option<Attachment>,
+    /// Replaces `attachment` at a follower without a service.
+    mirror: Option<ResultMirror>,
 }
 
 impl Drop for ServiceHost {
@@ -113,15 +116,15 @@ impl Drop for ServiceHost {
 }
 
 impl ServiceHost {
-    /// Attaches `embedded`, or else the service at `service.socket_path`, if there is one.
+    /// Attaches `embedded`, or else the service at `service.socket_path`, if there is one. A follower has no key.
     pub fn start(
         config: &NodeConfig,
-        identity: (&SecretKey, &EpochChain),
+        identity: (Option<&SecretKey>, &EpochChain),
         embedded: Option<(Arc<dyn Application>, ServiceHandle)>,
         reader: Reader,
         notifier: &Notifier,
     ) -> Result<Self, ServiceSetupError> {
-        let service = Service::from_config(config, embedded, &reader)?;
+        let service = Service::from_config(config, identity.0.map(|_| config.replica), embedded, &reader)?;
         let path = config.data_directory.join(SNAPSHOT_DIRECTORY);
         let (stored_snapshots, store) = SnapshotStore::open(path.clone())
             .and_then(|store| Ok((store.describe_snapshots()?, Arc::new(store))))
@@ -134,8 +137,17 @@ impl ServiceHost {
         notifier.send_storage_input(StorageInput::Settings(settings));
         stored_snapshots.into_iter().for_each(|input| notifier.send_storage_input(input));
 
-        let mut host =
-            Self { reader, store, jobs, retention, catch_up: CatchUpStatus::default(), attachment: None };
+        let start_mirror = || ResultMirror::start(config, identity.1, &reader, notifier);
+        let mirror = (service.is_none() && identity.0.is_none()).then(start_mirror).transpose()?;
+        let mut host = Self {
+            reader,
+            store,
+            jobs,
+            retention,
+            catch_up: CatchUpStatus::default(),
+            attachment: None,
+            mirror,
+        };
         notifier.send_storage_input(host.describe_scrub());
         notifier.send_storage_input(StorageInput::History(host.describe_history()));
         let stores = (&host.reader, &host.store, &host.jobs);
@@ -145,9 +157,17 @@ impl ServiceHost {
         Ok(host)
     }
 
+    fn get_results(&self) -> Option<&Arc<Results>> {
+        let mirrored = self.mirror.as_ref().map(|mirror| &mirror.results);
+        self.attachment.as_ref().map(|attachment| &attachment.results).or(mirrored)
+    }
+
+    pub fn get_snapshot_store(&self) -> Arc<SnapshotStore> {
+        self.store.clone()
+    }
+
     pub fn create_history_reader(&self) -> ServedHistory {
-        let results = self.attachment.as_ref().map(|attachment| attachment.results.clone());
-        ServedHistory(self.reader.clone(), self.store.clone(), results)
+        ServedHistory(self.reader.clone(), self.store.clone(), self.get_results().cloned())
     }
 
     fn describe_history(&self) -> StoredHistory {
@@ -193,8 +213,12 @@ impl ServiceHost {
             missing_retained_block_count: self.catch_up.missing_retained_block_count,
             archive_peers: self.catch_up.archive_peers,
             sync_error: self.catch_up.blocker.map(|blocker| blocker.to_string()),
+            snapshot_store: Some(self.store.clone()),
             ..ServiceStatus::default()
         };
+        if let Some(mirror) = &self.mirror {
+            return mirror.refresh_status(status);
+        }
         let Some(attachment) = &mut self.attachment else { return status };
         let manifests: Vec<_> =
             self.catch_up.certified_snapshots.iter().filter_map(|&id| self.store.get_manifest(id)).collect();
@@ -246,8 +270,8 @@ impl ServiceHost {
         match (notification, &mut self.attachment) {
             (ServiceNotification::Input(input), _) => protocol.handle_input(now, Input::Service(input)),
             (ServiceNotification::Storage(input), _) => protocol.handle_input(now, Input::Storage(input)),
-            (ServiceNotification::Prune { height }, attachment) => {
-                attachment.iter().for_each(|attachment| attachment.results.allow_pruning(height));
+            (ServiceNotification::Prune { height }, _) => {
+                self.get_results().inspect(|results| results.allow_pruning(height));
                 writer.prune_below(height);
             }
             (ServiceNotification::Attached, _) => protocol.handle_input(now, Input::ServiceAttached),
@@ -285,12 +309,14 @@ impl ServiceHost {
             (ServiceOutput::ArtifactChanged { slot, body }, Some(attachment)) => {
                 attachment.handle.record_change(ArtifactEvent { slot, body });
             }
-            (ServiceOutput::ResultGroup(group), Some(attachment)) => attachment.results.set_group(group),
+            (ServiceOutput::ResultGroup(group), _) => {
+                _ = self.get_results().map(|results| results.set_group(group))
+            }
             (ServiceOutput::ResultSignatures { peer, signatures }, Some(attachment)) => {
                 attachment.results.add_signatures(peer, signatures)
             }
-            (ServiceOutput::ResultResponse { peer, request, body }, Some(attachment)) => {
-                attachment.results.handle_response(peer, request, body)
+            (ServiceOutput::ResultResponse { peer, request, body }, _) => {
+                _ = self.get_results().map(|results| results.handle_response(peer, request, body))
             }
             (ServiceOutput::AllowPruning { height }, _) => {
                 self.retention.iter().for_each(|retention| retention.allow_pruning(height))

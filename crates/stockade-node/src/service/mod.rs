@@ -16,6 +16,7 @@ mod handle;
 mod host;
 mod progress;
 mod query_queue;
+mod result_mirror;
 mod results;
 mod screener;
 mod snapshots;

@@ -113,4 +113,6 @@ pub struct ServiceStatus {
     pub(crate) archive_peers: Option<stockade_types::MemberSet>,
     #[serde(skip)]
     pub(crate) gateway: Option<ServiceGateway>,
+    #[serde(skip)]
+    pub(crate) snapshot_store: Option<std::sync::Arc<super::SnapshotStore>>,
 }

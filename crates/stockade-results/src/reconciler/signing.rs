@@ -38,7 +38,7 @@ impl SigningRound {
             own_blocks,
             candidates: BTreeMap::new(),
         };
-        own.into_iter().for_each(|own| round.add_signature(prover.replica, own));
+        prover.get_signer().zip(own).into_iter().for_each(|(signer, own)| round.add_signature(signer, own));
         Ok(round)
     }
 

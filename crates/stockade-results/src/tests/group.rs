@@ -471,7 +471,7 @@ impl Group {
         let (prover, block) = (&self.members[0].prover, self.log.read_summary(height).unwrap());
         for member in &self.members {
             let signature = member.prover.sign_block(&block).unwrap().unwrap();
-            prover.add_signature(BLOCK_COUNT, member.prover.replica, height, signature);
+            prover.add_signature(BLOCK_COUNT, member.prover.get_signer().unwrap(), height, signature);
         }
         match prover.prove_block(&block, SignerGoal::Quorum).unwrap() {
             ResultLookup::Found(Some(proven)) => proven.proof.clone(),

@@ -51,6 +51,11 @@ pub struct SnapshotCertification {
 }
 
 impl SnapshotCertification {
+    /// The caller has verified `f + 1` signatures of `offer`.
+    pub fn from_certified_offer(offer: SnapshotOffer) -> Self {
+        Self { offer, certification: CertificationState::Certified }
+    }
+
     fn compute_digest(&self) -> Digest {
         Digest::of_value("stockade/snapshot-standing", self)
     }

@@ -30,7 +30,7 @@ fn prune_beyond_the_archive(gap_block_count: u64) -> (Group, Value) {
     (group, reply)
 }
 
-fn replace_key(group: &mut Group, replica: usize) {
+pub fn replace_key(group: &mut Group, replica: usize) {
     let path = group.get_path().to_owned();
     let public_key = run_command(&path, "keygen --output-file new.key");
     let mut arguments = ("propose", format!("--rekey {replica},{}", public_key.trim()));

@@ -21,6 +21,16 @@ pub struct Caller {
     pub meter: BodyMeter,
 }
 
+/// Returns `message` with its gRPC prefix, for a [`PageStream`].
+pub fn encode_stream_message(message: &impl prost::Message) -> Bytes {
+    let length = message.encoded_len();
+    let mut encoding = Vec::with_capacity(5 + length);
+    encoding.push(0);
+    encoding.extend((length as u32).to_be_bytes());
+    message.encode(&mut encoding).expect("a Vec grows as needed");
+    encoding.into()
+}
+
 /// The request stays charged until the caller is dropped.
 pub fn split_request<T>(request: Request<T>) -> (Caller, T) {
     let (_, mut extensions, message) = request.into_parts();

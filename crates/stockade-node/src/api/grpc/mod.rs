@@ -1,8 +1,9 @@
-//! The gRPC services: Stockade, health and reflection.
+//! The gRPC services: Stockade, Replication, health and reflection.
 
 mod caller;
 mod health;
 mod pages;
+mod replication;
 mod result_stream;
 mod results;
 mod router;

@@ -7,13 +7,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use prost::Message as _;
 use stockade_proto::{self as proto, ErrorCode};
 use stockade_types::encode;
 use tonic::Status;
 
 use super::{
-    caller::PageStream,
+    caller::{PageStream, encode_stream_message},
     results::encode_results,
     shared_pages::{EncodedPage, SharedPages},
 };
@@ -35,13 +34,9 @@ const SUBSCRIPTION_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_SHARED_LAG_BLOCKS: u64 = 16;
 
 fn encode_page(page: &proto::Page) -> EncodedPage {
-    let (length, last_section) = (page.encoded_len(), page.sections.last());
-    let mut message = Vec::with_capacity(5 + length);
-    message.push(0);
-    message.extend((length as u32).to_be_bytes());
-    page.encode(&mut message).expect("a Vec grows as needed");
+    let last_section = page.sections.last();
     EncodedPage {
-        bytes: message.into(),
+        bytes: encode_stream_message(page),
         message_count: page.sections.iter().map(|section| section.messages.len() as u32).sum(),
         last_height: last_section.map_or(0, |section| section.height),
         ends_with_whole_block: last_section.is_some_and(|section| section.siblings.is_empty()),

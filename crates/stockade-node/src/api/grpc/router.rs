@@ -7,6 +7,7 @@ use futures_util::StreamExt;
 use hyper::body::Frame;
 use stockade_proto::{
     self as proto, ErrorCode,
+    replication_server::{self, ReplicationServer},
     stockade_server::{SERVICE_NAME, StockadeServer},
 };
 use tonic::{Code, Status, body::Body, codegen::Service};
@@ -16,6 +17,7 @@ use tower::{ServiceExt, util::BoxCloneSyncService};
 use super::{
     caller::{Caller, StreamInput, StreamOutput},
     health::HealthService,
+    replication::ReplicationService,
     service::GrpcService,
 };
 use crate::api::{
@@ -23,7 +25,7 @@ use crate::api::{
     operations::Api,
 };
 
-/// Reflection and health requests hold only a name, which a response or its trailers may quote.
+/// Reflection and health requests hold only a name, which a response or its trailers may quote. A follower's are as small.
 const MAX_NAME_REQUEST_BYTES: usize = 1 << 10;
 /// Bounds the descriptors that the gRPC library queues and encodes for one reflection stream.
 const REFLECTION_BUFFER_BYTES: usize = 256 << 10;
@@ -48,6 +50,7 @@ where
 /// A method that is not listed needs the highest role.
 pub fn get_required_role(path: &str) -> ClientRole {
     match path.strip_prefix("/stockade.v1.Stockade/") {
+        None if path.split('/').nth(1) == Some(replication_server::SERVICE_NAME) => ClientRole::Read,
         None
         | Some("GetStatus" | "GetBlock" | "GetBlockRange" | "GetEpochs" | "GetEvidence" | "GetProposals") => {
             ClientRole::Monitor
@@ -83,6 +86,10 @@ impl GrpcRouter {
             box_service(
                 StockadeServer::new(GrpcService::new(api.clone()))
                     .max_decoding_message_size(proto::MAX_REQUEST_BYTES),
+            ),
+            box_service(
+                ReplicationServer::new(ReplicationService(api.clone()))
+                    .max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
             ),
             box_service(
                 HealthServer::new(HealthService(api)).max_decoding_message_size(MAX_NAME_REQUEST_BYTES),

@@ -228,7 +228,7 @@ impl Stockade for GrpcService {
             is_ready: status.is_ready,
             held_ranges: encode_ranges(&document.held_ranges),
             damaged_ranges: encode_ranges(&document.damaged_ranges),
-            json: encode_json(&document),
+            json: document.encode_json(),
         }))
     }
 

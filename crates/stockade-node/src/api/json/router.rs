@@ -151,7 +151,7 @@ async fn handle_route(
             })
             .to_string()
         }
-        Route::Status => encode_json(&api.status.build_status()),
+        Route::Status => api.status.build_status().encode_json(),
         Route::Metrics => api.encode_metrics(),
         Route::Samples => api.sampler.encode_samples(),
         Route::Page => STATUS_PAGE.into(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stockade_replica::Role;
 use stockade_storage::Reader;
 use stockade_types::Digest;
 use tokio::sync::watch;
@@ -35,6 +36,7 @@ pub struct ApiResources {
 pub struct Api {
     pub config: ApiConfig,
     pub group_id: Digest,
+    pub is_follower: bool,
     pub quotas: Arc<Quotas>,
     pub progress: Arc<LogProgress>,
     pub reads: Arc<Reads>,
@@ -65,6 +67,7 @@ impl Api {
         Ok(Self {
             config,
             group_id: submissions.get_group_id(),
+            is_follower: node.get_node_status().status.role == Role::Follower,
             submissions: Arc::new(submissions),
             service: ServiceCalls {
                 progress: progress.clone(),

@@ -184,8 +184,9 @@ impl LogProgress {
     /// negative answers, this needs no old history, and works during a drain.
     pub async fn wait_for_epoch_if_started(&self, number: u64) -> Result<(), ApiError> {
         let has_epoch = || self.node.get_node_status().epochs.get_newest().epoch.number >= number;
-        let is_eligible =
-            |node_status: &NodeStatus| node_status.status.role == Role::Voter && node_status.is_delivering();
+        let is_eligible = |node_status: &NodeStatus| {
+            matches!(node_status.status.role, Role::Voter | Role::Follower) && node_status.is_delivering()
+        };
         if !has_epoch()
             && let Err(error) = self.wait_for_barrier(is_eligible).await
             && !has_epoch()

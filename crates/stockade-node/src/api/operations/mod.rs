@@ -17,7 +17,7 @@ pub use encoding::{TextValue, encode_base64, encode_json, parse_value};
 pub use log_progress::ReadMode;
 pub use monitoring::{PAGE_POLICY, STATUS_PAGE, STATUS_SCRIPT};
 pub use reads::{
-    BlockRange, Evidence, History, Lookup, PageBuffer, ResultSource, Section, WindowedPage,
+    BlockCursor, BlockRange, Evidence, History, Lookup, PageBuffer, ResultSource, Section, WindowedPage,
     choose_page_bytes, choose_window_bytes, create_receipt,
 };
 pub use service_calls::{MessageResult, ServiceCalls};

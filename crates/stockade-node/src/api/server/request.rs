@@ -148,6 +148,10 @@ impl Router {
     fn check_request(&self, head: &Parts, role: ClientRole, is_grpc: bool) -> Result<(), ApiError> {
         self.check_group_header(&head.headers)?;
         check_browser_request(&self.api, head)?;
+        if self.api.is_follower && is_write(head, is_grpc) {
+            let message = "this is a follower, which serves only reads; submit to a member of the group file";
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
         match is_grpc {
             // HTTP/1 reveals a closed connection only at a write, which a streaming call may never make.
             true if head.version != Version::HTTP_2 => Err(ApiError::invalid("gRPC needs HTTP/2")),

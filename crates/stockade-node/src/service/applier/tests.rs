@@ -131,7 +131,7 @@ fn create_applier(
         ..NodeConfig::new(Digest::ZERO, ReplicaId::from_index(0), address, address)
     };
     let group = stockade_types::testing::TestGroup::new(4);
-    let (identity, reader) = ((&group.keys[0], &group.epochs), storage.reader.clone());
+    let (identity, reader) = ((Some(&group.keys[0]), &group.epochs), storage.reader.clone());
     let (results, _) = Results::start(&config, identity, reader, progress.clone(), notifier.clone()).unwrap();
     let applier = Applier {
         recorder: ResultRecorder::new(results.store.clone()),

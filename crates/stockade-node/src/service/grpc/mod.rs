@@ -59,7 +59,8 @@ pub(super) struct RemoteApplication {
     call_record: CallRecord,
     reader: Reader,
     first_header_version: OnceLock<u32>,
-    replica: ReplicaId,
+    /// `None` at a follower.
+    replica: Option<ReplicaId>,
     service_version: AtomicU64,
 }
 
@@ -95,7 +96,7 @@ impl RemoteApplication {
     pub fn start(
         socket_path: &Path,
         artifact_path: Option<&Path>,
-        (data_directory, replica): (&Path, ReplicaId),
+        (data_directory, replica): (&Path, Option<ReplicaId>),
         handle: &ServiceHandle,
         reader: Reader,
     ) -> Result<Self, ServiceSetupError> {
@@ -181,7 +182,7 @@ impl Application for RemoteApplication {
         let channel = self.runtime.block_on(self.connect_once())?;
         let request = proto::AppliedHeightRequest {
             group_id: Bytes::copy_from_slice(&group_id.0),
-            replica: Some(self.replica.to_index() as u32),
+            replica: self.replica.map(|replica| replica.to_index() as u32),
         };
         let response = self.run_call(create_client(channel.clone()).get_applied_height(request))?;
         self.call_record.check_previous_call(response.height)?;
@@ -388,7 +389,7 @@ mod tests {
         let application = RemoteApplication::start(
             Path::new("unused"),
             None,
-            (directory.path(), ReplicaId::from_index(0)),
+            (directory.path(), Some(ReplicaId::from_index(0))),
             &handle,
             reader,
         )

@@ -34,7 +34,7 @@ impl Sockets {
         let application = RemoteApplication::start(
             &socket_path,
             Some(&artifact_path),
-            (path, ReplicaId::from_index(0)),
+            (path, Some(ReplicaId::from_index(0))),
             &handle,
             reader,
         )

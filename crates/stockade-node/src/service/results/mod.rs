@@ -34,7 +34,7 @@ use tokio::sync::watch;
 use self::fetching::{FetchEvent, FetchQueue, FetchThread};
 pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
 use super::{HeldResults, ServiceSetupError, lock, progress::Progress, spawn_thread};
-use crate::{NodeConfig, driver::Notifier};
+use crate::{NodeConfig, driver::Notifier, follower::FOLLOWER_KEY};
 
 /// Of pruning, and of the listing of the stored results.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -82,16 +82,29 @@ pub(super) struct Results {
     pub fetch_queue: FetchQueue,
 }
 
+impl HeldResults {
+    /// Includes the future results while the service's results are stored.
+    pub(crate) fn list_claimed_indexes(&self) -> HeightRanges {
+        let mut indexes = self.index_ranges.clone();
+        if let Some(last_index) =
+            indexes.get_last_height().filter(|&last_index| Some(last_index + 1) >= self.next_index)
+        {
+            indexes.insert_range(last_index..=u64::MAX);
+        }
+        indexes
+    }
+}
+
 impl Results {
     /// Also returns the threads, which end after [`Self::stop_threads`].
     pub fn start(
         config: &NodeConfig,
-        (key, epochs): (&SecretKey, &EpochChain),
+        (key, epochs): (Option<&SecretKey>, &EpochChain),
         reader: Reader,
         progress: Arc<Progress>,
         notifier: Notifier,
     ) -> Result<(Arc<Self>, Vec<JoinHandle<()>>), ServiceSetupError> {
-        let storage = config.to_storage_config(key.get_public_key());
+        let storage = config.to_storage_config(key.map_or(FOLLOWER_KEY, SecretKey::get_public_key));
         let segment_bytes = storage.segment_bytes.min(storage.max_disk_bytes / MIN_SEGMENT_COUNT);
         let store = Arc::new(ResultStore::open(&storage.directory, segment_bytes).map_err(|cause| {
             ServiceSetupError::ResultDirectory { path: storage.directory.join(RESULT_DIRECTORY), cause }
@@ -100,8 +113,13 @@ impl Results {
         let ((requests, request_receiver), (fetch_queue, fetch_events)) =
             (mpsc::sync_channel(1), FetchQueue::new());
         let results = Arc::new(Self {
-            prover: ResultProver::new(store.clone(), log, (config.replica, key.clone()), epochs.clone())
-                .into(),
+            prover: ResultProver::new(
+                store.clone(),
+                log,
+                key.map(|key| (config.replica, key.clone())),
+                epochs.clone(),
+            )
+            .into(),
             store,
             reader,
             progress,
@@ -161,9 +179,9 @@ impl Results {
         let blocks = std::mem::take(&mut *lock(&self.unsigned_blocks));
         self.store.sync_results()?;
         for block in blocks.iter().filter(|_| !self.progress.is_disputed()) {
-            if let Some(signature) = self.prover.sign_block(block)? {
+            if let Some((signer, signature)) = self.prover.get_signer().zip(self.prover.sign_block(block)?) {
                 let height = block.height;
-                self.add_signatures(self.prover.replica, [(height, signature)]);
+                self.add_signatures(signer, [(height, signature)]);
                 self.notifier.send_service_input(ServiceInput::ResultSignature { height, signature });
             }
         }
@@ -173,12 +191,7 @@ impl Results {
 
     /// Tells the peers which results they can fetch. While the service's results are stored, that rarely changes.
     fn state_indexes(&self, stated_indexes: &mut HeightRanges) {
-        let HeldResults { index_ranges: mut indexes, next_index, .. } = self.get_held_results();
-        if let Some(last_index) =
-            indexes.get_last_height().filter(|&last_index| Some(last_index + 1) >= next_index)
-        {
-            indexes.insert_range(last_index..=u64::MAX);
-        }
+        let indexes = lock(&self.held_results).list_claimed_indexes();
         if indexes != *stated_indexes {
             stated_indexes.clone_from(&indexes);
             self.notifier.send_service_input(ServiceInput::ResultIndexes(indexes));

@@ -19,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use stockade_replica::{
     MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION,
-    SnapshotCertification, SnapshotId, SnapshotManifest, StorageInput, compute_chunk_digest,
+    SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotOffer, StorageInput, compute_chunk_digest,
 };
 use stockade_types::{Checkpoint, Digest, encode};
 
@@ -34,6 +34,7 @@ const INTERVAL_FILE_NAME: &str = "inherited-interval";
 /// In the order of deletion.
 const EXTENSIONS: [&str; 3] = ["manifest", "data", "standing"];
 
+#[derive(Debug)]
 pub struct SnapshotStore {
     directory: PathBuf,
     manifests: Mutex<BTreeMap<SnapshotId, Arc<SnapshotManifest>>>,
@@ -42,6 +43,7 @@ pub struct SnapshotStore {
 }
 
 /// A snapshot whose manifest or certification could not be read at the start.
+#[derive(Debug)]
 struct UnreadableSnapshot {
     height: u64,
     manifest_path: PathBuf,
@@ -224,6 +226,11 @@ impl SnapshotStore {
 
     pub fn list_ids(&self) -> Vec<SnapshotId> {
         lock(&self.manifests).keys().copied().collect()
+    }
+
+    /// Returns the stored signatures of each snapshot that has readable ones.
+    pub fn read_offers(&self) -> Vec<SnapshotOffer> {
+        self.list_ids().into_iter().filter_map(|id| Some(self.read_certification(id).ok()??.offer)).collect()
     }
 
     /// Deletes every file that belongs neither to a complete snapshot nor to `kept`.

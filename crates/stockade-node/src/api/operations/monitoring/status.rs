@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use serde::Serialize;
 use stockade_accountability::{ComplaintTally, MemberStatus, SanctionSummary};
 use stockade_proto::ErrorCode;
-use stockade_replica::ReplicaStatus;
+use stockade_replica::{ReplicaStatus, Role};
 use stockade_storage::Reader;
 use stockade_transport::PeerStats;
 use stockade_types::{Digest, HeightRanges, ReplicaId, Thresholds};
@@ -17,7 +17,7 @@ use crate::{
     Event, NodeConfig,
     api::{
         limits::{HeaviestClients, Quotas, TlsContext, lock},
-        operations::log_progress::LogProgress,
+        operations::{encode_json, log_progress::LogProgress},
     },
     health::Health,
     node_status::get_boot_time,
@@ -117,6 +117,20 @@ pub struct StatusDocument {
     links: Vec<LinkStatus>,
     /// Oldest first.
     events: Vec<Event>,
+}
+
+impl StatusDocument {
+    /// A follower has no id, and knows neither the view nor the votes.
+    pub fn encode_json(&self) -> String {
+        if self.status.role != Role::Follower {
+            return encode_json(self);
+        }
+        let mut document = serde_json::to_value(self).expect("the document has only string keys");
+        for name in ["replica", "view", "leader", "spare_vote_count"] {
+            document[name] = serde_json::Value::Null;
+        }
+        document.to_string()
+    }
 }
 
 /// What the status document, the metrics and the samples are read from.

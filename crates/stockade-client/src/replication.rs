@@ -1,0 +1,104 @@
+//! The calls of a follower besides its [stream of blocks](crate::BlockStream).
+//!
+//! Invariant: only members confirm the end of the log. A follower's answers are proven, or are returned as unverified.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stockade_types::{DeliverySummary, Digest, EpochChain, HeightRanges, ReplicaId, ResultRequest, encode};
+use tonic::{Response, Status};
+
+use crate::{Client, ClientError, ReplicaFailure, connections::ReplicationStub, group::Group, proto};
+
+/// What a quorum has confirmed during [`Client::confirm_log_end`].
+#[derive(Clone, Debug)]
+pub struct LogEnd {
+    /// No later epoch had started before the call.
+    pub epochs: EpochChain,
+    /// A certified block that covers every receipt which was issued before the call. `None` for an empty log.
+    pub summary: Option<DeliverySummary>,
+}
+
+/// The unverified claim of a member or follower about what it stores.
+#[derive(Clone, Debug)]
+pub struct Inventory {
+    /// The blocks without known damage.
+    pub intact_heights: HeightRanges,
+    /// The messages with results. A range that ends at `u64::MAX` includes future ones.
+    pub result_indexes: HeightRanges,
+    /// A Borsh list of `SnapshotOffer`.
+    pub snapshot_offers: Bytes,
+}
+
+impl Group {
+    /// Like [`Self::call_replica`], for the service `Replication`.
+    pub async fn call_replication<T, Call: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        source: ReplicaId,
+        start_call: impl FnOnce(ReplicationStub) -> Call,
+    ) -> Result<T, ReplicaFailure> {
+        let connection = self.get_connection(source)?;
+        let start_call = |_| start_call(connection.replication_stub.clone());
+        Ok(self.call_connection(source, &connection, start_call).await?.into_inner())
+    }
+}
+
+impl Client {
+    /// Returns the ids that stand for [`crate::ClientConfig::followers`] in calls and failures.
+    pub fn list_followers(&self) -> Vec<ReplicaId> {
+        self.group.list_followers()
+    }
+
+    /// Asks a quorum of the newest epoch for the end of the log, which each answers after a read barrier.
+    pub async fn confirm_log_end(&self) -> Result<LogEnd, ClientError> {
+        loop {
+            let (group, epochs) = (&self.group, self.get_epochs());
+            let (summary, confirmation) =
+                tokio::join!(group.fetch_newest_block(), group.confirm_epoch(Duration::ZERO));
+            if group.is_newest_epoch(epochs.get_newest()) {
+                let summary =
+                    confirmation.and(summary).map_err(|failures| failures.to_error(epochs.get_newest()))?;
+                return Ok(LogEnd { epochs, summary });
+            }
+        }
+    }
+
+    /// `source` is a member or one of [`Self::list_followers`], as in the following methods.
+    pub async fn get_inventory(&self, source: ReplicaId) -> Result<Inventory, ReplicaFailure> {
+        let call = async |mut stub: ReplicationStub| stub.get_inventory(proto::InventoryRequest {}).await;
+        let response = self.group.call_replication(source, call).await?;
+        let decode_ranges = |encoding: &[u8]| {
+            borsh::from_slice(encoding).map_err(|error| {
+                ReplicaFailure::from_invalid_answer(source, format!("the inventory is malformed: {error}"))
+            })
+        };
+        Ok(Inventory {
+            intact_heights: decode_ranges(&response.intact_heights)?,
+            result_indexes: decode_ranges(&response.result_indexes)?,
+            snapshot_offers: response.snapshot_offers,
+        })
+    }
+
+    /// Returns an unverified chunk of the snapshot with the manifest `digest`, or that manifest.
+    pub async fn get_snapshot_part(
+        &self,
+        source: ReplicaId,
+        digest: Digest,
+        chunk_index: Option<u32>,
+    ) -> Result<Bytes, ReplicaFailure> {
+        let request = proto::SnapshotPartRequest { digest: proto::encode_digests(&[digest]), chunk_index };
+        let call = async |mut stub: ReplicationStub| stub.get_snapshot_part(request).await;
+        Ok(self.group.call_replication(source, call).await?.body)
+    }
+
+    /// Returns the unverified response to `request`.
+    pub async fn get_result_part(
+        &self,
+        source: ReplicaId,
+        request: ResultRequest,
+    ) -> Result<Bytes, ReplicaFailure> {
+        let request = proto::ResultPartRequest { request: encode(&request).into() };
+        let call = async |mut stub: ReplicationStub| stub.get_result_part(request).await;
+        Ok(self.group.call_replication(source, call).await?.body)
+    }
+}

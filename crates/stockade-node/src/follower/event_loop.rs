@@ -1,0 +1,280 @@
+//! Connects a [`Follower`] to the upstream tasks, storage, the service and the API.
+//!
+//! Invariant: it takes no block while storage or the API is behind, and passes a read barrier only after the status that
+//! reflects its confirmation.
+//! Memory: the bounds of the storage and API queues.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use stockade_client::LogEnd;
+use stockade_replica::{Follower, Output, Protocol, ResultGroup, ServiceOutput, StartError};
+use stockade_results::ResultClaims;
+use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
+use stockade_types::{HeightRanges, ReceiptError};
+use tokio::{sync::watch, time::Instant};
+
+use super::{
+    FollowerStatus,
+    upstream::{Inputs, LogInput, Report, Upstream},
+};
+use crate::{
+    DriverHandle, NodeError, NodeEvent, NodeStatus, driver::Notification, health::Health,
+    node_status::Timestamp, service::ServiceHost,
+};
+
+const NODE_STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// While every source fails, each round would otherwise log each failure again.
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct EventLoop {
+    follower: Follower,
+    /// Dropped before `writer`, so that the service stops while the data directory is locked.
+    service: ServiceHost,
+    writer: Writer,
+    api: DriverHandle,
+    upstream: Arc<Upstream>,
+    status: FollowerStatus,
+    health: Health,
+    result_claims: ResultClaims,
+    is_space_low: bool,
+    delivered_at: Timestamp,
+    status_deadline: Instant,
+    next_failure_log_at: Instant,
+}
+
+fn replace_if_changed<T: PartialEq>(sender: &watch::Sender<T>, value: T) {
+    sender.send_if_modified(|current| (*current != value).then(|| *current = value).is_some());
+}
+
+/// The returned receiver can be awaited. The thread ends with the last sender.
+fn forward_notifications(
+    notifications: mpsc::Receiver<Notification>,
+) -> std::io::Result<tokio::sync::mpsc::UnboundedReceiver<Notification>> {
+    let (sender, receiver) = tokio::sync::mpsc::unbounded_channel();
+    let forward =
+        move || notifications.into_iter().try_for_each(|notification| sender.send(notification).ok());
+    std::thread::Builder::new().name("notifications".into()).spawn(forward).map(|_| receiver)
+}
+
+impl EventLoop {
+    pub fn new(
+        follower: Follower,
+        (service, writer, api): (ServiceHost, Writer, DriverHandle),
+        upstream: Arc<Upstream>,
+    ) -> Self {
+        Self {
+            follower,
+            service,
+            writer,
+            api,
+            upstream,
+            status: FollowerStatus::default(),
+            health: Health::default(),
+            result_claims: ResultClaims::new(),
+            is_space_low: false,
+            delivered_at: Timestamp::now(),
+            status_deadline: Instant::now(),
+            next_failure_log_at: Instant::now(),
+        }
+    }
+
+    pub async fn run_until_stopped(
+        &mut self,
+        mut inputs: Inputs,
+        notifications: mpsc::Receiver<Notification>,
+    ) -> Result<(), NodeError> {
+        // The service must know the stored snapshots before its first block.
+        for notification in notifications.try_iter() {
+            if self.handle_notification(notification)?.is_break() {
+                return Ok(());
+            }
+        }
+        let mut notifications = forward_notifications(notifications)?;
+        loop {
+            self.execute_outputs();
+            if Instant::now() >= self.status_deadline {
+                self.publish_status();
+            }
+            let is_congested =
+                self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES || self.api.is_event_queue_full();
+            let deadline = if is_congested {
+                Instant::now() + BACK_PRESSURE_POLL_INTERVAL
+            } else {
+                self.status_deadline
+            };
+            tokio::select! {
+                biased;
+                Some(notification) = notifications.recv() => {
+                    if self.handle_notification(notification)?.is_break() {
+                        return Ok(());
+                    }
+                }
+                Some(report) = inputs.reports.recv() => self.handle_report(report)?,
+                token = self.api.wait_for_barrier_request() => replace_if_changed(&self.upstream.barrier_token, token),
+                Some(input) = inputs.log.recv(), if !is_congested && !self.is_space_low => self.handle_input(input)?,
+                () = tokio::time::sleep_until(deadline) => {}
+            }
+        }
+    }
+
+    fn handle_notification(
+        &mut self,
+        notification: Notification,
+    ) -> Result<std::ops::ControlFlow<()>, NodeError> {
+        match notification {
+            Notification::Stop(result) => return result.map(std::ops::ControlFlow::Break),
+            Notification::Storage(StorageEvent::Failed(error)) => return Err(error.into()),
+            Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => self.is_space_low = is_space_low,
+            Notification::Service(notification) => {
+                let now = self.upstream.clock.get_now();
+                self.service.handle_notification(
+                    now,
+                    notification,
+                    (&mut self.follower, &self.writer, &self.api),
+                );
+                if let Some(needs) = self.follower.take_result_needs() {
+                    self.upstream.result_needs.send_replace(needs);
+                }
+            }
+            _ => {}
+        }
+        Ok(std::ops::ControlFlow::Continue(()))
+    }
+
+    fn handle_input(&mut self, input: LogInput) -> Result<(), NodeError> {
+        match input {
+            LogInput::GetState(reply) => drop(reply.send(self.follower.get_ledger_state().clone().into())),
+            LogInput::Block(block) => self.follower.append_block(block.record, block.batches)?,
+            LogInput::Snapshot(checkpoint, epoch) => {
+                let (height, previous_height) =
+                    (checkpoint.height, self.follower.get_ledger_state().head.height);
+                self.follower.restore_snapshot(checkpoint, epoch, &self.upstream.client.get_epochs())?;
+                tracing::warn!(
+                    previous_height,
+                    height,
+                    "continuing from a snapshot, since the next block is pruned"
+                );
+            }
+            LogInput::Items(items) => self.writer.store_items(items),
+            LogInput::Flush(reply) => self.writer.notify_when_stored(move || _ = reply.send(())),
+        }
+        Ok(())
+    }
+
+    fn handle_report(&mut self, report: Report) -> Result<(), NodeError> {
+        match report {
+            Report::Confirmation { token, started_at, result: Ok(LogEnd { epochs, summary }) } => {
+                self.follower.record_confirmation(started_at, epochs, summary)?;
+                let height = summary.map_or(0, |summary| summary.height);
+                self.upstream.confirmation.send_replace(Some((started_at, height)));
+                self.status.confirmation_error = None;
+                self.publish_result_group();
+                self.publish_status();
+                self.api.push_event(NodeEvent::ReadBarrier { token, height });
+            }
+            Report::Confirmation { result: Err(error), .. } => {
+                self.status.confirmation_error = Some(error.to_string())
+            }
+            Report::Source(source) => {
+                if self.status.upstream.as_ref() != Some(&source) {
+                    tracing::info!(upstream = source, "following");
+                }
+                self.status.upstream = Some(source);
+            }
+            Report::Failure(cause) => {
+                if Instant::now() >= self.next_failure_log_at {
+                    self.next_failure_log_at = Instant::now() + FAILURE_LOG_INTERVAL;
+                    tracing::warn!(cause, "a source has failed");
+                }
+                self.status.upstream_error = Some(cause);
+                self.status.upstream_failure_count += 1;
+            }
+            Report::Conflict { height } => {
+                let epoch = self.follower.get_delivered_epochs().get_newest().epoch.number;
+                return Err(StartError::AbandonedLog(ReceiptError::AbandonedBlock {
+                    height: height - 1,
+                    epoch,
+                })
+                .into());
+            }
+            Report::ResultClaims(claims) => {
+                self.result_claims = claims;
+                self.publish_result_group();
+            }
+            Report::ResultResponse { holder, request, body } => self
+                .service
+                .execute_output(ServiceOutput::ResultResponse { peer: holder, request, body }, &self.writer),
+        }
+        Ok(())
+    }
+
+    fn publish_result_group(&mut self) {
+        let (known_epochs, claims) = (self.upstream.client.get_epochs(), self.result_claims.clone());
+        let group = ResultGroup { signing_id: known_epochs.get_newest().signing_id, known_epochs, claims };
+        self.service.execute_output(ServiceOutput::ResultGroup(group), &self.writer);
+    }
+
+    fn execute_outputs(&mut self) {
+        while let Some(output) = self.follower.poll_output() {
+            match output {
+                Output::Append(record) => self.writer.append(record),
+                Output::Service(output) => self.service.execute_output(output, &self.writer),
+                Output::SetEpochs(epochs) => {
+                    self.service.set_epochs(&epochs);
+                    self.publish_status();
+                }
+                Output::Deliver(block) => {
+                    self.delivered_at = Timestamp::now();
+                    self.service.record_delivery(&block.block.summary);
+                    self.api.push_event(NodeEvent::Delivered(block));
+                }
+                _ => {}
+            }
+        }
+        self.service.resume_applier();
+    }
+
+    fn publish_status(&mut self) {
+        let (clock, reader) = (self.upstream.clock, &self.upstream.reader);
+        let (now, final_height) = (clock.get_now(), reader.get_final_height());
+        let mut service = self.service.refresh_status(now, &mut self.follower);
+        let retained_heights = HeightRanges::from(service.expired_height.max(1)..=final_height);
+        self.status.missing_ranges = retained_heights.compute_difference(&reader.get_held_ranges());
+        service.missing_retained_block_count = self.status.missing_ranges.count_heights();
+        let damaged_heights = reader.get_damaged_ranges().compute_intersection(&retained_heights);
+        replace_if_changed(
+            &self.upstream.needed_heights,
+            self.status.missing_ranges.compute_union(&damaged_heights),
+        );
+        replace_if_changed(&self.upstream.needed_snapshot_height, self.follower.get_needed_snapshot_height());
+        let height = service.service_applied_height.map_or(u64::MAX, |height| height.saturating_add(1));
+        self.service.execute_output(ServiceOutput::AllowPruning { height }, &self.writer);
+
+        let (status, epochs) = (self.follower.get_status(now), self.follower.get_delivered_epochs().clone());
+        let mut node_status = NodeStatus {
+            read_lease_expiry: clock.origin + (status.read_lease_expiry - Default::default()),
+            delivered_at: self.delivered_at,
+            is_space_low: self.is_space_low,
+            damaged_block_count: self.service.count_damaged_blocks(),
+            service,
+            ..NodeStatus::new(status, epochs, self.follower.get_governance().clone())
+        };
+        let (cause, warnings) =
+            (self.status.find_cause(&node_status), self.status.list_warnings(&node_status));
+        let mut health =
+            self.health.create_successor(now, cause, warnings, "the follower serves the current log");
+        health.follower = Some(self.status.clone());
+        match (&health.problem, health.get_cause() != self.health.get_cause()) {
+            (Some(problem), true) => tracing::warn!("not ready: {}", problem.message),
+            (None, true) => tracing::info!(height = node_status.status.height, "ready"),
+            _ => {}
+        }
+        (node_status.health, self.health) = (health.clone(), health);
+        self.api.set_node_status(node_status);
+        self.status_deadline = Instant::now() + NODE_STATUS_INTERVAL;
+    }
+}

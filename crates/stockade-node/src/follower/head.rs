@@ -1,0 +1,224 @@
+//! Streams the blocks above the head from one source at a time.
+//!
+//! Invariants:
+//! - A block is passed on only if it continues the previous summary and each lane, so its execution yields its summary.
+//! - A source is replaced when it sends anything invalid, and after a timeout in which the log neither reaches the height
+//!   that the members had confirmed before, nor advances at twice the speed of block time.
+//! - A snapshot replaces blocks only after every source has failed, and `f + 1` members have said `pruned`.
+//!
+//! Memory: one entry per source, and one proof per failed stream among the next 1,024 heights.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use stockade_client::{BlockStream, ErrorCode, FailureKind, ReplicaFailure, VerifiedBlock};
+use stockade_consensus::LedgerState;
+use stockade_types::{BlockProof, FinalBlock, ReplicaId, is_bug_planted};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    snapshots::download_snapshot,
+    upstream::{LogInput, Report, Upstream},
+};
+
+/// An idle group makes a block every second.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// On a link that is too slow for one block, the timeout doubles up to this many times.
+const MAX_TIMEOUT_DOUBLINGS: usize = 6;
+/// A failed source is retried after a delay that doubles between these, unless it has worked for the longer one.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// Pause after every source has failed.
+const ROUND_DELAY: Duration = Duration::from_millis(200);
+
+/// Why a stream has ended.
+enum StreamEnd {
+    Failed(ReplicaFailure),
+    /// A configured upstream that precedes the source is due for another attempt.
+    Superseded,
+    Conflict {
+        height: u64,
+    },
+}
+
+/// What the source must achieve within `remaining`, which runs only while the follower waits for it.
+struct Deadline {
+    remaining: Duration,
+    start_height: u64,
+    confirmed_height: u64,
+    sufficient_timestamp_ms: u64,
+}
+
+struct HeadCopy {
+    upstream: Arc<Upstream>,
+    /// When each failed source is preferred again, and the delay before that.
+    retries: BTreeMap<ReplicaId, (Instant, Duration)>,
+    /// The failures since the last block, in this round of all sources.
+    failures: BTreeMap<ReplicaId, FailureKind>,
+    /// The timeouts without a block since the log last reached a confirmed height.
+    timeout_count: usize,
+    /// By the height of the certificate. Blocks that a failed stream has left uncertified still get it.
+    proofs: BTreeMap<u64, Arc<BlockProof>>,
+}
+
+pub async fn follow_head(upstream: Arc<Upstream>) {
+    let (retries, failures, proofs) = Default::default();
+    let mut copy = HeadCopy { upstream: upstream.clone(), retries, failures, timeout_count: 0, proofs };
+    loop {
+        upstream.wait_for_confirmation().await;
+        let mut state = upstream.ask_event_loop(LogInput::GetState).await;
+        let Some(source) = copy.choose_source() else {
+            copy.finish_round(state.head.height).await;
+            continue;
+        };
+        let started_at = Instant::now();
+        let Err(end) = copy.copy_blocks(source, &mut state).await;
+        match end {
+            StreamEnd::Failed(failure) => copy.record_failure(failure, started_at).await,
+            StreamEnd::Superseded => {}
+            StreamEnd::Conflict { height } => return upstream.send_report(Report::Conflict { height }).await,
+        }
+    }
+}
+
+/// Returns whether the first batch of each lane in `record` follows that lane's tip in `state`.
+fn continues_lanes(state: &LedgerState, record: &FinalBlock) -> bool {
+    let mut ranges = record.batches.chunk_by(|left, right| left.lane == right.lane);
+    ranges.all(|range| range[0].sequence == state.lane_tips[range[0].lane.to_index()].sequence + 1)
+        || is_bug_planted("follower_accepts_any_lane_range")
+}
+
+impl HeadCopy {
+    fn is_due(&self, source: ReplicaId) -> bool {
+        self.retries.get(&source).is_none_or(|&(retry_at, _)| retry_at <= Instant::now())
+    }
+
+    /// Returns `None` once every source has failed in this round.
+    fn choose_source(&self) -> Option<ReplicaId> {
+        let sources = self.upstream.list_sources().into_iter();
+        sources
+            .filter(|source| !self.failures.contains_key(source))
+            .min_by_key(|&source| !self.is_due(source))
+    }
+
+    async fn record_failure(&mut self, failure: ReplicaFailure, started_at: Instant) {
+        let previous = self.retries.get(&failure.replica).filter(|_| started_at.elapsed() < MAX_RETRY_DELAY);
+        let delay = previous.map_or(MIN_RETRY_DELAY, |&(_, delay)| MAX_RETRY_DELAY.min(2 * delay));
+        // A source that has delayed the log is avoided for longer than that.
+        let retry_at = Instant::now() + delay + started_at.elapsed().min(STALL_TIMEOUT);
+        self.retries.insert(failure.replica, (retry_at, delay));
+        self.failures.insert(failure.replica, failure.kind);
+        self.upstream.send_report(Report::Failure(self.upstream.describe_failure(&failure))).await;
+    }
+
+    async fn finish_round(&mut self, height: u64) {
+        let pruned_count = (std::mem::take(&mut self.failures).into_iter())
+            .filter(|(source, kind)| {
+                source.to_follower_index().is_none() && *kind == FailureKind::Refused(ErrorCode::Pruned)
+            })
+            .count();
+        if pruned_count >= self.upstream.client.get_epochs().get_newest().thresholds.one_honest {
+            match download_snapshot(&self.upstream, height + 1).await {
+                Ok((checkpoint, epoch)) => {
+                    (self.retries, self.proofs) = Default::default();
+                    return self.upstream.send_input(LogInput::Snapshot(checkpoint, epoch)).await;
+                }
+                Err(cause) => {
+                    let cause =
+                        format!("the members have pruned the block at height {}, and {cause}", height + 1);
+                    self.upstream.send_report(Report::Failure(cause)).await;
+                }
+            }
+        }
+        sleep(ROUND_DELAY).await;
+    }
+
+    /// It doubles only once a correct source must have timed out too.
+    fn get_timeout(&self) -> Duration {
+        let client = &self.upstream.client;
+        let source_count =
+            client.list_followers().len() + client.get_epochs().get_newest().thresholds.one_honest;
+        STALL_TIMEOUT * (1 << (self.timeout_count / source_count).min(MAX_TIMEOUT_DOUBLINGS))
+    }
+
+    fn start_deadline(&self, state: &LedgerState) -> Deadline {
+        let remaining = self.get_timeout();
+        Deadline {
+            remaining,
+            start_height: state.head.height,
+            confirmed_height: self.upstream.get_confirmed_height(),
+            sufficient_timestamp_ms: state.head.timestamp_ms.saturating_add(2 * remaining.as_millis() as u64),
+        }
+    }
+
+    async fn copy_blocks(
+        &mut self,
+        source: ReplicaId,
+        state: &mut LedgerState,
+    ) -> Result<std::convert::Infallible, StreamEnd> {
+        let (upstream, first_height) = (self.upstream.clone(), state.head.height + 1);
+        let stream = upstream.client.subscribe_blocks(source, first_height..=u64::MAX).await;
+        let (mut stream, mut deadline) = (stream.map_err(StreamEnd::Failed)?, self.start_deadline(state));
+        let preferred =
+            Vec::from_iter(upstream.client.list_followers().into_iter().take_while(|&id| id != source));
+        loop {
+            let mut block = self.receive_block((source, &mut stream), state, &mut deadline).await?;
+            let (record, height) = (&mut block.record, state.head.height + 1);
+            if record.summary.previous != state.head.summary {
+                return Err(StreamEnd::Conflict { height });
+            } else if !continues_lanes(state, record) {
+                let detail = format!("the batches at height {height} do not continue their lanes").into();
+                let failure = ReplicaFailure { replica: source, kind: FailureKind::InvalidAnswer, detail };
+                return Err(StreamEnd::Failed(failure));
+            }
+            self.proofs.insert(block.proof.certificate.block.height, block.proof.clone());
+            let proof =
+                self.proofs.remove(&height).filter(|proof| proof.summaries.last() == Some(&record.summary));
+            record.certificate =
+                record.certificate.take().or(proof.map(|proof| proof.certificate.clone().into()));
+            state.advance(record);
+            self.failures.clear();
+            if height == first_height {
+                upstream.send_report(Report::Source(upstream.describe_source(source))).await;
+            }
+            upstream.send_input(LogInput::Block(block.into())).await;
+            if preferred.iter().any(|&upstream| self.is_due(upstream)) {
+                return Err(StreamEnd::Superseded);
+            }
+        }
+    }
+
+    async fn receive_block(
+        &mut self,
+        (source, stream): (ReplicaId, &mut BlockStream),
+        state: &LedgerState,
+        deadline: &mut Deadline,
+    ) -> Result<VerifiedBlock, StreamEnd> {
+        let (mut block, head) = (std::pin::pin!(stream.receive_block()), &state.head);
+        loop {
+            if deadline.remaining.is_zero() {
+                let (has_block, is_current) =
+                    (head.height > deadline.start_height, head.height >= deadline.confirmed_height);
+                if !(has_block && (is_current || head.timestamp_ms >= deadline.sufficient_timestamp_ms)) {
+                    let detail = format!(
+                        "it has reached only height {} of at least {} within {:?}",
+                        head.height,
+                        deadline.confirmed_height.max(head.height + 1),
+                        self.get_timeout()
+                    );
+                    self.timeout_count += usize::from(!has_block);
+                    let failure =
+                        ReplicaFailure { replica: source, kind: FailureKind::Timeout, detail: detail.into() };
+                    return Err(StreamEnd::Failed(failure));
+                }
+                self.timeout_count *= usize::from(!is_current);
+                *deadline = self.start_deadline(state);
+            }
+            let started_at = Instant::now();
+            let result = timeout(deadline.remaining, &mut block).await;
+            deadline.remaining = deadline.remaining.saturating_sub(started_at.elapsed());
+            if let Ok(result) = result {
+                return result.map_err(StreamEnd::Failed);
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Decides whether a follower serves the current log, and if not, why.
+
+use serde::Serialize;
+use stockade_replica::UnreadyCause;
+use stockade_types::{HeightRanges, READ_LEASE_DURATION};
+
+use crate::{Cause, NodeStatus};
+
+/// The field `follower` of `GET /v1/status`.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct FollowerStatus {
+    /// The source of the newest block: the address of a configured upstream, or `member N`.
+    pub upstream: Option<String>,
+    /// Why the last source failed. It stays while another one works.
+    pub upstream_error: Option<String>,
+    /// Since the start.
+    pub upstream_failure_count: u64,
+    /// Why the newest confirmation by the members failed, if it did.
+    pub confirmation_error: Option<String>,
+    /// The retained heights below the head that are not stored.
+    pub missing_ranges: HeightRanges,
+}
+
+impl FollowerStatus {
+    pub fn list_warnings(&self, node_status: &NodeStatus) -> Vec<String> {
+        let gap = (!self.missing_ranges.is_empty()).then(|| {
+            format!("the log has a gap at heights {}, which no source has supplied yet", self.missing_ranges)
+        });
+        let damage = (node_status.damaged_block_count > 0)
+            .then(|| format!("{} stored blocks are damaged", node_status.damaged_block_count));
+        gap.into_iter().chain(damage).collect()
+    }
+
+    pub fn find_cause(&self, node_status: &NodeStatus) -> Option<(Cause, String)> {
+        let status = &node_status.status;
+        let describe_error =
+            |error: &Option<String>| error.as_ref().map(|error| format!("; {error}")).unwrap_or_default();
+        let (height, group_height, upstream_error) =
+            (status.height, status.group_height, describe_error(&self.upstream_error));
+        Some(if node_status.is_space_low {
+            (
+                Cause::DiskFull,
+                "the disk or max_disk_bytes is down to its reserve, so the follower stores no block".into(),
+            )
+        } else if status.unready_cause == Some(UnreadyCause::NoQuorum) {
+            let error = describe_error(&self.confirmation_error);
+            (
+                Cause::NoQuorum,
+                format!("no quorum has confirmed the follower's log within {READ_LEASE_DURATION:?}{error}"),
+            )
+        } else if status.unready_cause.is_some() {
+            (
+                Cause::CatchingUp,
+                format!(
+                    "the follower is behind, at height {height} of at least {group_height}{upstream_error}"
+                ),
+            )
+        } else if let Some(error) = &node_status.service.service_error {
+            (Cause::ServiceUnavailable, error.clone())
+        } else {
+            node_status.get_stall_duration()?;
+            (
+                Cause::NoProgress,
+                format!("the follower has received no block after height {height}{upstream_error}"),
+            )
+        })
+    }
+}

@@ -1,0 +1,269 @@
+//! The state of a process that copies the log, and has no key.
+//!
+//! Invariants:
+//! - A block is stored only with the record that its execution yields, so the log and its checkpoints equal a member's.
+//! - The read lease runs from the start of a quorum's confirmation, and only while the log is known to be a prefix of the
+//!   confirmed history: it agrees with each closing block, and has passed the newest recovery.
+//!
+//! Memory: the deduplication table, and the outputs of one block.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use stockade_accountability::Governance;
+use stockade_consensus::{Ledger, LedgerState};
+use stockade_types::{
+    Batch, Checkpoint, DeliverySummary, EpochChain, FinalBlock, Instant, LogRecord, MemberSet, Message, Now,
+    RecoveredState, ReplicaId, ResultRequest, is_bug_planted,
+};
+
+use crate::{
+    Admission, CatchUpStatus, Input, Output, Precedence, Protocol, RecordRejection, ReplicaStatus, Role,
+    ServiceInput, ServiceOutput, SnapshotId, StartError, StorageInput, UnreadyCause,
+    checkpoint::{ReplayedLog, create_checkpoint, decode_checkpoint, replay_log},
+    read_lease::compute_lease_expiry,
+    tuning::CHECKPOINT_INTERVAL_BLOCKS,
+};
+
+/// A follower whose newest block is older than the confirmed one by more than this is not ready.
+const MAX_LAG_MS: u64 = 3_000;
+/// The one that replaced the log, and a later one for the service.
+const MAX_SNAPSHOTS: usize = 2;
+
+/// The driver fetches and verifies the blocks, the snapshots and the confirmations.
+pub struct Follower {
+    ledger: Ledger,
+    governance: Arc<Governance>,
+    delivered_epochs: EpochChain,
+    /// The newest confirmed ones, or those of the start.
+    known_epochs: EpochChain,
+    lease_expiry: Instant,
+    confirmed_block: Option<DeliverySummary>,
+    snapshots: BTreeSet<SnapshotId>,
+    catch_up: CatchUpStatus,
+    needed_snapshot_height: Option<u64>,
+    result_needs: Option<Vec<(ResultRequest, MemberSet)>>,
+    outputs: VecDeque<Output>,
+}
+
+impl Follower {
+    /// `replay` yields the stored blocks, as for [`crate::Replica::start`].
+    pub fn start(
+        known_epochs: EpochChain,
+        mut recovered: RecoveredState,
+        replay: impl Iterator<Item = Arc<FinalBlock>>,
+    ) -> Result<Self, StartError> {
+        let ReplayedLog { ledger, governance, epochs, .. } =
+            replay_log(&known_epochs, &mut recovered, replay)?;
+        Ok(Self {
+            ledger,
+            governance,
+            outputs: [Output::SetEpochs(epochs.clone())].into(),
+            delivered_epochs: epochs,
+            known_epochs,
+            lease_expiry: Instant::default(),
+            confirmed_block: None,
+            snapshots: BTreeSet::new(),
+            catch_up: CatchUpStatus::default(),
+            needed_snapshot_height: None,
+            result_needs: None,
+        })
+    }
+
+    pub fn get_ledger_state(&self) -> &LedgerState {
+        self.ledger.get_state()
+    }
+
+    pub fn get_delivered_epochs(&self) -> &EpochChain {
+        &self.delivered_epochs
+    }
+
+    /// See [`ServiceInput::NeedSnapshot`].
+    pub fn get_needed_snapshot_height(&self) -> Option<u64> {
+        self.needed_snapshot_height
+    }
+
+    /// Returns the newest [`ServiceInput::ResultNeeds`] since the last call.
+    pub fn take_result_needs(&mut self) -> Option<Vec<(ResultRequest, MemberSet)>> {
+        self.result_needs.take()
+    }
+
+    /// Executes and delivers the next block. `record` has a certified summary, and `batches` continue the lanes.
+    /// The follower is unusable after an error.
+    pub fn append_block(&mut self, record: FinalBlock, batches: Vec<Arc<Batch>>) -> Result<(), StartError> {
+        let (height, previous_height) = (record.header.height, self.ledger.get_head().height);
+        let membership = self.delivered_epochs.get_newest();
+        self.ledger.execute_block(&record.header, record.summary.block, &batches, membership);
+        let delivered = (self.ledger.finalize_block(record.certificate, record.next_epoch))
+            .filter(|delivered| delivered.block.summary == record.summary)
+            .ok_or(StartError::LogGap { height, previous_height })?;
+        let block = &delivered.block;
+        if let Some(proof) = block.to_epoch_proof() {
+            self.delivered_epochs.append_proof(Arc::new(proof))?;
+            self.outputs.push_back(Output::SetEpochs(self.delivered_epochs.clone()));
+        }
+        Governance::apply_block(&mut self.governance, &self.delivered_epochs, &block.header, &block.records);
+        self.outputs.extend(batches.into_iter().map(|batch| Output::Append(LogRecord::Batch(batch))));
+        self.outputs.push_back(Output::Append(LogRecord::Final(block.clone())));
+        // Entries that came from a snapshot cannot be rebuilt from stored blocks, so its checkpoint stays the newest.
+        if height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) && !self.ledger.has_restored_entries() {
+            let checkpoint = Arc::new(create_checkpoint(&self.ledger, &self.governance));
+            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint)));
+        }
+        self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
+        Ok(())
+    }
+
+    /// Continues the log after a certified snapshot above its head, whose next block is of `epoch` in `epochs`.
+    pub fn restore_snapshot(
+        &mut self,
+        checkpoint: Checkpoint,
+        epoch: u64,
+        epochs: &EpochChain,
+    ) -> Result<(), StartError> {
+        self.check_history(epochs)?;
+        let (ledger, governance) = decode_checkpoint(&checkpoint)?;
+        for proof in epochs.get_proofs().iter().filter(|proof| proof.epoch.number <= epoch) {
+            self.delivered_epochs.append_proof(proof.clone())?;
+        }
+        let (first_index, epoch_proofs) =
+            (ledger.get_head().message_count, self.delivered_epochs.get_proofs().to_vec());
+        (self.ledger, self.governance) = (ledger, Arc::new(governance));
+        let output =
+            ServiceOutput::InstallCheckpoint { checkpoint: checkpoint.into(), epoch_proofs, first_index };
+        self.outputs.extend([Output::SetEpochs(self.delivered_epochs.clone()), Output::Service(output)]);
+        Ok(())
+    }
+
+    /// Records that a quorum of the newest of `epochs` has run after `started_at`, and that its log ended at `block`.
+    /// Fails if a recovery has abandoned the own log.
+    pub fn record_confirmation(
+        &mut self,
+        started_at: Instant,
+        epochs: EpochChain,
+        block: Option<DeliverySummary>,
+    ) -> Result<(), StartError> {
+        self.check_history(&epochs)?;
+        (self.known_epochs, self.confirmed_block) = (epochs, block);
+        self.lease_expiry = compute_lease_expiry(started_at);
+        Ok(())
+    }
+
+    fn check_history(&self, epochs: &EpochChain) -> Result<(), StartError> {
+        let (head, proofs) = (self.ledger.get_head(), self.delivered_epochs.get_proofs());
+        // A recovery reuses the numbers of abandoned epochs.
+        (proofs.iter().try_for_each(|proof| epochs.check_header(&proof.closing_header)))
+            .and_then(|()| epochs.check_log_end(&self.delivered_epochs, head.height, head.digest))
+            .or_else(|error| if is_bug_planted("follower_ignores_recovery") { Ok(()) } else { Err(error) })
+            .map_err(StartError::AbandonedLog)
+    }
+
+    fn handle_service_input(&mut self, input: ServiceInput) {
+        let catch_up = &mut self.catch_up;
+        match input {
+            ServiceInput::NeedSnapshot(height) => return self.needed_snapshot_height = height,
+            ServiceInput::ResultNeeds(needs) => return self.result_needs = Some(needs),
+            ServiceInput::ServiceDiverged { height, refuted_height } => {
+                (catch_up.diverged_height, catch_up.refuted_height) = (Some(height), refuted_height)
+            }
+            ServiceInput::ServiceReset => (catch_up.diverged_height, catch_up.refuted_height) = (None, None),
+            _ => return,
+        }
+        self.outputs.push_back(Output::Service(ServiceOutput::Status(catch_up.clone())));
+    }
+
+    fn add_snapshot(&mut self, id: SnapshotId) {
+        self.snapshots.insert(id);
+        while self.snapshots.len() > MAX_SNAPSHOTS
+            && let Some(oldest) = self.snapshots.pop_first()
+        {
+            self.outputs.push_back(Output::Service(ServiceOutput::DeleteSnapshot(oldest)));
+        }
+        self.needed_snapshot_height = None;
+        self.catch_up.certified_snapshots = self.snapshots.iter().rev().copied().collect();
+        self.outputs.push_back(Output::Service(ServiceOutput::Status(self.catch_up.clone())));
+    }
+}
+
+impl Protocol for Follower {
+    fn handle_input(&mut self, _now: Now, input: Input) {
+        match input {
+            Input::Service(input) => self.handle_service_input(input),
+            Input::Storage(StorageInput::SnapshotStored { id, certification: Some(_), .. }) => {
+                self.add_snapshot(id)
+            }
+            _ => {}
+        }
+    }
+
+    fn submit_message(&mut self, _now: Now, _message: Message, _precedence: Precedence) -> Admission {
+        Admission::Unavailable
+    }
+
+    fn submit_record(&mut self, _now: Now, _record: Bytes) -> Result<(), RecordRejection> {
+        Err(RecordRejection("a follower orders no records".into()))
+    }
+
+    fn make_progress(&mut self, _now: Now) {}
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn get_deadline(&self) -> Instant {
+        Instant(u64::MAX)
+    }
+
+    fn get_governance(&self) -> &Arc<Governance> {
+        &self.governance
+    }
+
+    /// `replica`, `leader` and `view` are 0, and have no meaning.
+    fn get_status(&self, now: Now) -> ReplicaStatus {
+        let (head, delivered) = (self.ledger.get_head(), self.delivered_epochs.get_newest());
+        let has_passed_recovery = delivered.last_recovery >= self.known_epochs.get_newest().last_recovery;
+        let (confirmed_height, confirmed_ms) =
+            self.confirmed_block.map_or((0, 0), |block| (block.height, block.timestamp_ms));
+        let unready_cause = if self.lease_expiry <= now.instant {
+            Some(UnreadyCause::NoQuorum)
+        } else {
+            let is_behind = head.timestamp_ms.saturating_add(MAX_LAG_MS) < confirmed_ms;
+            (is_behind || !has_passed_recovery).then_some(UnreadyCause::CatchingUp)
+        };
+        ReplicaStatus {
+            replica: ReplicaId::from_index(0),
+            role: Role::Follower,
+            is_ready: unready_cause.is_none(),
+            unready_cause,
+            key_state: crate::KeyState::Unlisted,
+            read_lease_expiry: if has_passed_recovery { self.lease_expiry } else { Instant::default() },
+            is_file_copy: false,
+            is_draining: false,
+            epoch: delivered.epoch.number,
+            view: 0,
+            leader: ReplicaId::from_index(0),
+            height: head.height,
+            certified_height: confirmed_height.max(head.height),
+            group_height: confirmed_height.max(head.height),
+            block_timestamp_ms: head.timestamp_ms,
+            message_count: head.message_count,
+            live_message_count: self.ledger.get_live_message_count(),
+            has_restored_messages: self.ledger.has_restored_entries(),
+            unordered_bytes: 0,
+            timeliness: Default::default(),
+            suspicion: None,
+            view_change_cause: None,
+            view_change_code: None,
+            is_deduplication_full: false,
+            is_group_space_low: false,
+            deduplication_used_percent: 0,
+            clock_offset_ms: 0,
+            block_interval_ms: delivered.epoch.parameters.block_interval_ms,
+            ordered_bytes: 0,
+            peers: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! A follower whose only configured upstream is a mock, which falsifies the stream of a real member.
+
+#![expect(
+    clippy::ptr_arg,
+    reason = "every falsification has the signature of those that add or remove items"
+)]
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use borsh::BorshDeserialize;
+use futures_util::{StreamExt, stream::BoxStream};
+use nix::sys::signal::Signal;
+use stockade_client::proto::{
+    self, BlockItem,
+    replication_client::ReplicationClient,
+    replication_server::{Replication, ReplicationServer},
+};
+use stockade_test_support::wait_for_value;
+use stockade_types::{Batch, encode};
+use tonic::{Request, Response, Status, transport::Server};
+
+use crate::{disaster::delete_data, followers::FOLLOWER, harness::*};
+
+const MOCK: usize = 10;
+
+/// Edits the items of one page, and returns how long to delay it.
+type Falsification = fn(&mut Vec<BlockItem>) -> Duration;
+
+#[derive(Clone)]
+struct MockUpstream {
+    member_address: String,
+    falsification: Arc<Mutex<Falsification>>,
+    page_count: Arc<AtomicUsize>,
+}
+
+#[tonic::async_trait]
+impl Replication for MockUpstream {
+    type SubscribeBlocksStream = BoxStream<'static, Result<proto::BlockPage, Status>>;
+
+    async fn subscribe_blocks(
+        &self,
+        request: Request<proto::BlocksRequest>,
+    ) -> Result<Response<Self::SubscribeBlocksStream>, Status> {
+        let channel =
+            tonic::transport::Endpoint::from_shared(self.member_address.clone()).unwrap().connect_lazy();
+        let pages =
+            ReplicationClient::new(channel).subscribe_blocks(request.into_inner()).await?.into_inner();
+        let (falsify, page_count) = (*self.falsification.lock().unwrap(), self.page_count.clone());
+        let falsify_page = move |page: Result<proto::BlockPage, Status>| {
+            page_count.fetch_add(1, Ordering::Relaxed);
+            async move {
+                let (encoding, mut items) = (page?.items, Vec::new());
+                let mut unread = &encoding[..];
+                while !unread.is_empty() {
+                    items.push(BlockItem::deserialize(&mut unread).unwrap());
+                }
+                tokio::time::sleep(falsify(&mut items)).await;
+                Ok(proto::BlockPage { items: items.iter().flat_map(encode).collect() })
+            }
+        };
+        Ok(Response::new(pages.then(falsify_page).boxed()))
+    }
+
+    async fn get_inventory(
+        &self,
+        _: Request<proto::InventoryRequest>,
+    ) -> Result<Response<proto::InventoryResponse>, Status> {
+        Ok(Response::new(proto::InventoryResponse {
+            intact_heights: vec![255; 40].into(),
+            ..Default::default()
+        }))
+    }
+
+    async fn get_snapshot_part(
+        &self,
+        _: Request<proto::SnapshotPartRequest>,
+    ) -> Result<Response<proto::ReplicationResponse>, Status> {
+        Err(Status::unavailable("the mock has no snapshot"))
+    }
+
+    async fn get_result_part(
+        &self,
+        _: Request<proto::ResultPartRequest>,
+    ) -> Result<Response<proto::ReplicationResponse>, Status> {
+        Err(Status::unavailable("the mock has no results"))
+    }
+}
+
+/// The mock runs until the returned runtime is dropped.
+fn start_group_with_mock(falsification: Falsification) -> (Group, MockUpstream, tokio::runtime::Runtime) {
+    let group = Group::start("--parameter block_interval_ms=10");
+    let mock = MockUpstream {
+        member_address: format!("http://{}", group.get_address(0)),
+        falsification: Arc::new(Mutex::new(falsification)),
+        page_count: Arc::default(),
+    };
+    let (runtime, address) =
+        (tokio::runtime::Runtime::new().unwrap(), group.get_address(MOCK).parse().unwrap());
+    let listener = runtime.block_on(async { tonic::transport::server::TcpIncoming::bind(address).unwrap() });
+    runtime.spawn(Server::builder().serve_with_incoming(ReplicationServer::new(mock.clone()), listener));
+    (group, mock, runtime)
+}
+
+fn edit_items(items: &mut [BlockItem], edit_item: impl FnMut(&mut BlockItem)) -> Duration {
+    items.iter_mut().for_each(edit_item);
+    Duration::ZERO
+}
+
+fn change_payloads(items: &mut Vec<BlockItem>) -> Duration {
+    edit_items(items, |item| {
+        if let BlockItem::Batch { encoding, entry_indexes } = item
+            && !entry_indexes.is_empty()
+        {
+            *encoding = [&encoding[..encoding.len() - 1], b"!"].concat().into();
+        }
+    })
+}
+
+fn omit_messages(items: &mut Vec<BlockItem>) -> Duration {
+    edit_items(items, |item| {
+        if let BlockItem::Batch { entry_indexes, .. } = item {
+            entry_indexes.clear();
+        }
+    })
+}
+
+fn change_timestamps(items: &mut Vec<BlockItem>) -> Duration {
+    edit_items(items, |item| {
+        if let BlockItem::Header { header, .. } = item {
+            header.timestamp_ms += 1;
+        }
+    })
+}
+
+fn repeat_signature(items: &mut Vec<BlockItem>) -> Duration {
+    edit_items(items, |item| {
+        if let BlockItem::Proof(proof) = item {
+            let signature = proof.certificate.signatures[0].signature;
+            proof.certificate.signatures.iter_mut().for_each(|vote| vote.signature = signature);
+            // A summary that the follower has verified before needs no signature.
+            proof.summaries.last_mut().unwrap().message_count += 1;
+            proof.certificate.summary = proof.summaries.last().unwrap().compute_digest();
+        }
+    })
+}
+
+fn skip_first_block(items: &mut Vec<BlockItem>) -> Duration {
+    let mut headers = (0..items.len()).filter(|&index| matches!(items[index], BlockItem::Header { .. }));
+    if let Some((second, BlockItem::Proof(proof))) = headers.nth(1).zip(items.first_mut()) {
+        proof.summaries.remove(0);
+        items.drain(1..second);
+    }
+    Duration::ZERO
+}
+
+/// Adds the parent of a lane's only batch to its block. That changes no message, and no digest of the header.
+fn extend_lane_range(items: &mut Vec<BlockItem>) -> Duration {
+    let decode_header = |item: &BlockItem| match item {
+        BlockItem::Batch { encoding, .. } => Batch::decode_header(encoding).ok(),
+        _ => None,
+    };
+    for index in 1..items.len() {
+        let (Some(batch), BlockItem::Header { header, batch_count: 1 }) =
+            (decode_header(&items[index]), &items[index - 1])
+        else {
+            continue;
+        };
+        let is_parent = |item: &&BlockItem| {
+            decode_header(item)
+                .is_some_and(|other| (other.lane, other.sequence + 1) == (batch.lane, batch.sequence))
+        };
+        if let Some(BlockItem::Batch { encoding, .. }) = items.iter().find(is_parent).cloned() {
+            items[index - 1] = BlockItem::Header { header: header.clone(), batch_count: 2 };
+            items.insert(index + 1, BlockItem::Batch { encoding, entry_indexes: Vec::new() });
+            break;
+        }
+    }
+    Duration::ZERO
+}
+
+#[test]
+fn follower_stores_nothing_that_its_upstream_has_falsified() {
+    let (mut group, mock, _runtime) = start_group_with_mock(change_payloads);
+    (0..8).for_each(|index| drop(group.save_message(0, &create_request(&[index; 100]))));
+    let expected = group.read_common_log(8);
+    let falsifications: [(Falsification, &str); 6] = [
+        (change_payloads, "a batch is not the next one"),
+        (omit_messages, "differ from the summary"),
+        (change_timestamps, "the header differs"),
+        (repeat_signature, "signature"),
+        (skip_first_block, "summaries from height 2"),
+        (extend_lane_range, "do not continue their lanes"),
+    ];
+    for (falsification, expected_error) in falsifications {
+        *mock.falsification.lock().unwrap() = falsification;
+        group.launch_follower(FOLLOWER, &format!("--upstream {}", group.get_address(MOCK)));
+        let error = wait_for_value("the follower has left the mock", || {
+            let log = group.read_follower_log(FOLLOWER, "&allow_stale=true").unwrap_or_default();
+            assert!(expected.starts_with(&log), "the follower serves {log:?}");
+            let error = group.get_follower_status(FOLLOWER)["upstream_error"].as_str().map(str::to_owned);
+            error.filter(|_| log == expected)
+        });
+        assert!(error.starts_with(&group.get_address(MOCK)) && error.contains(expected_error), "{error}");
+        group.check_follower_log(FOLLOWER, 8);
+        // It replays every block from the genesis.
+        assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
+        let arguments = "backup create --group group.toml --data-directory replica-8/data --output-directory replica-8/data/backup";
+        assert_eq!(run_json_command(group.get_path(), arguments)["is_state_verified"], true);
+        delete_data(&group, FOLLOWER);
+    }
+}
+
+#[test]
+fn follower_leaves_an_upstream_that_stalls_or_trickles_and_denies_no_message_meanwhile() {
+    let stall: Falsification = |_| Duration::from_secs(3_600);
+    let trickle: Falsification = |_| Duration::from_secs(2);
+    let (mut group, mock, _runtime) = start_group_with_mock(stall);
+    for falsification in [stall, trickle] {
+        *mock.falsification.lock().unwrap() = falsification;
+        mock.page_count.store(0, Ordering::Relaxed);
+        group.launch_follower(FOLLOWER, &format!("--upstream {}", group.get_address(MOCK)));
+        wait_until("the follower reads from the mock", || mock.page_count.load(Ordering::Relaxed) > 0);
+        wait_until("the follower has left the mock", || {
+            let reply = group.save_message(1, &create_request(b"withheld"));
+            let (code, lookup) =
+                group.get(FOLLOWER, &format!("/v1/messages/{}", reply["message_id"].as_str().unwrap()));
+            assert!(code == 503 || lookup["status"] == "saved", "{lookup}");
+            group.get_follower_status(FOLLOWER)["upstream"]
+                .as_str()
+                .is_some_and(|source| source.starts_with("member"))
+        });
+        group.stop_replica(FOLLOWER, Signal::SIGKILL);
+    }
+}
