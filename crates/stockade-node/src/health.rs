@@ -42,7 +42,7 @@ pub enum Cause {
     NoQuorum,
     /// The replica has not confirmed its signing state, or is not a member.
     NotVoter,
-    /// The replica lacks blocks that the group may have finalized.
+    /// The replica lacks blocks that the group may have finalized, or results that its peers have.
     CatchingUp,
     /// The attached service is down, fails or lags.
     ServiceUnavailable,
@@ -362,6 +362,11 @@ impl HealthMonitor {
             let summary = format!("no block for {} s under leader {}", block_gap.as_secs(), status.leader);
             let details = [Some(summary), status.suspicion.clone(), describe_missing_votes(node_status)];
             (Cause::NoProgress, details.into_iter().flatten().collect::<Vec<_>>().join("; "))
+        } else if let Some(height) = node_status.service.awaited_result_height {
+            (
+                Cause::CatchingUp,
+                format!("the replica is fetching the service's results up to height {height}"),
+            )
         } else if status.is_group_space_low {
             let message = "more than a third of the members report that their disks are nearly full, so no member admits messages";
             (Cause::DiskFull, message.into())

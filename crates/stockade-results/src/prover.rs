@@ -8,13 +8,15 @@ use std::{collections::VecDeque, io, ops::RangeInclusive, sync::Arc};
 
 use parking_lot::Mutex;
 use stockade_types::{
-    BlockResultProof, BlockResults, DeliverySummary, Digest, EpochChain, FORMAT_VERSION, Inclusion,
-    MerkleTree, ReplicaId, ResultCertificate, ResultProof, ResultStatement, SecretKey, Signature,
-    is_bug_planted,
+    BlockResultProof, BlockResults, DeliverySummary, Digest, EpochChain, FORMAT_VERSION, HeightRanges,
+    Inclusion, Membership, MerkleTree, ReplicaId, ResultCertificate, ResultProof, ResultStatement, SecretKey,
+    Signature, is_bug_planted,
 };
 
 use crate::{
-    ResultLookup, ResultStore, certificates::CertifiedBlocks, segment::StoredBlock,
+    ResultLookup, ResultStore,
+    certificates::{CertifiedBlocks, get_window},
+    segment::StoredBlock,
     signatures::RecentSignatures,
 };
 
@@ -55,6 +57,15 @@ impl ProvenResults {
 pub enum SignerGoal {
     OneHonest,
     Quorum,
+}
+
+impl SignerGoal {
+    fn count_signers(self, membership: &Membership) -> usize {
+        match self {
+            Self::OneHonest => membership.thresholds.one_honest,
+            Self::Quorum => membership.thresholds.quorum,
+        }
+    }
 }
 
 /// Its lock is held while the proof is built, so that concurrent readers of a block share that work.
@@ -140,6 +151,57 @@ impl ResultProver {
                 || self.log.read_summary(entry.get_height()).is_some_and(is_in_log)
                 || is_bug_planted("abandoned_results_are_signed")
         })
+    }
+
+    /// Returns the heights among `heights` whose stored results lack a stored certificate with the signers of `goal`.
+    /// Keys that were retired since count.
+    pub fn list_uncertified_heights(
+        &self,
+        heights: RangeInclusive<u64>,
+        goal: SignerGoal,
+    ) -> io::Result<HeightRanges> {
+        let (mut first_height, mut uncertified) = (*heights.start().max(&1), HeightRanges::default());
+        while first_height <= *heights.end() && !self.store.is_empty() {
+            let window = first_height..=*get_window(first_height).end().min(heights.end());
+            first_height = window.end() + 1;
+            uncertified
+                .extend(self.classify_blocks(window, goal)?.1.into_iter().map(|height| height..=height));
+        }
+        Ok(uncertified)
+    }
+
+    /// Returns the lowest height whose results no quorum has signed, among the newest stored ones up to `height`. The search
+    /// ends at a window whose results a quorum has all signed, since the members compare theirs within a second.
+    pub fn find_first_unconfirmed_height(&self, height: u64) -> io::Result<Option<u64>> {
+        let top_height = height.min(self.store.find_highest_height()?);
+        let (mut last_height, mut first_height) = (top_height, None);
+        while last_height >= self.store.get_pruned_height().max(1) {
+            let window = *get_window(last_height).start()..=last_height;
+            let (block_count, heights) = self.classify_blocks(window.clone(), SignerGoal::Quorum)?;
+            if block_count > 0 && heights.is_empty() && last_height < top_height {
+                break;
+            }
+            (first_height, last_height) = (heights.first().copied().or(first_height), window.start() - 1);
+        }
+        Ok(first_height)
+    }
+
+    /// Returns the number of stored blocks at `heights`, which lie in one window, and the heights of the uncertified ones.
+    fn classify_blocks(
+        &self,
+        heights: RangeInclusive<u64>,
+        goal: SignerGoal,
+    ) -> io::Result<(usize, Vec<u64>)> {
+        let (epochs, mut certificates) = (self.get_epochs(), self.store.list_certificates(&heights));
+        certificates.retain(|certified| {
+            let ResultCertificate { epoch, signatures, .. } = &certified.certificate;
+            epochs.get_membership(*epoch).is_some_and(|epoch| signatures.len() >= goal.count_signers(epoch))
+        });
+        let blocks = self.list_own_blocks(heights)?;
+        let uncertified = (blocks.iter().map(|block| block.entry.to_block_results())).filter(|block| {
+            certificates.iter().all(|certified| certified.blocks.binary_search(block).is_err())
+        });
+        Ok((blocks.len(), uncertified.map(|block| block.height).collect()))
     }
 
     /// `statement` is of blocks from [`Self::list_own_blocks`].
@@ -228,12 +290,7 @@ impl ResultProver {
             .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len());
         let build_recent = || {
             let newest = epochs.get_newest();
-            let min_count = if goal == SignerGoal::Quorum {
-                newest.thresholds.quorum
-            } else {
-                newest.thresholds.one_honest
-            };
-            let certificate = self.signatures.build_certificate(block, newest, min_count)?;
+            let certificate = self.signatures.build_certificate(block, newest, goal.count_signers(newest))?;
             Some(Arc::new(CertifiedBlocks { blocks: vec![block], certificate }))
         };
         let certified = match stored {

@@ -125,6 +125,10 @@ impl ResultStore {
         self.withdrawn.lock().contains_height(height)
     }
 
+    pub(crate) fn list_withdrawn_heights(&self) -> HeightRanges {
+        self.withdrawn.lock().clone()
+    }
+
     /// Makes every appended result durable. It costs nothing if they all are.
     pub fn sync_results(&self) -> io::Result<()> {
         self.appended.sync_results()

@@ -108,9 +108,14 @@ pub struct CounterGroup {
 }
 
 impl CounterGroup {
-    pub fn start(configure: impl Fn(&mut NodeConfig)) -> Self {
+    /// Starts no node.
+    pub fn create(configure: impl Fn(&mut NodeConfig)) -> Self {
         let (nodes, services) = Default::default();
-        let mut counters = Self { nodes, services, group: Group::create(4, configure) };
+        Self { nodes, services, group: Group::create(4, configure) }
+    }
+
+    pub fn start(configure: impl Fn(&mut NodeConfig)) -> Self {
+        let mut counters = Self::create(configure);
         (0..4).for_each(|replica| counters.start_node(replica));
         counters
     }

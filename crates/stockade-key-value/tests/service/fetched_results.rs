@@ -3,6 +3,8 @@
 use std::{fs, ops::Range, os::unix::fs::FileExt, path::PathBuf};
 
 use serde_json::Value;
+use stockade_node::MAX_RESULT_BYTES;
+use stockade_results::ResultStore;
 
 use crate::{counter::CounterGroup, harness::wait_until};
 
@@ -20,6 +22,15 @@ impl CounterGroup {
             })
         });
         (counters, index)
+    }
+
+    /// Waits until a certified snapshot of each of `replicas` includes every message so far.
+    pub fn wait_for_snapshots_above_results(&self, replicas: Range<usize>) {
+        let height = self.group.get_status(replicas.start)["height"].as_u64();
+        wait_until("each certified snapshot includes the messages", || {
+            (replicas.clone())
+                .all(|replica| self.group.get_status(replica)["certified_snapshot_height"].as_u64() > height)
+        });
     }
 
     fn list_result_files(&self, replica: usize, extension: &str) -> Vec<PathBuf> {
@@ -70,6 +81,51 @@ fn members_fetch_the_results_from_the_only_holder_without_a_read() {
     (1..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
     counters.nodes[0] = None;
     (1..4).for_each(|replica| assert_eq!(counters.group.wait_for_result(replica, &index), "1"));
+}
+
+#[test]
+fn results_survive_the_replacement_of_every_disk_on_readiness_alone() {
+    let mut counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
+    counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);
+    let indexes = Vec::from_iter((0..50).map(|_| counters.save_with_result(0..4)));
+    counters.wait_for_snapshots_above_results(0..4);
+    for replica in 0..4 {
+        counters.discard_results(replica..replica + 1);
+        wait_until("the replica is ready", || counters.group.get(replica, "/readyz").0 == 200);
+        counters.nodes[replica] = None;
+        let store = ResultStore::open(&counters.group.configs[replica].data_directory, u64::MAX).unwrap();
+        let stored_indexes = store.list_stored_indexes(usize::MAX).unwrap();
+        assert!(stored_indexes.contains_range(0..=49), "the ready replica {replica} has {stored_indexes:?}");
+        counters.start_node(replica);
+    }
+    for (index, expected) in indexes.iter().zip(1..) {
+        assert_eq!(counters.group.wait_for_result(0, index).trim_end(), expected.to_string());
+    }
+}
+
+/// The other members stop before the periodic certification, which is due 4 s after the first one.
+#[test]
+fn proven_result_survives_the_loss_of_the_other_disks_before_the_periodic_certification() {
+    for is_below_snapshot in [false, true] {
+        let interval_blocks = is_below_snapshot.then_some(32);
+        let mut counters = CounterGroup::start(|config| config.snapshots.interval_blocks = interval_blocks);
+        counters.save_with_result(0..4);
+        wait_until("replica 0 has stored a certificate", || {
+            !counters.list_result_files(0, "certificates").is_empty()
+        });
+        let index = counters.save_with_result(0..4);
+        let height = counters.group.get_status(0)["height"].as_u64();
+        let has_snapshot =
+            |replica| counters.group.get_status(replica)["certified_snapshot_height"].as_u64() > height;
+        wait_until("each certified snapshot includes the message", || {
+            counters.group.save_message(0, "add");
+            !is_below_snapshot || (0..4).all(has_snapshot)
+        });
+        counters.nodes = Default::default();
+        counters.discard_results(1..4);
+        counters.start_node(0);
+        (0..4).for_each(|replica| assert_eq!(counters.group.wait_for_result(replica, &index), "2"));
+    }
 }
 
 #[test]

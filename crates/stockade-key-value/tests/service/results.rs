@@ -1,9 +1,18 @@
 //! Stored results, under changed rules, lost responses, restores and pruning.
 
-use std::{fs, ops::Range, os::unix::fs::MetadataExt};
+use std::{
+    fs,
+    ops::Range,
+    os::unix::fs::MetadataExt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use serde_json::Value;
 use stockade_node::MAX_RESULT_BYTES;
+use stockade_replica::{Output, ServiceOutput};
 
 use crate::{
     counter::CounterGroup,
@@ -147,6 +156,41 @@ fn mismatch_after_a_reset_names_the_first_wrong_result_below_the_restored_snapsh
     );
 }
 
+/// The states are equal, so all four members sign a snapshot before they compare their results.
+#[test]
+fn reset_after_an_even_split_compares_the_results_below_a_snapshot_that_a_quorum_signed() {
+    let mut counters = CounterGroup::create(|config| config.snapshots.interval_blocks = Some(32));
+    let is_divergence_hidden = Arc::new(AtomicBool::new(true));
+    for replica in 0..4 {
+        let is_divergence_hidden = is_divergence_hidden.clone();
+        let hide_divergence = move |output| match output {
+            Output::Service(ServiceOutput::Status(mut status)) if is_divergence_hidden.load(Relaxed) => {
+                status.diverged_height = None;
+                Some(Output::Service(ServiceOutput::Status(status)))
+            }
+            output => Some(output),
+        };
+        let service = counters.services[replica].clone();
+        counters.nodes[replica] = Some(counters.group.start_filtered_node(replica, service, hide_divergence));
+    }
+    counters.save_with_result(0..4);
+    counters.wait_for_snapshots_above_results(0..4);
+    counters.services[2..].iter().for_each(|service| service.lock_state().offset = 9);
+    let wrong_height = counters.group.save_message(2, "add")["height"].as_u64().unwrap();
+    counters.wait_for_snapshots_above_results(0..4);
+    counters.save_with_result(0..4);
+    is_divergence_hidden.store(false, Relaxed);
+    counters.start_node(2);
+    counters.wait_for_error(2, CONTRADICTION);
+    counters.reset_service(2, 0);
+    counters.wait_for_error(2, MISMATCH);
+    let error = counters.group.get_status(2)["service_error"].to_string();
+    assert!(
+        error.contains(&format!("--from-height {wrong_height}`")),
+        "wrong_height={wrong_height}: {error}"
+    );
+}
+
 #[test]
 fn member_with_an_empty_disk_is_diverged_if_its_replay_has_other_results() {
     let mut counters = CounterGroup::start(|_| {});
@@ -174,18 +218,31 @@ fn lost_response_is_repeated_or_else_fetched_from_the_peers() {
     assert_eq!(counters.group.wait_for_result(0, &index), "2");
     counters.wait_for_held_result(3, &index);
     assert_eq!(counters.group.wait_for_result(3, &index), "2");
+    assert_eq!(counters.services[3].lock_state().restored_height, None, "the peers had the result");
 
     // The gap in its chain does not make replica 3 diverge.
     counters.check_current_after_samples();
 }
 
 #[test]
-#[should_panic(expected = "no member has the result")]
 fn result_survives_a_lost_response_at_every_member_of_a_service_that_cannot_repeat_blocks() {
     let counters = CounterGroup::start(|_| {});
     counters.services.iter().for_each(|service| service.lock_state().loses_response = true);
     let index = &counters.group.save_message(0, "add")["index"];
     assert!((0..4).any(|replica| counters.read_error(replica, index).is_null()), "no member has the result");
+    (0..4).for_each(|replica| assert_eq!(counters.group.wait_for_result(replica, index), "1"));
+}
+
+#[test]
+fn response_that_every_member_lost_is_recomputed_from_the_newest_snapshot() {
+    let counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(32));
+    counters.save_with_result(0..4);
+    counters.wait_for_snapshots_above_results(0..4);
+    counters.services.iter().for_each(|service| service.lock_state().loses_response = true);
+    assert_eq!(counters.group.wait_for_result(3, &counters.save_with_result(0..4)), "2");
+    let restored_heights = counters.services.each_ref().map(|service| service.lock_state().restored_height);
+    assert!(restored_heights.iter().flatten().all(|&height| height > 0), "{restored_heights:?}");
+    counters.check_current_after_samples();
 }
 
 #[test]

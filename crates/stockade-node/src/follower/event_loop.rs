@@ -214,7 +214,12 @@ impl EventLoop {
 
     fn publish_result_group(&mut self) {
         let (known_epochs, claims) = (self.upstream.client.get_epochs(), self.result_claims.clone());
-        let group = ResultGroup { signing_id: known_epochs.get_newest().signing_id, known_epochs, claims };
+        let group = ResultGroup {
+            signing_id: known_epochs.get_newest().signing_id,
+            known_epochs,
+            claims,
+            has_quorum_claims: true,
+        };
         self.service.execute_output(ServiceOutput::ResultGroup(group), &self.writer);
     }
 

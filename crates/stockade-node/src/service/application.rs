@@ -104,7 +104,7 @@ pub trait Application: Send + Sync + 'static {
     }
 
     /// Returns for how many of its newest blocks the service answers another call with the same results, and changes
-    /// nothing. A service with a durable state needs 64, or a crash of the replica can lose those blocks' results.
+    /// nothing. A service with a durable state needs 64, or a crash of all replicas costs a restore and a replay.
     fn count_repeatable_blocks(&self) -> u64 {
         0
     }
@@ -126,7 +126,8 @@ pub trait Application: Send + Sync + 'static {
     fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError>;
 
     /// Replaces the state with the `size_bytes` of a certified snapshot, and makes `height` the applied height. It is
-    /// called at height 0, and when the next block is pruned or stays damaged. After an error the old state must remain.
+    /// called at height 0, when the next block is pruned or stays damaged, and to go back before results that all replicas
+    /// missed. After an error the old state must remain.
     fn restore_snapshot(
         &self,
         height: u64,

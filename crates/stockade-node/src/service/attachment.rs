@@ -21,7 +21,7 @@ use super::{
     Application, ServiceGateway, ServiceHandle, ServiceNotification, ServiceSetupError, ServiceState,
     ServiceStatus, SlotId,
     admission::start_validation,
-    applier::Applier,
+    applier::{Applier, ResultHistory},
     findings::{FINDINGS_FILE, Findings},
     grpc::RemoteApplication,
     lock,
@@ -142,6 +142,7 @@ impl Attachment {
             results,
             epochs: attachment.epochs.clone(),
             announced_version: None,
+            result_history: ResultHistory::default(),
             executor: LogExecutor::new(epochs.get_genesis().clone()),
         };
         let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
@@ -166,6 +167,7 @@ impl Attachment {
         self.store_findings();
         self.results.set_expired_height(status.expired_height);
         ServiceStatus {
+            awaited_result_height: self.results.check_awaited_height(),
             held_results: Some(self.results.get_held_results()),
             is_service_current: Some(outage.is_none()),
             service_state: Some(state),

@@ -18,6 +18,7 @@ pub(super) struct Findings {
     pub diverged_height: Option<u64>,
     pub refuted_height: Option<u64>,
     pub mismatch_height: Option<u64>,
+    pub unconfirmed_height: Option<u64>,
     pub foreign_height: Option<u64>,
 }
 

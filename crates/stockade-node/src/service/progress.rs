@@ -41,6 +41,8 @@ pub(super) struct Health {
     pub foreign_height: Option<u64>,
     /// The service has applied the block at this height with other results than the stored ones.
     pub mismatch_height: Option<u64>,
+    /// Beside `mismatch_height`: the stored results from this lower height on were neither compared nor signed by a quorum.
+    pub unconfirmed_height: Option<u64>,
     pub runtime_version: Option<String>,
     /// In ascending order; at most `MAX_SUPPORTED_VERSIONS`.
     pub supported_versions: Vec<u64>,
@@ -79,7 +81,8 @@ pub(super) struct Progress {
 impl Progress {
     pub fn new(config: &ServiceConfig, delivered_height: u64, findings: Findings) -> Self {
         let outage = Outage::new(ServiceState::Down, "the service has not reported its height yet".into());
-        let Findings { diverged_height, refuted_height, mismatch_height, foreign_height } = findings;
+        let Findings { diverged_height, refuted_height, mismatch_height, unconfirmed_height, foreign_height } =
+            findings;
         let catch_up = CatchUpStatus { diverged_height, refuted_height, ..CatchUpStatus::default() };
         Self {
             max_lag_blocks: config.max_lag_blocks.get(),
@@ -95,6 +98,7 @@ impl Progress {
                 outage: Some(outage),
                 foreign_height,
                 mismatch_height,
+                unconfirmed_height,
                 catch_up,
                 ..Health::default()
             }),
@@ -123,9 +127,9 @@ impl Progress {
 
     pub fn get_findings(&self) -> Findings {
         let health = lock(&self.health);
-        let Health { mismatch_height, foreign_height, .. } = *health;
+        let Health { mismatch_height, unconfirmed_height, foreign_height, .. } = *health;
         let CatchUpStatus { diverged_height, refuted_height, .. } = health.catch_up;
-        Findings { diverged_height, refuted_height, mismatch_height, foreign_height }
+        Findings { diverged_height, refuted_height, mismatch_height, unconfirmed_height, foreign_height }
     }
 
     /// Returns whether the service's state is foreign, or `f + 1` members contradict it.

@@ -92,6 +92,8 @@ pub struct ServiceStatus {
     /// What the service stated when it last connected.
     pub supported_service_versions: Option<Vec<u64>>,
     pub held_results: Option<HeldResults>,
+    /// The replica is not ready until it has the results up to this height that its peers can supply.
+    pub awaited_result_height: Option<u64>,
     /// Of the complete snapshots on this replica's disk.
     pub snapshot_heights: Vec<u64>,
     /// The newest of those that `f + 1` members have signed.

@@ -53,12 +53,37 @@ pub(super) struct Job {
     /// The ranges of the remaining signing rounds, the next one last.
     signing_ranges: Vec<RangeInclusive<u64>>,
     round_count: usize,
+    /// The holders that have answered the request for certificates.
+    asked_holders: MemberSet,
 }
 
 impl Job {
     pub fn new(targets: Targets, priority: Priority, start_height: u64) -> Self {
         let (phase, deadline, signing_ranges) = (Phase::Start, Instant::default(), vec![ALL_HEIGHTS]);
-        Self { targets, priority, start_height, phase, deadline, signing_ranges, round_count: 0 }
+        Self {
+            targets,
+            priority,
+            start_height,
+            phase,
+            deadline,
+            signing_ranges,
+            round_count: 0,
+            asked_holders: MemberSet::EMPTY,
+        }
+    }
+
+    /// Returns whether each result that the ended job has not obtained is claimed by at most `f` peers beyond those that
+    /// failed to prove or to supply it. Otherwise a correct holder was only late.
+    pub fn is_conclusive(&self, prover: &ResultProver, context: &ReconcilerContext) -> bool {
+        let Phase::Transfer(transfer) = &self.phase else { return false };
+        let required = prover.get_epochs().get_newest().thresholds.one_honest;
+        context.has_quorum_claims
+            && !context.is_space_low
+            && self.targets.iter_unreadable().all(|target| {
+                let failed =
+                    if target.certified.is_some() { transfer.failed_holders } else { self.asked_holders };
+                (find_holders(context.claims, &target.summary, &target.summary) - failed).len() < required
+            })
     }
 
     pub fn list_needs(&self, claims: &ResultClaims) -> Vec<(ResultRequest, MemberSet)> {
@@ -104,6 +129,7 @@ impl Job {
             }
             Phase::Certificates { awaited, .. } => {
                 awaited.remove(peer);
+                self.asked_holders.insert(peer);
                 for certified in borsh::from_slice::<Vec<CertifiedBlocks>>(body).unwrap_or_default() {
                     if !targets.is_improved_by(&certified, &epochs) {
                         continue;

@@ -9,6 +9,7 @@
 //! lacking; and by the scrub, which also reads the bodies. A client's read goes first.
 //! Memory: [`MAX_BACKGROUND_JOBS`] and [`MAX_DEMANDED_JOBS`] jobs, and [`MAX_RANGES`] ranges per set of heights.
 
+mod completeness;
 mod job;
 mod signing;
 mod targets;
@@ -21,6 +22,7 @@ use stockade_types::{
 };
 
 use self::{
+    completeness::Completeness,
     job::{Job, Priority},
     targets::Targets,
 };
@@ -53,7 +55,11 @@ pub struct ReconcilerContext<'a> {
     pub held_heights: &'a HeightRanges,
     /// The service has applied or skipped the blocks up to this height, in this process or an earlier one.
     pub applied_height: u64,
+    /// The held heights that readiness waits for, until [`ResultReconciler::take_settled_heights`] has returned them.
+    pub awaited_heights: &'a HeightRanges,
     pub claims: &'a ResultClaims,
+    /// Whether `claims` rests on the statements of a quorum.
+    pub has_quorum_claims: bool,
     /// No results are fetched then.
     pub is_space_low: bool,
 }
@@ -65,6 +71,8 @@ pub struct ResultReconciler {
     jobs: Vec<Job>,
     /// The heights up to this one have entered `new_heights`.
     queued_height: u64,
+    /// The held heights at that time. The log can later fetch blocks below its head.
+    known_heights: HeightRanges,
     /// When the heights up to the given one do so.
     settling: Option<(Instant, u64)>,
     next_settling_at: Instant,
@@ -80,6 +88,7 @@ pub struct ResultReconciler {
     scrub: Option<(Instant, u64)>,
     paused_until: Instant,
     keys: Option<(Digest, Vec<PublicKey>)>,
+    completeness: Completeness,
 }
 
 fn list_keys(epochs: &EpochChain) -> (Digest, Vec<PublicKey>) {
@@ -102,6 +111,7 @@ impl ResultReconciler {
             prover,
             jobs: Vec::new(),
             queued_height: 0,
+            known_heights: HeightRanges::default(),
             settling: None,
             next_settling_at: Instant::default(),
             new_heights: HeightRanges::default(),
@@ -113,6 +123,7 @@ impl ResultReconciler {
             scrub: None,
             paused_until: Instant::default(),
             keys: None,
+            completeness: Completeness::default(),
         }
     }
 
@@ -124,6 +135,11 @@ impl ResultReconciler {
     /// Call it when a peer claims results that it did not claim before.
     pub fn record_new_claim(&mut self, now: Instant) {
         (self.retry_at, self.retry_delay) = (self.retry_at.min(now + MIN_RETRY_DELAY), MIN_RETRY_DELAY);
+    }
+
+    /// Returns heights whose results are stored, or that no peer can be relied on to supply.
+    pub fn take_settled_heights(&mut self) -> HeightRanges {
+        std::mem::take(&mut self.completeness.settled_heights)
     }
 
     /// Returns whether only a new claim can cause work.
@@ -148,9 +164,14 @@ impl ResultReconciler {
         body: &[u8],
     ) -> io::Result<()> {
         let body = if body.len() <= MAX_RESPONSE_BYTES { body } else { &[] };
-        self.jobs
-            .iter_mut()
-            .try_for_each(|job| job.handle_response(&self.prover, context, (peer, request), body))
+        for job in &mut self.jobs {
+            let unreadable_count = job.targets.iter_unreadable().count();
+            job.handle_response(&self.prover, context, (peer, request), body)?;
+            if job.targets.iter_unreadable().count() < unreadable_count {
+                self.completeness.record_progress(context.now);
+            }
+        }
+        Ok(())
     }
 
     /// Starts a job for the window of `height`, whose result or proof a client awaits. Returns `false` if the caller
@@ -181,11 +202,12 @@ impl ResultReconciler {
             match job.advance_phase(&self.prover, context) {
                 Ok(true) => self.jobs.push(job),
                 result => {
-                    self.finish_job(context.now, &job.targets);
+                    self.finish_job(context, &job, result.is_ok());
                     outcome = outcome.and(result.map(drop));
                 }
             }
         }
+        outcome = outcome.and(self.completeness.settle_ranges(&self.prover, context));
         if context.claims.is_empty() {
             return outcome;
         }
@@ -205,6 +227,12 @@ impl ResultReconciler {
         if self.keys != keys {
             self.keys = keys;
             self.new_heights.insert_range(1..=self.queued_height);
+        }
+        if self.known_heights != *context.held_heights {
+            let added_heights = context.held_heights.compute_difference(&self.known_heights);
+            self.new_heights
+                .extend(added_heights.compute_intersection(&(1..=self.queued_height).into()).iter_ranges());
+            self.known_heights.clone_from(context.held_heights);
         }
         if let Some((_, height)) = self.settling.take_if(|(due_at, _)| *due_at <= now) {
             self.new_heights.insert_range(self.queued_height + 1..=height);
@@ -280,12 +308,17 @@ impl ResultReconciler {
         let outcome = job.advance_phase(&self.prover, context);
         match outcome {
             Ok(true) => self.jobs.push(job),
-            _ => self.finish_job(context.now, &job.targets),
+            _ => self.finish_job(context, &job, outcome.is_ok()),
         }
         outcome.map(|_| read_bytes)
     }
 
-    fn finish_job(&mut self, now: Instant, targets: &Targets) {
+    fn finish_job(&mut self, context: &ReconcilerContext, job: &Job, has_succeeded: bool) {
+        let (now, targets) = (context.now, &job.targets);
+        if has_succeeded && job.is_conclusive(&self.prover, context) {
+            let heights = context.awaited_heights.compute_intersection(&targets.heights);
+            self.completeness.settled_heights.extend(heights.iter_ranges());
+        }
         if targets.has_progress {
             (self.paused_until, self.retry_delay) = (now, MIN_RETRY_DELAY);
             self.retry_at = self.retry_at.min(now + MIN_RETRY_DELAY);

@@ -33,6 +33,8 @@ impl Target {
 
 #[derive(Default)]
 pub(super) struct Targets {
+    /// The inspected heights, if a quorum's claims were known then.
+    pub heights: HeightRanges,
     /// By height.
     pub blocks: BTreeMap<u64, Target>,
     /// These heights lack something that no peer claims, or that cannot be inspected now.
@@ -68,6 +70,7 @@ impl Targets {
         suspect_heights: &HeightRanges,
     ) -> io::Result<Self> {
         let (mut targets, epochs) = (Self::default(), prover.get_epochs());
+        targets.heights.extend(context.has_quorum_claims.then(|| heights.clone()));
         let own_blocks = prover.list_own_blocks(heights.clone())?;
         for block in
             own_blocks.iter().filter(|block| suspect_heights.contains_height(block.entry.get_height()))
@@ -160,6 +163,10 @@ impl Targets {
         self.apply_certificate(&certified, &prover.get_epochs());
         self.has_progress = true;
         Ok(())
+    }
+
+    pub fn iter_unreadable(&self) -> impl Iterator<Item = &Target> {
+        self.blocks.values().filter(|target| !target.is_readable)
     }
 
     /// Yields the targets at `heights` that lack a certificate with current keys.

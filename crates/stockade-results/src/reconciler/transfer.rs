@@ -33,6 +33,8 @@ pub(super) struct Transfer {
     excluded: MemberSet,
     /// The holders that have omitted the next block.
     refusing: MemberSet,
+    /// The holders that have omitted any block, or sent wrong results.
+    pub failed_holders: MemberSet,
     partial: Option<PartialBlock>,
 }
 
@@ -44,7 +46,8 @@ impl Transfer {
         let mut heights = Vec::from_iter(needed.map(|(&height, _)| height));
         let last_height = heights.last().copied().unwrap_or(0);
         heights.sort_by_key(|&height| std::cmp::Reverse((height < start_height, height)));
-        Self { heights, last_height, excluded: MemberSet::EMPTY, refusing: MemberSet::EMPTY, partial: None }
+        let [excluded, refusing, failed_holders] = [MemberSet::EMPTY; 3];
+        Self { heights, last_height, excluded, refusing, failed_holders, partial: None }
     }
 
     /// Returns `None` at the end of the transfer.
@@ -119,6 +122,9 @@ impl Transfer {
         }
         let is_refused = self.heights.last().copied() == requested_height && self.partial.is_none();
         self.refusing = if is_refused { self.refusing.with(holder) } else { MemberSet::EMPTY };
+        if is_refused || !is_useful {
+            self.failed_holders.insert(holder);
+        }
         store_blocks(prover, targets, verified)
     }
 }

@@ -48,9 +48,12 @@ struct Member {
     prover: Arc<ResultProver>,
     reconciler: ResultReconciler,
     behavior: Behavior,
+    /// The heights that its readiness waits for.
+    awaited_heights: HeightRanges,
 }
 
 struct Group {
+    held_heights: HeightRanges,
     keys: TestGroup,
     log: Arc<SharedLog>,
     members: Vec<Member>,
@@ -64,6 +67,7 @@ impl Group {
     fn new(get_rule: impl Fn(usize, u64) -> Option<u8>) -> Self {
         let (keys, log) = (TestGroup::new(MEMBER_COUNT), Arc::<SharedLog>::default());
         let mut group = Self {
+            held_heights: (1..=BLOCK_COUNT).into(),
             keys,
             log,
             members: Vec::new(),
@@ -111,6 +115,7 @@ impl Group {
             reconciler: ResultReconciler::new(prover.clone()),
             prover,
             behavior: Behavior::Honest,
+            awaited_heights: (1..=BLOCK_COUNT).into(),
         }
     }
 
@@ -205,7 +210,7 @@ impl Group {
 
     /// Each need goes to one holder per step, a hostile one in three of four cases if there is one.
     fn run_for(&mut self, duration_s: u64) {
-        let held_heights = HeightRanges::from(1..=BLOCK_COUNT);
+        let held_heights = self.held_heights.clone();
         for _ in 0..duration_s * 10 {
             self.now = self.now + STEP_DURATION;
             for index in 0..MEMBER_COUNT {
@@ -213,7 +218,10 @@ impl Group {
                     continue;
                 }
                 let (now, claims) = (self.now, &self.list_claims(index));
+                let awaited_heights = self.members[index].awaited_heights.compute_intersection(&held_heights);
                 let context = ReconcilerContext {
+                    awaited_heights: &awaited_heights,
+                    has_quorum_claims: true,
                     now,
                     held_heights: &held_heights,
                     applied_height: BLOCK_COUNT,
@@ -237,6 +245,9 @@ impl Group {
                             .unwrap();
                     }
                 }
+                let member = &mut self.members[index];
+                member.awaited_heights =
+                    member.awaited_heights.compute_difference(&member.reconciler.take_settled_heights());
             }
         }
     }
@@ -283,6 +294,50 @@ fn member_fetches_the_right_results_whatever_f_members_answer() {
             assert_eq!(group.list_proven_heights(index), list_result_heights(), "{behavior:?}")
         });
     }
+}
+
+#[test]
+fn readiness_waits_for_the_results_of_f_plus_one_holders_that_are_slow() {
+    let mut group = Group::new(|index, _| (1..4).contains(&index).then_some(0));
+    group.run_for(5);
+    group.members[0] = group.create_member(0, |_| None);
+    group.members[1..].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
+    group.run_for(300);
+    assert_eq!(group.members[0].awaited_heights, group.held_heights);
+    group.members[1..5].iter_mut().for_each(|member| member.behavior = Behavior::Honest);
+    while !group.members[0].awaited_heights.is_empty() {
+        assert!(group.now < Instant(0) + Duration::from_secs(500), "the member is never ready");
+        group.run_for(1);
+    }
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+}
+
+#[test]
+fn false_claims_and_results_without_a_proof_do_not_keep_a_member_unready() {
+    for (has_honest_holder, duration_s) in [(false, 6), (true, 90)] {
+        let mut group = Group::new(|index, _| (index == 1 && has_honest_holder).then_some(0));
+        group.members[5..].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
+        group.run_for(duration_s);
+        assert!(group.members[0].awaited_heights.is_empty(), "has_honest_holder={has_honest_holder}");
+    }
+}
+
+#[test]
+fn member_fetches_the_results_of_blocks_that_its_log_fetches_later() {
+    let mut group = Group::new(|index, _| (index > 0).then_some(0));
+    group.held_heights = (31..=BLOCK_COUNT).into();
+    group.run_for(10);
+    group.held_heights = (1..=BLOCK_COUNT).into();
+    group.run_for(10);
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+}
+
+#[test]
+fn unconfirmed_results_start_at_the_first_one_that_no_quorum_has_signed() {
+    let mut group = Group::new(|index, height| Some(u8::from(index < 3 && height > 32)));
+    group.run_for(5);
+    let find_height = |height| group.members[0].prover.find_first_unconfirmed_height(height).unwrap();
+    assert_eq!([32, BLOCK_COUNT].map(find_height), [None, Some(33)]);
 }
 
 #[test]
@@ -489,15 +544,6 @@ fn result_of_the_only_holder_is_proven_after_the_keys_of_its_certificate_are_ret
     group.start_epoch(&[1, 2, 3, 4, 5, 6], 0);
     group.replace_other_disks();
     assert!(group.list_proven_heights(0).contains(&39), "the only holder has no proof with current keys");
-}
-
-#[test]
-#[should_panic(expected = "the proof that a client got is not stored")]
-fn proven_result_survives_the_loss_of_the_other_disks_before_its_certificate_is_stored() {
-    let mut group = Group::new(|_, _| Some(0));
-    group.prove_new_block(39);
-    group.replace_other_disks();
-    assert!(group.list_proven_heights(0).contains(&39), "the proof that a client got is not stored");
 }
 
 /// A subscription reads an evicted page again, and ends as `unavailable` unless its bytes are the same.

@@ -27,6 +27,8 @@ pub struct ResultGroup {
     pub signing_id: Digest,
     /// The indexes whose results each linked member claims. Empty while the links are needed for newer blocks.
     pub claims: BTreeMap<ReplicaId, HeightRanges>,
+    /// Whether `claims` rests on the inventories of a quorum, which includes this replica.
+    pub has_quorum_claims: bool,
 }
 
 #[derive(Debug, Default)]
@@ -93,15 +95,26 @@ impl ResultExchange {
             (peers.iter_inventories().map(|(peer, inventory)| (peer, &inventory.result_indexes)))
                 .filter(|(peer, indexes)| !is_paused && context.peers.contains(*peer) && !indexes.is_empty())
         };
+        let stating_count = (peers.get_stating_peers() & context.peers).len();
+        let has_quorum_claims =
+            !is_paused && stating_count + 1 >= known_epochs.get_newest().thresholds.quorum;
         let is_unchanged = self.group.as_ref().is_some_and(|group| {
             group.known_epochs.get_proofs().len() == known_epochs.get_proofs().len()
                 && group.signing_id == signing_id
+                && group.has_quorum_claims == has_quorum_claims
                 && group.claims.len() == claims().count()
                 && claims().all(|(peer, indexes)| group.claims.get(&peer) == Some(indexes))
         });
         (!is_unchanged).then(|| {
             let claims = claims().map(|(peer, indexes)| (peer, indexes.clone())).collect();
-            self.group.insert(ResultGroup { known_epochs: known_epochs.clone(), signing_id, claims }).clone()
+            self.group
+                .insert(ResultGroup {
+                    known_epochs: known_epochs.clone(),
+                    signing_id,
+                    claims,
+                    has_quorum_claims,
+                })
+                .clone()
         })
     }
 }

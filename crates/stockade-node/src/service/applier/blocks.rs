@@ -6,7 +6,7 @@
 use std::{io, sync::Arc, thread, time::Instant};
 
 use stockade_replica::{ServiceInput, StateSample};
-use stockade_results::{MAX_UNSYNCED_BLOCKS, Recording, ResultBuffer};
+use stockade_results::{Recording, ResultBuffer};
 use stockade_storage::{ReadError, Reader};
 use stockade_types::{DeliverySummary, Digest, FinalBlock, MemberSet, Membership};
 
@@ -57,11 +57,14 @@ fn build_service_block(
     Ok(LoadedBlock { content, summary: block.summary, epoch: block.header.epoch })
 }
 
-pub(super) fn describe_mismatch(height: u64) -> Outage {
+pub(super) fn describe_mismatch(height: u64, unconfirmed_height: Option<u64>) -> Outage {
+    let first_height = unconfirmed_height.unwrap_or(height);
+    let reason = unconfirmed_height
+        .map_or("", |_| ", from which on they were not compared, and no quorum has signed them");
     let message = format!(
         "the service has diverged: its results for the block at height {height} differ from the stored ones, which \
          clients may have seen; go back to the rules that wrote them, and only then reset its state. If the stored \
-         ones came from wrong rules, see `stockade replica withdraw-results --help`"
+         ones came from wrong rules, run `stockade replica withdraw-results --from-height {first_height}`{reason}"
     );
     Outage::new(ServiceState::Diverged, message)
 }
@@ -108,6 +111,7 @@ impl Applier {
         parent_timestamp_ms: Option<u64>,
     ) -> Result<(), Outage> {
         let ServiceBlock { height, timestamp_ms, ref entry_replicas, .. } = block.content;
+        self.store_initial_state(&block.summary);
         let started_at = Instant::now();
         let outcome = self.execute_block(block)?;
         self.progress.record_applied_block(&block.summary, started_at.elapsed());
@@ -120,28 +124,7 @@ impl Applier {
         self.create_due_snapshot(height, Some(timestamp_ms))
     }
 
-    /// Asks a service at `applied_height` again for the newest results, unless this process has recorded them.
-    pub(super) fn repeat_blocks(&mut self, applied_height: u64) -> Result<(), Outage> {
-        if self.recorder.get_height() == applied_height {
-            return Ok(());
-        }
-        let block_count =
-            self.application.count_repeatable_blocks().min(MAX_UNSYNCED_BLOCKS).min(applied_height);
-        for height in applied_height - block_count + 1..=applied_height {
-            let Ok(block) = read_service_block(&self.reader, height, self.find_membership(height)) else {
-                continue;
-            };
-            match self.execute_block(&block) {
-                Err(outage) if outage.state == ServiceState::Diverged => return Err(outage),
-                // A service that cannot keep its promise loses these results, but still applies later blocks.
-                Err(outage) => tracing::warn!("{}, which it stated to be repeatable", outage.message),
-                Ok(_) => {}
-            }
-        }
-        Ok(())
-    }
-
-    fn execute_block(&mut self, block: &LoadedBlock) -> Result<BlockOutcome, Outage> {
+    pub(super) fn execute_block(&mut self, block: &LoadedBlock) -> Result<BlockOutcome, Outage> {
         lock(&self.progress.health).applying_since = Some(Instant::now());
         let outcome = self
             .call_service(&block.content)
@@ -199,8 +182,14 @@ impl Applier {
                 self.results.record_resultless_messages(summary.first_index..summary.get_end_index())
             }
             Recording::Mismatch => {
-                let (outage, mut health) = (describe_mismatch(height), lock(&self.progress.health));
-                (health.mismatch_height, health.outage) = (Some(height), Some(outage.clone()));
+                let skipped_height = self.result_history.base_height.min(height - 1);
+                let find_height = || self.results.prover.find_first_unconfirmed_height(skipped_height);
+                let unconfirmed_height =
+                    repeat_write(&self.progress, find_height).map_err(describe_store_failure)?;
+                let (outage, mut health) =
+                    (describe_mismatch(height, unconfirmed_height), lock(&self.progress.health));
+                (health.mismatch_height, health.unconfirmed_height) = (Some(height), unconfirmed_height);
+                health.outage = Some(outage.clone());
                 return Err(outage);
             }
         }

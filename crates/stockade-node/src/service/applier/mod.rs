@@ -13,6 +13,7 @@
 //! Memory: one block with its results, and one [`LogExecutor`] during that execution.
 
 mod blocks;
+mod missed_results;
 mod queries;
 mod snapshots;
 #[cfg(test)]
@@ -48,6 +49,16 @@ const STORAGE_TIMEOUT: Duration = Duration::from_millis(100);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(30);
 
+/// How the service's state relates to the stored results.
+#[derive(Default)]
+pub(super) struct ResultHistory {
+    /// The service has applied every block above this height in this process, so their results are stored or compared.
+    base_height: u64,
+    /// Whether the service was reset after it had diverged, and has restored no snapshot since.
+    is_repairing: bool,
+    has_attempted_initial_state: bool,
+}
+
 pub(super) struct Applier {
     pub application: Arc<dyn Application>,
     pub group_id: Digest,
@@ -65,6 +76,7 @@ pub(super) struct Applier {
     pub epochs: Arc<Mutex<EpochChain>>,
     /// What the current connection of the service was last told.
     pub announced_version: Option<u64>,
+    pub result_history: ResultHistory,
 }
 
 impl Applier {
@@ -93,6 +105,12 @@ impl Applier {
             return Err(Outage::new(ServiceState::Foreign, message));
         }
         let height = self.application.get_applied_height().map_err(describe_error)?;
+        let findings = self.progress.get_findings();
+        self.result_history.is_repairing |=
+            height == 0 && findings.diverged_height.or(findings.mismatch_height).is_some();
+        if height != self.recorder.get_height() {
+            self.result_history.base_height = height;
+        }
         if height < self.progress.get_applied_height() {
             self.forget_state_above(height)?;
         }
@@ -118,10 +136,13 @@ impl Applier {
         };
         health.mismatch_height.take_if(is_resolved);
         if let Some(mismatch_height) = health.mismatch_height {
-            return Err(blocks::describe_mismatch(mismatch_height));
+            return Err(blocks::describe_mismatch(mismatch_height, health.unconfirmed_height));
         }
+        health.unconfirmed_height = None;
         drop(health);
-        self.repeat_blocks(height)?;
+        self.results.record_skipped_height(height);
+        self.recover_missed_results(height)?;
+        let height = self.progress.get_applied_height();
         // A snapshot may replace the blocks whose version the service lacks.
         let may_restore = height == 0 || self.find_last_unsupported_height().is_some();
         self.announce_version(height + 1).or_else(|outage| if may_restore { Ok(()) } else { Err(outage) })?;

@@ -3,6 +3,7 @@
 //! Invariant: the results up to a snapshot are durable before it, since a service that restores it skips their blocks.
 
 use std::{
+    io::Read,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -10,9 +11,12 @@ use std::{
 
 use stockade_replica::{ServiceInput, SnapshotManifest};
 use stockade_storage::ReadError;
+use stockade_types::is_bug_planted;
 
 use super::{Applier, RETRY_DELAY, STORAGE_TIMEOUT, blocks::describe_store_failure};
-use crate::service::{ServiceState, lock, status::Outage};
+use crate::service::{
+    ServiceError, ServiceState, lock, results::ProofBarrier, snapshots::SnapshotStore, status::Outage,
+};
 
 /// Peers get this long to repair a damaged block, which keeps its results, before a snapshot replaces it.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,7 +30,7 @@ impl Applier {
     }
 
     /// Returns the stored ones from `min_height`, best first.
-    fn list_certified_snapshots(&self, min_height: u64) -> Vec<Arc<SnapshotManifest>> {
+    pub(super) fn list_certified_snapshots(&self, min_height: u64) -> Vec<Arc<SnapshotManifest>> {
         let ids = lock(&self.progress.health).catch_up.certified_snapshots.clone();
         let ids = ids.into_iter().filter(|id| id.height >= min_height);
         ids.filter_map(|id| self.store.get_manifest(id)).collect()
@@ -50,7 +54,19 @@ impl Applier {
         }
         let Some(checkpoint) = checkpoint.filter(is_allowed) else { return Ok(()) };
         self.results.store.sync_results().map_err(describe_store_failure)?;
-        let open_state = || self.application.create_snapshot(height).map(Some);
+        self.delete_obsolete_initial_state();
+        let previous_id = self.store.list_ids().into_iter().rfind(|id| id.height < height);
+        let heights = previous_id.map_or(0, |id| id.height) + 1..=height;
+        let open_state = || {
+            let state = self.application.create_snapshot(height)?;
+            let barrier = ProofBarrier { results: self.results.clone(), heights };
+            // The members of a recovery have each restored or replayed its results.
+            Ok::<_, ServiceError>(Some(if is_required || is_bug_planted("snapshot_precedes_result_proofs") {
+                state
+            } else {
+                Box::new(state.chain(barrier))
+            }))
+        };
         let result = self.jobs.create_snapshot(checkpoint.clone(), open_state).map_err(|error| {
             let message = format!("the service fails to create a snapshot at height {height}: {error}");
             Outage::new(ServiceState::Failing, message)
@@ -113,7 +129,8 @@ impl Applier {
         // The service could not continue from a snapshot that a block of an unsupported version follows.
         let min_height = (min_height.max(self.reader.get_first_height() - 1))
             .max(self.find_last_unsupported_height().unwrap_or(0));
-        let manifests = self.list_certified_snapshots(min_height);
+        let mut manifests = self.list_certified_snapshots(min_height);
+        manifests.sort_by_cached_key(|manifest| self.skips_disputed_results(manifest));
         for manifest in &manifests {
             if self.load_snapshot(manifest)? {
                 return Ok(());
@@ -130,31 +147,54 @@ impl Applier {
     /// Gives a service at height 0 the best snapshot that it can restore. Returns `false` if it has to replay the log.
     ///
     /// A restore skips the comparison of the stored results below the snapshot, so it then needs a quorum's snapshot:
-    /// those members have compared their results.
+    /// those members have compared their results, except the last second's.
     pub(super) fn restore_initial_state(&mut self) -> bool {
         if self.results.store.get_last_height() > 0
             && !lock(&self.progress.health).catch_up.has_confirmed_snapshot
         {
             return false;
         }
-        self.list_certified_snapshots(1).iter().any(|manifest| {
+        let mut manifests = self.list_certified_snapshots(1);
+        manifests.retain(|manifest| !self.skips_disputed_results(manifest));
+        manifests.iter().any(|manifest| {
             // If the failure has closed the connection, the first block fails too, and the next connection tries again.
             self.load_snapshot(manifest).inspect_err(|outage| tracing::warn!("{}", outage.message))
                 == Ok(true)
         })
     }
 
+    /// Returns whether a diverged service that restores the snapshot would not compare results that may be the wrong ones.
+    fn skips_disputed_results(&self, manifest: &SnapshotManifest) -> bool {
+        self.result_history.is_repairing
+            && !is_bug_planted("repair_skips_disputed_results")
+            && !matches!(self.results.prover.find_first_unconfirmed_height(manifest.height), Ok(None))
+    }
+
     fn is_restorable(&self, manifest: &SnapshotManifest) -> bool {
         manifest.service_bytes.is_some() && manifest.height <= self.progress.get_delivered_height()
     }
 
-    /// Replaces the service's state. Returns `false` if the snapshot is not restorable or cannot be opened.
+    /// Like [`Self::restore_state`], and ends any dispute about the replaced state.
     fn load_snapshot(&mut self, manifest: &Arc<SnapshotManifest>) -> Result<bool, Outage> {
+        let is_restored = self.restore_state(&self.store.clone(), manifest)?;
+        if is_restored {
+            self.forget_state_above(0)?;
+            self.result_history.is_repairing = false;
+        }
+        Ok(is_restored)
+    }
+
+    /// Replaces the service's state. Returns `false` if the snapshot is not restorable or cannot be opened.
+    pub(super) fn restore_state(
+        &mut self,
+        store: &SnapshotStore,
+        manifest: &Arc<SnapshotManifest>,
+    ) -> Result<bool, Outage> {
         let Some(size_bytes) = manifest.service_bytes.filter(|_| self.is_restorable(manifest)) else {
             return Ok(false);
         };
         self.check_version(manifest.height + 1)?;
-        let Ok(mut state) = self.store.open_service_state(manifest) else { return Ok(false) };
+        let Ok(mut state) = store.open_service_state(manifest) else { return Ok(false) };
         let height = manifest.height;
         let message = format!("the service is restoring the snapshot at height {height}");
         lock(&self.progress.health).outage = Some(Outage::new(ServiceState::Restoring, message));
@@ -163,7 +203,10 @@ impl Applier {
             Outage::new(ServiceState::Failing, message)
         })?;
         tracing::info!(height, size_bytes, "the service restored a snapshot");
-        self.forget_state_above(0)?;
+        self.recorder.reset_chain();
+        self.results.set_next_index(None);
+        self.results.record_skipped_height(height);
+        self.result_history.base_height = height;
         self.progress.set_applied_height(height);
         Ok(true)
     }

@@ -147,6 +147,7 @@ fn create_applier(
         executor: LogExecutor::new(group.epochs.get_genesis().clone()),
         epochs: Arc::new(group.epochs.into()),
         announced_version: None,
+        result_history: ResultHistory::default(),
     };
     (applier, service, storage.writer)
 }

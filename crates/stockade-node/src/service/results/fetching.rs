@@ -28,7 +28,7 @@ pub(in crate::service) enum FetchEvent {
         request: ResultRequest,
         body: Bytes,
     },
-    /// The claims or the demands have changed.
+    /// The claims, the demands or the awaited heights have changed.
     Change,
     Stop,
 }
@@ -43,7 +43,7 @@ enum DemandState {
 pub(in crate::service) struct FetchQueue {
     events: mpsc::Sender<FetchEvent>,
     /// `None` once the thread has taken them.
-    claims: Mutex<Option<ResultClaims>>,
+    claims: Mutex<Option<(ResultClaims, bool)>>,
     /// The heights that clients wait for.
     demands: Mutex<BTreeMap<u64, DemandState>>,
 }
@@ -58,8 +58,8 @@ impl FetchQueue {
         self.events.send(event).ok();
     }
 
-    pub fn set_claims(&self, claims: ResultClaims) {
-        if lock(&self.claims).replace(claims).is_none() {
+    pub fn set_claims(&self, claims: ResultClaims, has_quorum_claims: bool) {
+        if lock(&self.claims).replace((claims, has_quorum_claims)).is_none() {
             self.send_event(FetchEvent::Change);
         }
     }
@@ -85,6 +85,7 @@ pub(super) struct FetchThread {
     reconciler: ResultReconciler,
     started_at: time::Instant,
     claims: ResultClaims,
+    has_quorum_claims: bool,
     /// As last stated to the event loop, without those that it has answered.
     needs: Vec<(ResultRequest, MemberSet)>,
 }
@@ -92,7 +93,14 @@ pub(super) struct FetchThread {
 impl FetchThread {
     pub fn new(results: Arc<Results>) -> Self {
         let (reconciler, started_at) = (ResultReconciler::new(results.prover.clone()), time::Instant::now());
-        Self { results, reconciler, started_at, claims: ResultClaims::new(), needs: Vec::new() }
+        Self {
+            results,
+            reconciler,
+            started_at,
+            claims: ResultClaims::new(),
+            has_quorum_claims: false,
+            needs: Vec::new(),
+        }
     }
 
     fn get_now(&self) -> Instant {
@@ -118,14 +126,14 @@ impl FetchThread {
     }
 
     fn update_claims(&mut self) {
-        let Some(claims) = lock(&self.results.fetch_queue.claims).take() else { return };
+        let Some((claims, has_quorum_claims)) = lock(&self.results.fetch_queue.claims).take() else { return };
         let is_new = |(peer, indexes): (&ReplicaId, &HeightRanges)| {
             self.claims.get(peer).is_none_or(|previous| !indexes.compute_difference(previous).is_empty())
         };
         if claims.iter().any(is_new) {
             self.reconciler.record_new_claim(self.get_now());
         }
-        self.claims = claims;
+        (self.claims, self.has_quorum_claims) = (claims, has_quorum_claims);
     }
 
     /// Returns the time until the next step.
@@ -133,15 +141,16 @@ impl FetchThread {
         self.update_claims();
         let (now, results) = (self.get_now(), &*self.results);
         let was_empty = results.store.is_empty();
-        let mut held_heights = results.reader.get_held_ranges();
-        held_heights.remove_range(0..=results.store.get_pruned_height().saturating_sub(1));
+        let (awaited_heights, held_heights) = (results.list_awaited_heights(), results.list_kept_heights());
         // Stored results need their proofs also while the service is down.
         let applied_height = results.progress.get_applied_height().max(results.store.get_durable_height());
         let context = ReconcilerContext {
             now,
             held_heights: &held_heights,
             applied_height: applied_height.min(results.reader.get_final_height()),
+            awaited_heights: &awaited_heights,
             claims: &self.claims,
+            has_quorum_claims: self.has_quorum_claims,
             is_space_low: results.reader.get_disk_usage().is_space_low,
         };
         let mut outcome = Ok(());
@@ -165,6 +174,7 @@ impl FetchThread {
                 false => lock(&results.fetch_queue.demands).remove(&height),
             };
         }
+        lock(&results.settled_heights).extend(self.reconciler.take_settled_heights().iter_ranges());
         if !demands.is_empty() {
             results.arrivals.send_replace(());
         }

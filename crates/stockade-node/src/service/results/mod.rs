@@ -6,6 +6,7 @@
 
 mod fetching;
 mod reads;
+mod waiting;
 
 use std::{
     collections::VecDeque,
@@ -33,6 +34,7 @@ use tokio::sync::watch;
 
 use self::fetching::{FetchEvent, FetchQueue, FetchThread};
 pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
+pub(super) use self::waiting::ProofBarrier;
 use super::{HeldResults, ServiceSetupError, lock, progress::Progress, spawn_thread};
 use crate::{NodeConfig, driver::Notifier, follower::FOLLOWER_KEY};
 
@@ -78,6 +80,12 @@ pub(super) struct Results {
     new_blocks: Mutex<VecDeque<(u64, Instant)>>,
     /// Whether a quorum of linked members has results.
     is_quorum_expected: AtomicBool,
+    /// See [`ResultGroup::has_quorum_claims`].
+    has_quorum_claims: AtomicBool,
+    /// See [`Self::record_skipped_height`].
+    skipped_height: AtomicU64,
+    /// Readiness does not wait for their results.
+    settled_heights: Mutex<HeightRanges>,
     requests: mpsc::SyncSender<Request>,
     pub fetch_queue: FetchQueue,
 }
@@ -120,6 +128,7 @@ impl Results {
                 epochs.clone(),
             )
             .into(),
+            skipped_height: store.get_last_height().into(),
             store,
             reader,
             progress,
@@ -135,6 +144,8 @@ impl Results {
             unsigned_blocks: Mutex::default(),
             new_blocks: Mutex::default(),
             is_quorum_expected: true.into(),
+            has_quorum_claims: AtomicBool::default(),
+            settled_heights: Mutex::default(),
             requests,
             fetch_queue,
         });
@@ -273,13 +284,17 @@ impl Results {
         }
     }
 
-    pub fn set_group(&self, ResultGroup { known_epochs, signing_id, claims }: ResultGroup) {
+    pub fn set_group(
+        &self,
+        ResultGroup { known_epochs, signing_id, claims, has_quorum_claims }: ResultGroup,
+    ) {
         self.prover.set_epochs(&known_epochs, signing_id);
         // The group's first results precede all claims.
         let is_quorum_expected =
             claims.is_empty() || claims.len() + 1 >= known_epochs.get_newest().thresholds.quorum;
         self.is_quorum_expected.store(is_quorum_expected, Ordering::Relaxed);
-        self.fetch_queue.set_claims(claims);
+        self.fetch_queue.set_claims(claims, has_quorum_claims);
+        self.has_quorum_claims.store(has_quorum_claims, Ordering::Relaxed);
     }
 
     pub fn handle_response(&self, peer: ReplicaId, request: ResultRequest, body: Bytes) {

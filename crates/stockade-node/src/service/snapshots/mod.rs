@@ -26,9 +26,9 @@ use stockade_replica::{
 };
 use stockade_storage::Reader;
 
-pub(super) use self::retention::Retention;
 pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
-use self::{schedule::SnapshotSchedule, service_reader::ServiceReader, store::PartialSnapshot};
+pub(super) use self::{retention::Retention, service_reader::ServiceReader};
+use self::{schedule::SnapshotSchedule, store::PartialSnapshot};
 use super::{lock, spawn_thread};
 use crate::driver::Notifier;
 

@@ -1,0 +1,164 @@
+//! Recovers the results of blocks that a service with a durable state applied while its replica crashed.
+//!
+//! Invariant: the service gets no later block until those results are stored, or neither the service, the peers nor a
+//! snapshot can supply them. The store only appends, so a later replay could not add them.
+//! Rationale: the three sources are tried in the order of their cost. A replay takes up to a snapshot interval.
+
+use std::{
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use stockade_results::MAX_UNSYNCED_BLOCKS;
+use stockade_types::DeliverySummary;
+
+use super::{
+    Applier, RETRY_DELAY,
+    blocks::{describe_store_failure, read_service_block},
+};
+use crate::service::{
+    ServiceState,
+    snapshots::{ServiceReader, SnapshotStore},
+    status::Outage,
+};
+
+/// Below the data directory. It has the service's state before the log's first message, until a snapshot is certified.
+const INITIAL_STATE_DIRECTORY: &str = "initial-state";
+/// The peers may have crashed too, and need this time to repeat the block.
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each chunk of the initial state, since the first message waits for it.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Applier {
+    /// Call it for an attached service at `applied_height`. It may leave the service at a lower height.
+    pub(super) fn recover_missed_results(&mut self, applied_height: u64) -> Result<(), Outage> {
+        if self.recorder.get_height() == applied_height {
+            return Ok(());
+        }
+        let block_count =
+            self.application.count_repeatable_blocks().min(MAX_UNSYNCED_BLOCKS).min(applied_height);
+        let started_at = Instant::now();
+        while let Some(height) =
+            self.find_missed_height(applied_height)?.filter(|height| height + block_count <= applied_height)
+        {
+            if !self.results.has_quorum_claims() || !self.progress.is_running() {
+                let message = format!(
+                    "the service has applied the block at height {height}, whose results this replica missed in a crash; \
+                     it continues once a quorum has stated which results it has"
+                );
+                return Err(Outage::new(ServiceState::Restoring, message));
+            }
+            self.results.wait_for_demand(height);
+            if self.find_missed_height(applied_height)? != Some(height) {
+                continue;
+            } else if started_at.elapsed() < PEER_TIMEOUT {
+                thread::sleep(RETRY_DELAY);
+            } else if self.restore_state_below(height, applied_height)? {
+                return Ok(());
+            } else {
+                tracing::warn!(height, "no peer has a block's results, and no snapshot can recompute them");
+                break;
+            }
+        }
+        self.repeat_blocks(applied_height, block_count)
+    }
+
+    /// Returns the first of the newest blocks whose messages directly follow a stored result, or start the log, and have none.
+    fn find_missed_height(&self, applied_height: u64) -> Result<Option<u64>, Outage> {
+        let store = &self.results.store;
+        let stored_indexes = store.list_stored_indexes(1).map_err(describe_store_failure)?;
+        let is_missed = |block: &DeliverySummary| {
+            // A follower fetches what it has missed, and signs nothing.
+            self.results.prover.get_signer().is_some()
+                && block.message_count > 0
+                && !stored_indexes.contains_height(block.first_index)
+                && block.first_index.checked_sub(1).is_none_or(|index| stored_indexes.contains_height(index))
+                && !store.is_withdrawn(block.height)
+        };
+        let last_height = applied_height.saturating_sub(MAX_UNSYNCED_BLOCKS).max(store.get_last_height());
+        Ok((last_height + 1..=applied_height)
+            .find(|&height| self.reader.read_block(height).is_ok_and(|block| is_missed(&block.summary))))
+    }
+
+    /// Asks the service again for the results of its newest `block_count` blocks.
+    fn repeat_blocks(&mut self, applied_height: u64, block_count: u64) -> Result<(), Outage> {
+        for height in applied_height - block_count + 1..=applied_height {
+            let Ok(block) = read_service_block(&self.reader, height, self.find_membership(height)) else {
+                continue;
+            };
+            match self.execute_block(&block) {
+                Err(outage) if outage.state == ServiceState::Diverged => return Err(outage),
+                // A service that cannot keep its promise loses these results, but still applies later blocks.
+                Err(outage) => tracing::warn!("{}, which it stated to be repeatable", outage.message),
+                Ok(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the service now has a state from which it replays the block at `height`.
+    fn restore_state_below(&mut self, height: u64, applied_height: u64) -> Result<bool, Outage> {
+        let min_height =
+            (self.reader.get_first_height() - 1).max(self.find_last_unsupported_height().unwrap_or(0));
+        let (store, path) = (self.store.clone(), self.get_initial_state_path());
+        let initial_store = path.exists().then(|| SnapshotStore::open(path).ok()).flatten();
+        let initial = initial_store.iter().flat_map(|store| {
+            store.list_ids().into_iter().filter_map(move |id| Some((store, store.get_manifest(id)?)))
+        });
+        let certified = self.list_certified_snapshots(0).into_iter().map(|manifest| (&*store, manifest));
+        for (store, manifest) in certified.chain(initial) {
+            if !(min_height..height).contains(&manifest.height) {
+                continue;
+            }
+            match self.restore_state(store, &manifest) {
+                Ok(false) => {}
+                Ok(true) => return Ok(true),
+                // A service that has only failed gets the call again, but one may refuse to go back.
+                Err(outage) if self.application.get_applied_height().ok() == Some(applied_height) => {
+                    tracing::warn!("{}", outage.message);
+                    break;
+                }
+                Err(outage) => return Err(outage),
+            }
+        }
+        Ok(false)
+    }
+
+    fn get_initial_state_path(&self) -> PathBuf {
+        self.results.data_directory.join(INITIAL_STATE_DIRECTORY)
+    }
+
+    /// Call it before the service applies `block`. A failure costs only the replay.
+    pub(super) fn store_initial_state(&mut self, block: &DeliverySummary) {
+        let is_needed = block.first_index == 0
+            && self.results.prover.get_signer().is_some()
+            && block.message_count > 0
+            && self.application.count_repeatable_blocks() < MAX_UNSYNCED_BLOCKS
+            && !self.has_service_snapshot(0);
+        // The failure may close the connection, after which this block is attempted again.
+        if !is_needed || std::mem::replace(&mut self.result_history.has_attempted_initial_state, true) {
+            return;
+        }
+        let height = block.height - 1;
+        let store_state = || -> Result<_, crate::ServiceError> {
+            let store = SnapshotStore::open(self.get_initial_state_path())?;
+            if store.list_ids().is_empty() {
+                let state = ServiceReader::start(self.application.create_snapshot(height)?, Arc::default())?;
+                store.create_snapshot(height, |_| Ok(0), Some(Box::new(state.limit_wait(CHUNK_TIMEOUT))))?;
+            }
+            Ok(())
+        };
+        if let Err(error) = store_state() {
+            tracing::warn!(height, %error, "cannot store the service's initial state");
+        }
+    }
+
+    pub(super) fn delete_obsolete_initial_state(&self) {
+        if self.has_service_snapshot(0) {
+            fs::remove_dir_all(self.get_initial_state_path()).ok();
+        }
+    }
+}

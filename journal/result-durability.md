@@ -1,0 +1,52 @@
+# Durability of results
+
+## Problem
+
+Four triggers lost a result or its proof, and one gave a wrong answer. Each now has a test that failed before its cure, on four replicas with real sockets.
+
+## A new disk was ready before it had its results
+
+No run had shown it. The new test did at once: the first ready replica had none of 50 results. It also exposed a second cause: the reconciler dropped the heights below the log's
+first block from its queue, so results of blocks that a backfill added later waited for the scrub, 10 minutes.
+
+| Option | Result |
+|---|---|
+| Wait for one pass of the reconciler | 10 ms per window, so 84 s per day of history at every restart |
+| Wait while `f + 1` peers claim an index that the store lacks | One correct holder without a proof and `f` false claims keep the replica unready for ever |
+| **The claims decide quickly, and a job's outcome decides the rest** (chosen) | A window is settled once its results are stored, or at most `f` claimants have yet to refuse them |
+
+The event loop compares the settled heights with the held ones at each status, so no interval exists in which a new block counts as complete. Only heights that the service has skipped are awaited,
+so readiness does not depend on peers under normal load. The wait affects `/readyz` and not admission.
+
+## All but `f` disks die within 5 s
+
+| Option | Result |
+|---|---|
+| The answering replica syncs the proof first | A sync per block at each replica with a reader. It protects nothing unless that replica is among the survivors |
+| A second round, in which members state that they have stored the proof | Another 90 ms, and every member verifies every block |
+| Store the unverified signatures with the next block | 2.6 kB per block, and a window of one block remains |
+| **A snapshot waits for the proofs below it** (chosen) | No cost per block |
+
+A service is deterministic, so new members compute the newest results again from the survivor's snapshot and log. Only a snapshot above the result prevented that.
+
+The first version discarded a snapshot whose results got no proof. Disputed members sign no results, and only snapshots end a dispute, so an even split never ended.
+Now a disputed replica does not wait, and a timeout discards the snapshot only if the log has stalled too, as it does when the disks have died.
+
+The old test modelled only the result stores, without services or snapshots, and could pass only with the first option.
+
+## A service that cannot repeat a block
+
+The replica asks its peers for 2 s, and then restores the newest snapshot below the block and replays. [Stored results](stored-results.md#a-response-that-the-replica-missed) rejected that for its cost after every kill,
+and because a new group has no snapshot. Asking first limits it to crashes of nearly all replicas, and the state before the first message is now kept until a snapshot is certified.
+
+Reading that state on the applier's thread hung a service that finishes a snapshot only after later blocks, which the contract allows. Each chunk now has a timeout.
+Without the 2 s, a member replayed although its peers were about to repeat the block.
+
+A block counts as missed only if it directly follows a stored result or starts the log. Otherwise a service without results would replay at each restart.
+
+## The height to withdraw from
+
+With equal states and different results, all members sign a snapshot before they compare samples. A reset restored it, and `service_error` named height 24 instead of 15.
+
+Holding each snapshot for a second would delay all of them, and a sample's verdict does not survive a restart. Stored certificates do: a result with a quorum's signatures is not one of a split.
+The reset of a diverged service therefore skips the snapshots above results without such a certificate. If pruning forces one, the error names the first of those results.
