@@ -74,7 +74,9 @@ pub use votes::{Phase, Vote, VoteTable};
 
 /// Returns the `rank`-th largest of `values`, counting from 1, or `None` if there are fewer values.
 pub fn select_largest<T: Ord + Copy>(values: impl IntoIterator<Item = T>, rank: usize) -> Option<T> {
-    let mut values: Vec<T> = values.into_iter().collect();
-    let index = values.len().checked_sub(rank.max(1))?;
-    Some(*values.select_nth_unstable(index).1)
+    // Most callers filter the members, so collecting would grow the vector several times.
+    let mut buffer = Vec::with_capacity(stockade_types::MAX_MEMBERS);
+    buffer.extend(values);
+    let index = buffer.len().checked_sub(rank.max(1))?;
+    Some(*buffer.select_nth_unstable(index).1)
 }

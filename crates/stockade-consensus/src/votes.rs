@@ -63,21 +63,26 @@ struct Tally {
 
 #[derive(Debug, Default)]
 struct Round {
-    signatures: BTreeMap<ReplicaId, Signature>,
+    /// One per signer of the `tallies`, in the order of arrival.
+    signatures: Vec<(ReplicaId, Signature)>,
     verified: MemberSet,
     /// At most one per member.
     tallies: Vec<Tally>,
 }
 
 impl Round {
+    fn find_tally(&self, signer: ReplicaId) -> Option<&Tally> {
+        self.tallies.iter().find(|tally| tally.signers.contains(signer))
+    }
+
     fn get_vote(&self, signer: ReplicaId, phase: Phase, height: u64) -> Option<Vote> {
-        let signature = *self.signatures.get(&signer)?;
-        let tally = self.tallies.iter().find(|tally| tally.signers.contains(signer))?;
+        let tally = self.find_tally(signer)?;
+        let &(_, signature) = self.signatures.iter().find(|(member, _)| *member == signer)?;
         Some(Vote { phase, height, digest: tally.digest, summary: tally.summary, signature })
     }
 
     fn remove_vote(&mut self, signer: ReplicaId) {
-        self.signatures.remove(&signer);
+        self.signatures.retain(|(member, _)| *member != signer);
         self.verified.remove(signer);
         self.tallies.iter_mut().for_each(|tally| tally.signers.remove(signer));
         self.tallies.retain(|tally| !tally.signers.is_empty());
@@ -144,13 +149,15 @@ impl VoteTable {
         }
         vote.summary = vote.summary.filter(|_| vote.phase == Phase::Commit);
         let round = self.rounds.entry((vote.phase, vote.height)).or_default();
-        match round.get_vote(signer, vote.phase, vote.height) {
-            Some(stored) if stored.digest != vote.digest => return Some(stored),
+        match round.find_tally(signer) {
+            Some(stored) if stored.digest != vote.digest => {
+                return round.get_vote(signer, vote.phase, vote.height);
+            }
             Some(stored) if stored.summary.is_some() || vote.summary.is_none() => return None,
             Some(_) => round.remove_vote(signer),
             None => {}
         }
-        round.signatures.insert(signer, vote.signature);
+        round.signatures.push((signer, vote.signature));
         if is_verified {
             round.verified.insert(signer);
         }
