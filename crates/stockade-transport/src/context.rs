@@ -10,7 +10,8 @@ use crate::{
     live_share::LiveShare,
     packing::Packer,
     quota::{ReadQuota, SendQuota},
-    socket::{Received, Route, Socket},
+    read_batch::Received,
+    socket::{Route, Socket},
     token_bucket::TokenBucket,
 };
 

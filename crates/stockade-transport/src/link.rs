@@ -19,10 +19,11 @@ use crate::{
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     quota::ReadQuota,
+    read_batch::Received,
     segmentation::{LargeSendMonitor, SegmentationMonitor},
     sequencer::Sequencer,
     shard::ShardEncoder,
-    socket::{MAX_SEGMENTS, Received, Route},
+    socket::{MAX_SEGMENTS, Route},
     stream::{self, FrameQueue, RETAINED_ENTRY_BYTES, STREAM_CHANNELS, STREAM_COUNT},
     stream_input::{StreamInput, get_max_held_bytes},
 };
@@ -191,6 +192,14 @@ impl Link {
 
     pub fn has_queued_datagrams(&self) -> bool {
         self.get_queued_bytes(Channel::Datagram) + self.get_queued_bytes(Channel::Duplicated) > 0
+    }
+
+    /// Returns whether frames or feedback are still to be sent.
+    pub fn has_pending_sends(&self) -> bool {
+        self.has_queued_datagrams()
+            || self.has_queued_streams()
+            || self.needs_keep_alive
+            || self.stream_bytes_since_feedback >= STREAM_BYTES_PER_FEEDBACK
     }
 
     pub fn is_feedback_due(&self, now: Instant) -> bool {

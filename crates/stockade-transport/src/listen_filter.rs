@@ -26,7 +26,8 @@ use crate::{
     dial_tag::{DIAL_TAG_OFFSET, DialTag},
     quic::{LONG_HEADER_BIT, LONG_HEADER_SENDER_OFFSET, SHORT_HEADER_SENDER_OFFSET},
     quota::ReadQuota,
-    socket::{Received, Socket},
+    read_batch::Received,
+    socket::Socket,
 };
 
 /// A filter's offsets count from the UDP header.
@@ -242,7 +243,7 @@ mod tests {
     use std::net::UdpSocket;
 
     use super::*;
-    use crate::socket::ReadBatch;
+    use crate::read_batch::ReadBatch;
 
     /// Returns the indexes of the `packets` that `socket` receives. It must admit the last one.
     fn list_admitted(socket: &mut Socket, packets: &[(&UdpSocket, Vec<u8>)]) -> Vec<usize> {

@@ -15,8 +15,9 @@ use stockade_types::MAX_MEMBERS;
 
 use crate::{
     quota::create_handshake_quota,
+    read_batch::Received,
     resolver::Resolver,
-    socket::{Received, Route, Socket},
+    socket::{Route, Socket},
     token_bucket::TokenBucket,
 };
 

@@ -27,9 +27,10 @@ use crate::{
     listen_filter::{ListenQuota, MemberRule, hash_address},
     quic::{PeerEndpoint, Session},
     quota::{ReadQuota, SendQuota, create_handshake_quota},
+    read_batch::Received,
     resolver::Resolver,
     sequencer::take_sequence,
-    socket::{Received, Route, Socket},
+    socket::{Route, Socket},
     tls::Identity,
     token_bucket::TokenBucket,
 };
@@ -326,14 +327,14 @@ impl Peer {
         self.handshakes[origin as usize] = Some(Box::new(handshake));
     }
 
-    /// Handles the packets of one read, whose bytes are `packets`.
+    /// Handles the packets of one read, whose bytes are `packets`. Returns whether one was a QUIC packet.
     pub fn handle_packets(
         &mut self,
         received: &Received,
         packets: &mut [u8],
         context: &mut Context,
         now: Instant,
-    ) {
+    ) -> bool {
         let mut has_quic_packets = false;
         for packet in packets.chunks_mut(received.segment_bytes) {
             if !is_datagram_packet(packet) {
@@ -348,6 +349,7 @@ impl Peer {
             self.last_packet_at = Some(now);
             self.read_frames(context, now);
         }
+        has_quic_packets
     }
 
     fn log_handshake_failure(&mut self, cause: &dyn fmt::Display, context: &Context, now: Instant) {

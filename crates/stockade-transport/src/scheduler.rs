@@ -16,6 +16,7 @@ use crate::{
     Limits,
     catch_up_budget::CatchUpBudget,
     context::Context,
+    index_set::IndexSet,
     live_share::select_typical_bytes,
     pacing::{MIN_ROUND, Pacer, Round},
     peer::Peer,
@@ -58,9 +59,13 @@ impl Scheduler {
     }
 
     /// Sends datagrams and grants stream bytes to the links. Returns when to call it again, if a frame stays queued.
+    ///
+    /// Only the `active` peers can have stream data or due feedback, and only they and the `addressed` ones datagrams.
+    /// A peer stays addressed while its datagrams stay queued.
     pub fn serve_queues(
         &mut self,
         peers: &mut [Peer],
+        (active, addressed): (IndexSet, &mut IndexSet),
         context: &mut Context,
         now: Instant,
     ) -> Option<Instant> {
@@ -70,10 +75,10 @@ impl Scheduler {
         let has_queued_streams =
             |peer: &Peer| peer.link.as_ref().is_some_and(|link| link.has_queued_streams());
         self.backlogged_indexes.clear();
-        self.backlogged_indexes.extend((0..peers.len()).filter(|index| has_queued_streams(&peers[*index])));
+        self.backlogged_indexes.extend(active.iter().filter(|index| has_queued_streams(&peers[*index])));
         // Stream bytes are charged to the uplink only when they leave, after this call.
         let mut granted_bytes = self.grant_stream(0, 0, peers, context, now);
-        let has_queued_datagrams = self.send_datagrams(granted_bytes, peers, context, now);
+        *addressed = self.send_datagrams(granted_bytes, peers, active | *addressed, context, now);
         for stream_index in 1..STREAM_COUNT {
             granted_bytes += self.grant_stream(stream_index, granted_bytes, peers, context, now);
         }
@@ -93,30 +98,30 @@ impl Scheduler {
             }
             now + self.catch_up_budget.get_history_delay(share, QUANTUM_BYTES, now)
         };
-        backlogged.map(get_due_time).chain(has_queued_datagrams.then_some(now)).min()
+        backlogged.map(get_due_time).chain(addressed.iter().map(|_| now)).min()
     }
 
-    /// Returns whether any datagram stays queued.
+    /// Returns the `candidates` whose datagrams stay queued.
     fn send_datagrams(
         &mut self,
         granted_bytes: usize,
         peers: &mut [Peer],
+        candidates: IndexSet,
         context: &mut Context,
         now: Instant,
-    ) -> bool {
-        let first_index = self.next_datagram_index.min(peers.len());
+    ) -> IndexSet {
         let indexes = &mut self.round_robin_indexes;
         indexes.clear();
-        indexes.extend((first_index..peers.len()).chain(0..first_index).filter(|index| {
-            peers[*index]
-                .link
-                .as_ref()
-                .is_some_and(|link| link.has_queued_datagrams() || link.is_feedback_due(now))
-        }));
-        let mut has_queued_datagrams = false;
+        indexes.extend(candidates.iter());
+        let served_count = indexes.partition_point(|index| *index < self.next_datagram_index);
+        indexes.rotate_left(served_count);
+        let mut backlogged = IndexSet::default();
         while !indexes.is_empty() {
             indexes.retain(|index| {
                 let Peer { link: Some(link), account, .. } = &mut peers[*index] else { return false };
+                if !link.has_queued_datagrams() && !link.is_feedback_due(now) {
+                    return false;
+                }
                 let is_uplink_available = context.uplink.get_tokens(now) > granted_bytes as f64
                     && self.pacer.get_available_bytes(true, now) > 0.0;
                 let size_bytes = link.send_datagrams(is_uplink_available, account, context, now);
@@ -124,11 +129,13 @@ impl Scheduler {
                 if is_uplink_available {
                     self.next_datagram_index = index + 1;
                 }
-                has_queued_datagrams |= size_bytes == 0 && link.has_queued_datagrams();
+                if size_bytes == 0 && link.has_queued_datagrams() {
+                    backlogged.insert_index(*index);
+                }
                 size_bytes > 0 && link.has_queued_datagrams()
             });
         }
-        has_queued_datagrams
+        backlogged
     }
 
     /// Returns the bytes that it granted to one stream of all links, after `granted_bytes` to higher priorities.

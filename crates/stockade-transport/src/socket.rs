@@ -5,20 +5,21 @@
 //! its own receive queue. A reply leaves from the local address at which the peer's packets arrive.
 
 use std::{
-    io::{self, IoSlice, IoSliceMut},
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    io::{self, IoSlice},
+    net::{IpAddr, SocketAddr, UdpSocket},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
-    time::{Duration, Instant, SystemTime},
 };
 
 use nix::{
     errno::Errno,
     getsockopt_impl, libc, setsockopt_impl, sockopt_impl,
     sys::socket::{
-        self, AddressFamily, ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockFlag,
-        SockType, SockaddrStorage, getsockopt, setsockopt, sockopt,
+        self, AddressFamily, ControlMessage, MsgFlags, SockFlag, SockType, SockaddrStorage, getsockopt,
+        setsockopt, sockopt,
     },
 };
+
+use crate::read_batch::ReadBatch;
 
 sockopt_impl!(IpMtuDiscover, SetOnly, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::c_int);
 sockopt_impl!(Ipv6MtuDiscover, SetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::c_int);
@@ -26,15 +27,8 @@ sockopt_impl!(Ipv6Mtu, GetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU, libc::c_int)
 
 /// The kernel's limit for one segmented send.
 pub(crate) const MAX_SEGMENTS: usize = 64;
-/// Without receive offload a read is one packet, and a slice has about twenty.
-const MAX_BATCH_READS: usize = 24;
-/// A batch shrinks slowly to this many reads more than its socket needs.
-const SPARE_BATCH_READS: usize = 3;
 /// A batch has fewer reads while those of the socket are large, so that the members' turns are about equal.
 const BATCH_BYTES: usize = 128 * 1024;
-/// The largest read, and an offset that keeps the starts of the reads in different cache sets.
-const READ_BYTES: usize = (1 << 16) + 1536;
-const CONTROL_BYTES: usize = 160;
 
 /// The two ends of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,45 +47,6 @@ pub(crate) struct Socket {
     overflow_count: u32,
     /// The largest read of the last batch.
     recent_read_bytes: usize,
-    /// The reads for which the next batch has space. Preparing one costs about as much as a small read.
-    batch_length: usize,
-}
-
-/// Packets of one source, each `segment_bytes` long except the last.
-pub(crate) struct Received {
-    pub route: Route,
-    /// When the kernel received them.
-    pub arrived_at: Instant,
-    pub size_bytes: usize,
-    pub segment_bytes: usize,
-    pub new_overflow_count: u32,
-}
-
-impl Received {
-    pub fn get_packet_count(&self) -> usize {
-        self.size_bytes.div_ceil(self.segment_bytes).max(1)
-    }
-}
-
-/// The result of [`Socket::receive_batch`]. Only the pages that reads have filled are resident.
-pub(crate) struct ReadBatch {
-    buffer: Box<[u8]>,
-    /// `None` for a read without a source address.
-    reads: Vec<Option<Received>>,
-}
-
-impl ReadBatch {
-    pub fn new() -> Self {
-        Self { buffer: vec![0; MAX_BATCH_READS * READ_BYTES].into(), reads: Vec::new() }
-    }
-
-    pub fn list_reads(&mut self) -> impl Iterator<Item = (&mut Received, &mut [u8])> {
-        self.reads.iter_mut().zip(self.buffer.chunks_mut(READ_BYTES)).filter_map(|(received, buffer)| {
-            let received = received.as_mut()?;
-            let size_bytes = received.size_bytes;
-            Some((received, &mut buffer[..size_bytes]))
-        })
-    }
 }
 
 enum SourceInfo {
@@ -108,13 +63,7 @@ impl Socket {
             SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
             SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
         }
-        Ok(Self {
-            socket,
-            route: None,
-            overflow_count: 0,
-            recent_read_bytes: 0,
-            batch_length: MAX_BATCH_READS,
-        })
+        Ok(Self { socket, route: None, overflow_count: 0, recent_read_bytes: 0 })
     }
 
     pub fn connect(mut local: SocketAddr, route: Route, buffer_bytes: usize) -> io::Result<Self> {
@@ -127,13 +76,7 @@ impl Socket {
         socket::bind(socket.as_raw_fd(), &SockaddrStorage::from(local))?;
         socket.connect(route.remote)?;
         let route = Route { local_ip: Some(socket.local_addr()?.ip()), ..route };
-        Ok(Self {
-            socket,
-            route: Some(route),
-            overflow_count: 0,
-            recent_read_bytes: 0,
-            batch_length: MAX_BATCH_READS,
-        })
+        Ok(Self { socket, route: Some(route), overflow_count: 0, recent_read_bytes: 0 })
     }
 
     /// Limits the kernel's receive queue to `queue_bytes`, which include its overhead per packet.
@@ -210,75 +153,13 @@ impl Socket {
     ///
     /// Returns whether the queue may hold more.
     pub fn receive_batch(&mut self, batch: &mut ReadBatch) -> bool {
-        batch.reads.clear();
-        // The kernel shortens the lengths in a header, and `nix` does not restore them, so headers are not reused.
-        let max_count = (BATCH_BYTES / self.recent_read_bytes.max(1)).clamp(2, self.batch_length);
-        let mut headers = MultiHeaders::preallocate(max_count, Some(Vec::with_capacity(CONTROL_BYTES)));
-        let mut buffers: Vec<_> = batch
-            .buffer
-            .chunks_mut(READ_BYTES)
-            .take(max_count)
-            .map(|buffer| [IoSliceMut::new(buffer)])
-            .collect();
-        let descriptor = self.socket.as_raw_fd();
-        let Ok(messages) = socket::recvmmsg(descriptor, &mut headers, &mut buffers, MsgFlags::empty(), None)
-        else {
-            return false;
-        };
-        // In this order, a preemption between the two calls cannot date a packet before its arrival.
-        let clocks = (SystemTime::now(), Instant::now());
-        batch.reads.extend(messages.map(|message| self.describe_read(&message, clocks)));
-        self.recent_read_bytes = batch.reads.iter().flatten().map(|read| read.size_bytes).max().unwrap_or(0);
-        let is_full = batch.reads.len() == max_count;
-        self.batch_length = match is_full {
-            true => MAX_BATCH_READS,
-            false => (batch.reads.len() + SPARE_BATCH_READS).max(self.batch_length - 1).min(MAX_BATCH_READS),
-        };
-        is_full
-    }
-
-    fn describe_read(
-        &mut self,
-        message: &RecvMsg<'_, '_, SockaddrStorage>,
-        (system_time, now): (SystemTime, Instant),
-    ) -> Option<Received> {
-        let address = message.address?;
-        let remote = match address.as_sockaddr_in() {
-            Some(address) => SocketAddr::from(*address),
-            None => SocketAddr::from(*address.as_sockaddr_in6()?),
-        };
-        let mut segment_bytes = message.bytes;
-        let mut new_overflow_count = 0;
-        let mut local_ip = self.route.and_then(|route| route.local_ip);
-        let mut age = Duration::ZERO;
-        for control_message in message.cmsgs().into_iter().flatten() {
-            match control_message {
-                ControlMessageOwned::UdpGroSegments(size_bytes) => segment_bytes = size_bytes as usize,
-                ControlMessageOwned::ScmTimestampns(time) => {
-                    age = system_time
-                        .duration_since(SystemTime::UNIX_EPOCH + Duration::from(time))
-                        .unwrap_or_default();
-                }
-                ControlMessageOwned::Ipv4PacketInfo(info) => {
-                    local_ip = Some(Ipv4Addr::from(u32::from_be(info.ipi_addr.s_addr)).into());
-                }
-                ControlMessageOwned::Ipv6PacketInfo(info) => {
-                    local_ip = Some(Ipv6Addr::from(info.ipi6_addr.s6_addr).into());
-                }
-                ControlMessageOwned::RxqOvfl(count) => {
-                    new_overflow_count = count.wrapping_sub(self.overflow_count);
-                    self.overflow_count = count;
-                }
-                _ => {}
-            }
-        }
-        Some(Received {
-            route: Route { local_ip, remote },
-            arrived_at: now.checked_sub(age).unwrap_or(now),
-            size_bytes: message.bytes,
-            segment_bytes: segment_bytes.max(1),
-            new_overflow_count,
-        })
+        let max_count = (BATCH_BYTES / self.recent_read_bytes.max(1)).max(2);
+        let local_ip = self.route.and_then(|route| route.local_ip);
+        let has_more =
+            batch.receive_reads(self.socket.as_fd(), max_count, local_ip, &mut self.overflow_count);
+        self.recent_read_bytes =
+            batch.list_reads().map(|(received, _)| received.size_bytes).max().unwrap_or(0);
+        has_more
     }
 }
 
@@ -308,6 +189,8 @@ fn create_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSock
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     sockopt_impl!(NoChecksum, SetOnly, libc::SOL_SOCKET, libc::SO_NO_CHECK, bool);

@@ -3,6 +3,8 @@
 //! Invariant: a packet is charged to the socket from which it was read before it is parsed. A socket whose quota
 //! is exhausted is not read, so a flood overflows only its own kernel queue and costs the event loop nothing. The listen
 //! socket has several quotas, which [`crate::listen_filter`] enforces.
+//!
+//! A flush and a read pass visit only the peers that have work, since each visit costs several cache misses.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +20,8 @@ use crate::{
     Event, PeerConfig, PeerStats, TransportConfig, TransportError, Waker,
     context::Context,
     dial_tag::DialTagKey,
-    link::LINK_CHECK_INTERVAL,
+    index_set::IndexSet,
+    link::{LINK_CHECK_INTERVAL, Link},
     link_error::LinkError,
     listen_filter::{FilterRules, ListenFilter, ListenQuota},
     notice::NoticeExchange,
@@ -27,9 +30,10 @@ use crate::{
     poller::{Pause, Poller},
     quic::parse_sender,
     quota::{SendQuota, create_duplicate_quota, create_handshake_quota},
+    read_batch::ReadBatch,
     scheduler::Scheduler,
     shard::ShardEncoder,
-    socket::{ReadBatch, Route, Socket},
+    socket::{Route, Socket},
     stream::get_stream_index,
     tls::Identity,
     token_bucket::create_budget,
@@ -74,6 +78,11 @@ pub struct Transport {
     peers: Vec<Peer>,
     /// Index into `peers` by replica id.
     peer_indexes: [Option<u8>; MAX_MEMBERS],
+    /// The peers with a timer before the next link check, unsent stream data or feedback, or a paused quota. Datagram
+    /// packets on a peer's own socket cause none of these. Each link check makes all peers active.
+    active_peers: IndexSet,
+    /// The peers with queued datagrams.
+    addressed_peers: IndexSet,
     poller: Poller,
     scheduler: Scheduler,
     encoder: ShardEncoder,
@@ -124,6 +133,8 @@ impl Transport {
             local_address: listen_socket.get_local_address()?,
             peers: Vec::new(),
             peer_indexes: [None; MAX_MEMBERS],
+            active_peers: IndexSet::default(),
+            addressed_peers: IndexSet::default(),
             poller,
             scheduler: Scheduler::new(&limits, now),
             encoder: ShardEncoder::default(),
@@ -191,6 +202,8 @@ impl Transport {
                 self.poller.deregister_socket(socket);
             }
         }
+        self.active_peers = IndexSet::from_count(self.peers.len());
+        self.addressed_peers = self.active_peers;
         self.start_dials(now);
         self.next_flush_at = now;
     }
@@ -238,14 +251,12 @@ impl Transport {
     /// Returns false and counts a drop if there is no link, the queue is full or the frame is too large.
     pub fn send_frame(&mut self, peer: ReplicaId, channel: Channel, frame: Bytes) -> bool {
         let Some(index) = self.get_peer_index(peer) else { return false };
-        let limits = &self.context.limits;
-        let spare_bytes = limits.total_queue_bytes.filter(|_| get_stream_index(channel).is_some()).map_or(
-            usize::MAX,
-            |limit_bytes| {
-                let links = self.peers.iter().filter_map(|peer| peer.link.as_ref());
-                limit_bytes.saturating_sub(links.map(|link| link.get_retained_bytes()).sum())
-            },
-        );
+        let (limits, is_stream) = (&self.context.limits, get_stream_index(channel).is_some());
+        if is_stream { &mut self.active_peers } else { &mut self.addressed_peers }.insert_index(index);
+        let spare_bytes = limits.total_queue_bytes.filter(|_| is_stream).map_or(usize::MAX, |limit_bytes| {
+            let links = self.peers.iter().filter_map(|peer| peer.link.as_ref());
+            limit_bytes.saturating_sub(links.map(|link| link.get_retained_bytes()).sum())
+        });
         let Peer { link, account, .. } = &mut self.peers[index];
         let link = link.as_mut().filter(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)
@@ -292,17 +303,30 @@ impl Transport {
             self.next_link_check_at = now + LINK_CHECK_INTERVAL;
             self.peers.iter_mut().for_each(|peer| peer.check_link(&mut self.context, now));
             self.connect_link_sockets(now);
+            self.active_peers = IndexSet::from_count(self.peers.len());
         }
         self.start_dials(now);
         self.notices.send_due_notifications(&self.context.listen_socket, self.local_address, now);
         // The filter must admit the replies to this flush.
         let filter_expiry = self.update_listen_filter(now);
-        let queue_deadline = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
+        let queue_deadline = self.scheduler.serve_queues(
+            &mut self.peers,
+            (self.active_peers, &mut self.addressed_peers),
+            &mut self.context,
+            now,
+        );
         let spare_bytes = self.context.uplink.get_tokens(now) as usize / self.peers.len().max(1);
         let mut timeout = self.next_link_check_at.min(queue_deadline.unwrap_or(self.next_link_check_at));
-        for peer in &mut self.peers {
-            timeout =
-                timeout.min(peer.transmit_packets(spare_bytes, &mut self.context, now).unwrap_or(timeout));
+        for index in self.active_peers.iter() {
+            let peer = &mut self.peers[index];
+            let due_at = peer.transmit_packets(spare_bytes, &mut self.context, now);
+            timeout = timeout.min(due_at.unwrap_or(timeout));
+            if due_at.is_none_or(|due_at| due_at >= self.next_link_check_at)
+                && peer.listen_quota.is_admitted()
+                && !peer.link.as_ref().is_some_and(Link::has_pending_sends)
+            {
+                self.active_peers.remove_index(index);
+            }
         }
         timeout = timeout.min(self.resume_listening_at.or(filter_expiry).unwrap_or(timeout));
         self.next_flush_at = timeout.max(now + self.context.limits.tick);
@@ -344,7 +368,8 @@ impl Transport {
                 break;
             }
         }
-        for peer in &mut self.peers {
+        for index in self.active_peers.iter() {
+            let peer = &mut self.peers[index];
             // An awaited packet may be in a socket that was not read to its end.
             if peer.resume_reading_at.is_none()
                 && !ready_tokens.contains(&peer.account.id.to_index())
@@ -390,6 +415,7 @@ impl Transport {
             self.poller.deregister_socket(socket);
             *resume_at = Some(quota.get_resume_time(now));
             self.peers[owner_index?].account.stats.read_pauses += 1;
+            self.active_peers.insert_index(owner_index?);
             return None;
         }
         let has_more = socket.receive_batch(&mut self.batch);
@@ -413,7 +439,9 @@ impl Transport {
             self.notices.collect_notices(token, received, packets, now);
             if let Some(index) = sender_index {
                 let peer = &mut self.peers[usize::from(index)];
-                peer.handle_packets(received, packets, &mut self.context, now);
+                if peer.handle_packets(received, packets, &mut self.context, now) || owner_index.is_none() {
+                    self.active_peers.insert_index(index.into());
+                }
                 authenticated_routes
                     .extend(peer.authenticated_route.take().map(|route| (index.into(), route)));
             }
@@ -427,8 +455,9 @@ impl Transport {
     /// Makes the listen socket drop the packets of the exhausted quotas, and returns when the first of those resumes.
     fn update_listen_filter(&mut self, now: Instant) -> Option<Instant> {
         let filter = self.listen_filter.as_mut()?;
-        let quotas = self.peers.iter_mut().map(|peer| &mut peer.listen_quota).chain([&mut self.listen_quota]);
-        let expiry = quotas.filter_map(|quota| quota.poll_resume_time(now)).min();
+        let resume_times =
+            self.active_peers.iter().filter_map(|index| self.peers[index].listen_quota.poll_resume_time(now));
+        let expiry = resume_times.chain(self.listen_quota.poll_resume_time(now)).min();
         let rules = expiry.map(|_| FilterRules {
             members: self.peers.iter().map(Peer::create_listen_rule).collect(),
             admits_others: self.listen_quota.is_admitted(),
@@ -451,7 +480,8 @@ impl Transport {
             }
         };
         resume_socket(&mut self.resume_listening_at, Some(&self.context.listen_socket), LISTEN_TOKEN);
-        for peer in &mut self.peers {
+        for index in self.active_peers.iter() {
+            let peer = &mut self.peers[index];
             resume_socket(
                 &mut peer.resume_reading_at,
                 peer.account.socket.as_ref(),
@@ -464,7 +494,7 @@ impl Transport {
     }
 
     fn start_dials(&mut self, now: Instant) {
-        for index in 0..self.peers.len() {
+        for index in self.active_peers.iter() {
             if let Some(remote) = self.peers[index].poll_earlier_address(self.local_address, now) {
                 // The member's socket stays with its advertised address, from which it may be dialing.
                 let route = Route { local_ip: None, remote };
