@@ -55,3 +55,12 @@ Symbols of 1,344 instead of 960 bytes would save about 10% of the packets, but n
 Profiling with `perf record` on these hosts nearly doubles p99, so profiled phases are not comparable.
 
 Much of the remaining tail turned out to be a feedback loop on the same slow hosts, which the run on 1,000 hosts exposed; see `fleet.md`.
+
+## Late votes pinned the pace
+
+On 50 one-core hosts, the interval of a group of 40 stayed at 80 ms during the three failures, although its needed hosts were 92 to 96% busy and p99 was 893 ms.
+Under filler, a group of 27 went to 137 ms. The flooders repeat their own votes about 30 blocks late, and a member counted as a voter within 32 blocks. So they stood in for
+the slow hosts in the agreement, but in no certificate. A member now counts only while its votes follow the quorum within its round trip and 300 ms.
+
+Counting only the signers of certificates was rejected. Distant honest members would drop out, and one nearby liar could then ask the leader alone for 140 ms,
+which the followers would take for a slow leader. Hostile members that vote just within the limit still pin the pace, but they then also bound the slow host's delay.

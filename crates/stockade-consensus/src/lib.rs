@@ -63,7 +63,7 @@ pub use ledger::{Ledger, LedgerHead, LedgerState, PEAK_DEDUPLICATION_ENTRY_BYTES
 pub use orderer::{
     BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE,
 };
-pub use pace::Pace;
+pub use pace::{MAX_VOTE_DELAY, Pace};
 pub use peers::{Peer, PeerState, Peers};
 pub use scheduling::{Allocation, LIMITED_BYTES_PER_S, compute_allocation, compute_limit};
 pub use timing::Timing;

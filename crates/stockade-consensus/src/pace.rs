@@ -2,17 +2,26 @@
 //!
 //! Rationale: most work is per block. A quorum of fast hosts would otherwise run at a pace at which the slow ones fall
 //! seconds behind, and the group would stall as soon as it needs them.
-//! Invariant: the pace is the fastest that a quorum of voting members asks for. So `f` members can neither lengthen it
-//! beyond an honest member's need nor shorten it, and all members agree on it within a round trip.
+//! Invariant: the pace is the fastest that a quorum of timely voters asks for. So `f` members cannot lengthen it beyond an
+//! honest member's need, and shorten it only by votes that a quorum can use in place of that member's. All members agree
+//! on it within a round trip.
+//! Memory: one height per tick of the longest round trip and [`MAX_VOTE_DELAY`].
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, Thresholds};
 
-use crate::{Peers, select_largest, tuning::*};
+use crate::{Peer, Peers, select_largest, tuning::*};
+
+/// A vote is *timely* within its link's round trip and this time after the quorum. A group that needs a later vote has
+/// several times its normal latency. A later vote may also be one that only further blocks release, which the group
+/// cannot use at all.
+pub const MAX_VOTE_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Default)]
 pub struct Pace {
+    /// Each rise of the height for which a quorum has voted, oldest first.
+    quorum_heights: VecDeque<(Instant, u64)>,
     requested: Duration,
     agreed: Duration,
     is_short_of_cpu: bool,
@@ -38,12 +47,32 @@ impl Pace {
         };
     }
 
+    fn record_quorum_height(&mut self, now: Instant, height: u64) {
+        // A new view can have lower heights.
+        while self.quorum_heights.pop_back_if(|entry| entry.1 > height).is_some() {}
+        if self.quorum_heights.back().is_none_or(|entry| entry.1 < height) {
+            self.quorum_heights.push_back((now, height));
+        }
+        while self.quorum_heights.get(1).is_some_and(|entry| now - entry.0 > MAX_ROUND_TRIP + MAX_VOTE_DELAY)
+        {
+            self.quorum_heights.pop_front();
+        }
+    }
+
+    /// Returns whether the vote that `peer` has not sent yet can still be timely.
+    fn is_timely_voter(&self, now: Instant, peer: &Peer) -> bool {
+        let index = self.quorum_heights.partition_point(|entry| entry.1 <= peer.get_voted_height());
+        peer.is_heard_within(now, PEAK_LIFETIME)
+            && self
+                .quorum_heights
+                .get(index)
+                .is_none_or(|entry| now - entry.0 <= peer.round_trip + MAX_VOTE_DELAY)
+    }
+
     pub(crate) fn update_agreement(&mut self, now: Instant, peers: &Peers, thresholds: Thresholds) {
-        let newest_height = peers.iter().map(|peer| peer.get_voted_height()).max().unwrap_or(0);
-        let voters = peers.iter().filter(|peer| {
-            peer.is_heard_within(now, PEAK_LIFETIME)
-                && newest_height - peer.get_voted_height() <= MAX_PIPELINE_DEPTH as u64
-        });
+        let quorum_height = select_largest(peers.iter().map(Peer::get_voted_height), thresholds.quorum - 1);
+        self.record_quorum_height(now, quorum_height.unwrap_or(0));
+        let voters = peers.iter().filter(|peer| self.is_timely_voter(now, peer));
         let requests = voters.map(|peer| Duration::from_millis(peer.position.requested_pace_ms.into()));
         let pace = select_largest(requests.chain([self.requested]).map(Reverse), thresholds.quorum);
         self.agreed = pace.map_or(self.agreed, |pace| pace.0);
@@ -79,9 +108,10 @@ mod tests {
         loaded_count: usize,
         hostile_ms: Option<u8>,
     ) -> u128 {
-        let (mut peers, now) = (Peers::default(), Instant(0));
+        let mut peers = Peers::default();
         peers.members = (1..13).map(ReplicaId::from_index).collect();
-        for _ in 0..duration_s {
+        for second in 0..duration_s {
+            let now = Instant(0) + Duration::from_secs(second);
             pace.record_cpu_wait(waiting_share);
             for index in 1..13 {
                 let peer = &mut peers[ReplicaId::from_index(index)];
@@ -99,6 +129,35 @@ mod tests {
     #[test]
     fn follows_the_slowest_host_while_every_vote_is_needed() {
         assert_eq!(run_seconds(&mut Pace::default(), 20, 0.9, 0, None), MAX_PACE.as_millis());
+    }
+
+    /// Blocks follow each other every 80 ms. Member 0 is short of CPU, and the last four vote `lag_blocks` late.
+    #[test]
+    fn late_voters_do_not_stand_in_for_the_slowest_host() {
+        for (lag_blocks, round_trip_ms, expected) in
+            [(3, 100, Duration::ZERO), (8, 100, MAX_PACE), (8, 400, Duration::ZERO), (30, 400, MAX_PACE)]
+        {
+            let (mut pace, mut peers) = (Pace::default(), Peers::default());
+            peers.members = (1..13).map(ReplicaId::from_index).collect();
+            for height in 100..400 {
+                let now = Instant(0) + Duration::from_millis(80 * height);
+                for index in 1..13 {
+                    let peer = &mut peers[ReplicaId::from_index(index)];
+                    (peer.is_linked, peer.heard_at) = (true, Some(now));
+                    peer.round_trip = Duration::from_millis(round_trip_ms);
+                    peer.commit_height = height - if index >= 9 { lag_blocks } else { 0 };
+                }
+                if height % 12 == 0 {
+                    pace.record_cpu_wait(0.9);
+                }
+                pace.update_agreement(now, &peers, Thresholds::from_member_count(13));
+            }
+            assert_eq!(
+                pace.get_min_interval(),
+                expected,
+                "lag_blocks={lag_blocks}, round_trip_ms={round_trip_ms}"
+            );
+        }
     }
 
     /// The hosts wait a quarter of the time at 40 ms, and proportionally less at a longer interval.

@@ -10,13 +10,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use stockade_consensus::MAX_VOTE_DELAY;
 use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
 use crate::tuning::WATCH_INTERVAL;
 
-/// A group that needs a later vote has several times its normal latency. A later vote may also be one that only further
-/// blocks release, which the group cannot use at all.
-const MAX_VOTE_DELAY: Duration = Duration::from_millis(300);
 /// At one per tick, they span at least 4 s.
 const MAX_FINAL_TIMES: usize = 256;
 
