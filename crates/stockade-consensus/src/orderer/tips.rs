@@ -1,12 +1,14 @@
 //! Checks that the owners have signed the tips of a block.
 //!
-//! Invariant: a tip counts as signed if its owner has stated it on its own link, or if a signature of it verifies. The
-//! former convinces no third party, so the check precedes the prepare vote: a prepare certificate then proves it to all.
-//! Cost: one signature per tip that was not stated. An invalid statement costs a check of every tip, once per member.
+//! Invariant: a tip counts as signed if its owner has stated it on its own link or signed its proposal, or if a signature
+//! of it verifies. A statement convinces no third party, so the check precedes the prepare vote: a prepare certificate
+//! then proves it to all.
+//! Cost: none if every tip was stated, and otherwise one signature per other tip. An invalid statement costs a check of
+//! every tip, once per member.
 
 use stockade_types::{
-    LaneTip, MemberSet, Membership, Reason, ReplicaId, Signature, SignatureCheck, Statement, TipSignatures,
-    is_bug_planted,
+    LaneTip, MemberSet, Membership, Proposal, Reason, ReplicaId, Signature, SignatureCheck, Statement,
+    TipSignatures, is_bug_planted,
 };
 
 use super::{OrderEvent, Orderer};
@@ -74,14 +76,17 @@ impl Orderer {
     pub(super) fn verify_tips(&mut self, context: &Context, index: usize) -> bool {
         let block = &self.pipeline.blocks[index];
         let (id, proposal) = (block.get_id(), block.proposal.clone());
-        let is_authentic = block.is_authentic.or_else(|| self.judge_tips(context, id, &proposal.header.cut));
+        let is_authentic = block.is_authentic.or_else(|| self.judge_tips(context, id, &proposal));
         self.pipeline.blocks[index].is_authentic = is_authentic;
         is_authentic == Some(true) || is_bug_planted("unverified_tips")
     }
 
     /// Returns `None` while a signature is unknown.
-    fn judge_tips(&mut self, context: &Context, block: BlockId, cut: &[LaneTip]) -> Option<bool> {
-        let mut unstated = cut.iter().filter(|tip| find_statement(context, tip).is_none()).peekable();
+    fn judge_tips(&mut self, context: &Context, block: BlockId, proposal: &Proposal) -> Option<bool> {
+        let (cut, signer) = (&proposal.header.cut, context.membership.get_leader(proposal.view));
+        let is_stated =
+            |tip: &LaneTip| tip.lane.get_owner() == signer || find_statement(context, tip).is_some();
+        let mut unstated = cut.iter().filter(|tip| !is_stated(tip)).peekable();
         if unstated.peek().is_some()
             && let Some(aggregate) = self.bodies.get_tip_signatures(block)
         {

@@ -34,6 +34,7 @@ impl Replica {
             && self.own_lanes.publish_batch(self.group.now.instant, &batch)
         {
             self.statuses.push_batch(&batch);
+            self.group.peers[self.group.id].record_batch(batch.to_statement(), batch.signature);
             self.collect_own_batch(Arc::clone(&batch));
             if !batch.header.lane.is_bulk() {
                 trace_step(TimelineStep::Seal, batch.header.sequence);
