@@ -102,7 +102,6 @@ pub use log::{
     LogRecord, RecoveredState, SigningState,
 };
 pub use membership::{Membership, SignatureCheck};
-pub(crate) use merkle::hash_children;
 pub use merkle::{MerkleTree, compute_root_from_path};
 pub use message::{
     MAX_MESSAGE_BYTES, MAX_NONCE_BYTES, MAX_PAYLOAD_BYTES, Message, MessageError, UnhashedMessage,

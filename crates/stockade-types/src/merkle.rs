@@ -13,8 +13,14 @@ pub struct MerkleTree {
     pub(crate) levels: Vec<Vec<Digest>>,
 }
 
-pub(crate) fn hash_children(left: &Digest, right: &Digest) -> Digest {
+fn hash_children(left: &Digest, right: &Digest) -> Digest {
     Digest::of_parts(NODE_DOMAIN, [&left.0[..], &right.0[..]])
+}
+
+/// Like [`hash_children`] for each pair, but faster.
+pub(crate) fn hash_pairs<'a>(pairs: impl Iterator<Item = [&'a Digest; 2]>) -> Vec<Digest> {
+    let inputs: Vec<_> = pairs.map(|pair| pair.map(|child| &child.0[..])).collect();
+    hash_inputs(NODE_DOMAIN, &[], &inputs)
 }
 
 impl MerkleTree {
@@ -22,8 +28,7 @@ impl MerkleTree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, unpaired) = level.as_chunks();
-            let inputs: Vec<_> = pairs.iter().map(|[left, right]| [&left.0[..], &right.0[..]]).collect();
-            let mut parents = hash_inputs(NODE_DOMAIN, &[], &inputs);
+            let mut parents = hash_pairs(pairs.iter().map(<[Digest; 2]>::each_ref));
             parents.reserve_exact(unpaired.len());
             parents.extend_from_slice(unpaired);
             levels.push(parents);

@@ -3,7 +3,7 @@
 //! A multiproof lists the nodes that the proven leaves do not determine, level by level from the leaves and
 //! left to right. A run of consecutive leaves needs at most two nodes per level and one hash per leaf.
 
-use crate::{Digest, MerkleTree, hash_children};
+use crate::{Digest, MerkleTree, merkle::hash_pairs};
 
 impl MerkleTree {
     /// Returns the multiproof of `leaf_indexes`, which are in ascending order and may repeat.
@@ -43,22 +43,26 @@ impl PartialTree {
         let (mut known, mut level_width, mut siblings) = (leaves, leaf_count, siblings.into_iter());
         let mut levels = Vec::new();
         while level_width > 1 {
-            let mut level = Vec::with_capacity(known.len() + 2);
-            let mut parents = Vec::with_capacity(known.len() / 2 + 1);
+            let (mut level, mut unpaired) = (Vec::with_capacity(known.len() + 2), None);
             for children in known.chunk_by(|left, right| left.0 ^ 1 == right.0) {
                 let (node_index, node) = children[0];
                 let sibling = match children.get(1) {
                     Some(&sibling) => sibling,
                     None if node_index ^ 1 < level_width => (node_index ^ 1, siblings.next()?),
                     None => {
-                        parents.push((node_index / 2, node));
+                        unpaired = Some((node_index / 2, node));
                         continue;
                     }
                 };
-                let pair = if node_index % 2 == 0 { [children[0], sibling] } else { [sibling, children[0]] };
-                parents.push((node_index / 2, hash_children(&pair[0].1, &pair[1].1)));
-                level.extend(pair);
+                level.extend(if node_index % 2 == 0 {
+                    [children[0], sibling]
+                } else {
+                    [sibling, children[0]]
+                });
             }
+            let pairs = level.as_chunks::<2>().0.iter();
+            let digests = hash_pairs(pairs.clone().map(|[left, right]| [&left.1, &right.1]));
+            let parents = pairs.map(|[left, _]| left.0 / 2).zip(digests).chain(unpaired).collect();
             levels.push(level);
             (known, level_width) = (parents, level_width.div_ceil(2));
         }

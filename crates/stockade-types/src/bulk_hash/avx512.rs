@@ -1,82 +1,17 @@
 //! SHA-256, as in FIPS 180-4, of 16 inputs at once: each vector holds the same word of every input.
-//!
-//! Memory: a padded copy of each input of a group. Copying also brings the inputs into the cache in order.
 
 use std::arch::x86_64::*;
 
-use super::Input;
+use super::group::{BLOCK_BYTES, INITIAL_STATE, LANE_COUNT, Lane, ROUND_CONSTANTS};
 use crate::Digest;
 
-pub(super) const LANE_COUNT: usize = 16;
-/// A group is faster than serial hashing if its inputs are together this many times as long as the longest.
-pub(super) const MIN_PARALLELISM: usize = 10;
-const BLOCK_BYTES: usize = 64;
-
-const INITIAL_STATE: [u32; 8] =
-    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
-const ROUND_CONSTANTS: [u32; 64] = [
-    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
-    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
-    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
-    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
-    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
-    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
-    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
-    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
-];
 /// Truth tables of three inputs.
 const XOR: i32 = 0x96;
 const CHOOSE: i32 = 0xca;
 const MAJORITY: i32 = 0xe8;
 
-/// A value exists only on a CPU that has the instructions.
-pub(super) struct GroupHasher {
-    prefix: Vec<u8>,
-    padded_inputs: Vec<u8>,
-}
-
-impl GroupHasher {
-    pub fn new(domain: &str, prefix: &[u8]) -> Option<Self> {
-        (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")).then(|| Self {
-            prefix: [&[domain.len() as u8], domain.as_bytes(), prefix].concat(),
-            padded_inputs: Vec::new(),
-        })
-    }
-
-    /// Hashes up to [`LANE_COUNT`] inputs. Returns `None` if serial hashing is faster.
-    #[expect(unsafe_code, reason = "the standard library has no safe call of a `target_feature` function")]
-    pub fn hash_group<'a>(
-        &mut self,
-        inputs: impl Iterator<Item = Input<'a>> + Clone,
-    ) -> Option<[Digest; LANE_COUNT]> {
-        let (mut lengths, mut block_counts) = ([0; LANE_COUNT], [0; LANE_COUNT]);
-        for (lane, [first, second]) in inputs.clone().enumerate() {
-            lengths[lane] = self.prefix.len() + first.len() + second.len();
-            block_counts[lane] = (lengths[lane] + 1 + size_of::<u64>()).div_ceil(BLOCK_BYTES);
-        }
-        let block_count: usize = block_counts.iter().sum();
-        if block_count < MIN_PARALLELISM * block_counts.into_iter().max()? {
-            return None;
-        }
-        self.padded_inputs.resize(block_count * BLOCK_BYTES, 0);
-        let (mut unused, mut lanes) = (self.padded_inputs.as_mut_slice(), [&[][..]; LANE_COUNT]);
-        for (lane, [first, second]) in inputs.enumerate() {
-            let padded = unused.split_off_mut(..block_counts[lane] * BLOCK_BYTES)?;
-            let mut unwritten = &mut *padded;
-            for part in [&self.prefix, first, second, &[0x80]] {
-                unwritten.split_off_mut(..part.len())?.copy_from_slice(part);
-            }
-            unwritten.fill(0);
-            *unwritten.last_chunk_mut()? = (8 * lengths[lane] as u64).to_be_bytes();
-            lanes[lane] = padded.as_chunks().0;
-        }
-        // SAFETY: `new` has detected both features.
-        Some(unsafe { hash_lanes(&lanes) })
-    }
-}
-
 #[target_feature(enable = "avx512f,avx512bw")]
-fn hash_lanes(lanes: &[&[[u8; BLOCK_BYTES]]; LANE_COUNT]) -> [Digest; LANE_COUNT] {
+pub(super) fn hash_lanes(lanes: &[Lane; LANE_COUNT]) -> [Digest; LANE_COUNT] {
     let mut state = INITIAL_STATE.map(|word| _mm512_set1_epi32(word as i32));
     for block_index in 0.. {
         let (mut rows, mut active_lanes) = ([_mm512_setzero_si512(); LANE_COUNT], 0);

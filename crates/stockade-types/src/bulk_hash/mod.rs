@@ -1,12 +1,16 @@
-//! Hashes many independent inputs at once: 16 at a time with AVX-512, and otherwise one by one.
+//! Hashes many independent inputs at once: 16 at a time with AVX-512, two with the SHA extensions, or else one by one.
 //!
 //! Invariant: each result equals [`Digest::of_parts`] of the same input.
 //! Rationale: a group takes as long as its longest input. Inputs are therefore grouped by length, and a group that
-//! is small or uneven is hashed serially, so no choice of lengths makes hashing much slower.
+//! is small or uneven is hashed in pairs or serially, so no choice of lengths makes hashing much slower.
 //! `journal/saturation.md` has the measurements, and why no library is used.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "x86_64")]
+mod group;
+#[cfg(target_arch = "x86_64")]
+mod sha_ni;
 
 use crate::Digest;
 
@@ -17,13 +21,12 @@ type Input<'a> = [&'a [u8]; 2];
 pub fn hash_inputs(domain: &'static str, prefix: &[u8], inputs: &[Input]) -> Vec<Digest> {
     let hash_serially = |&[first, second]: &Input| Digest::of_parts(domain, [prefix, first, second]);
     #[cfg(target_arch = "x86_64")]
-    if inputs.len() >= avx512::MIN_PARALLELISM
-        && let Some(mut hasher) = avx512::GroupHasher::new(domain, prefix)
-    {
+    if inputs.len() > 1 {
+        let mut hasher = group::GroupHasher::new(domain, prefix);
         let mut order: Vec<usize> = (0..inputs.len()).collect();
         order.sort_unstable_by_key(|&index| inputs[index][0].len() + inputs[index][1].len());
         let mut digests = vec![Digest::ZERO; inputs.len()];
-        for group in order.chunks(avx512::LANE_COUNT) {
+        for group in order.chunks(group::LANE_COUNT) {
             match hasher.hash_group(group.iter().map(|&index| inputs[index])) {
                 Some(results) => {
                     group.iter().zip(results).for_each(|(&index, digest)| digests[index] = digest)
