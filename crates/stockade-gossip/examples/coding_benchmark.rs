@@ -17,9 +17,15 @@ fn measure_us<T>(run: impl Fn() -> T) -> u128 {
 
 fn main() {
     println!("members body_bytes encode_us verify_us decode_us");
-    for (member_count, body_bytes) in
-        [(13, 20_000), (27, 175_000), (40, 175_000), (13, 300_000), (13, 1_000_000), (13, 4_000_000)]
-    {
+    for (member_count, body_bytes) in [
+        (13, 20_000),
+        (27, 175_000),
+        (40, 175_000),
+        (40, 330_000),
+        (13, 300_000),
+        (13, 1_000_000),
+        (13, 4_000_000),
+    ] {
         let mut random = fastrand::Rng::with_seed(1);
         let body: Vec<u8> = (0..body_bytes).map(|_| random.u8(..)).collect();
         let encode = || CodedBody::encode(ReplicaId::from_index(0), member_count - 1, body.clone());

@@ -7,7 +7,7 @@
 //! - A symbol is hashed at most once, and a corrupt slice takes no more symbols. Nothing here is blamable, since a
 //!   hostile source can cause it at any relay.
 //!
-//! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most one second's bodies.
+//! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most one second's bodies; twice the newest body.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -15,7 +15,9 @@ use bytes::Bytes;
 use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId, is_bug_planted};
 
 use crate::{
-    BodyId, Layout, Limits, Symbol, TokenBucket, coding::HASH_LANE_COUNT, decode_body, verify_paths,
+    BodyId, Layout, Limits, Symbol, TokenBucket,
+    coding::{HASH_LANE_COUNT, decode_body_into},
+    verify_paths,
 };
 
 #[derive(Debug, Default)]
@@ -99,6 +101,8 @@ pub(crate) struct Assembler {
     candidates: BTreeSet<BodyId>,
     /// The newest decoded bodies, whose late symbols are dropped.
     decoded: VecDeque<BodyId>,
+    /// Holds the newest decoded body.
+    body_buffer: Bytes,
     /// The relays whose symbols restored the leader's bodies, until the caller takes them.
     pub needed_relays: MemberSet,
     /// By source, and by whether the body is recoded. The source alone cannot spend the budget of recoded bodies.
@@ -112,6 +116,7 @@ impl Assembler {
             contributions: (0..MAX_MEMBERS).map(|_| Contributions::default()).collect(),
             candidates: BTreeSet::new(),
             decoded: VecDeque::new(),
+            body_buffer: Bytes::new(),
             needed_relays: MemberSet::EMPTY,
             decoding_budgets: BTreeMap::new(),
         }
@@ -174,7 +179,10 @@ impl Assembler {
             let Some(symbols) = is_credible.then(|| assembly.select_symbols()).flatten() else { continue };
             let budget = (self.decoding_budgets.entry((id.source, id.is_recoded)))
                 .or_insert_with(|| TokenBucket::new(limits.bodies_per_s, limits.bodies_per_s));
-            let body = budget.try_consume(now, 1).then(|| decode_body(&symbols)).flatten();
+            let body = budget
+                .try_consume(now, 1)
+                .then(|| decode_body_into(&symbols, &mut self.body_buffer))
+                .flatten();
             let needed =
                 assembly.slices.iter().filter(|(_, slice)| slice.verified_count > 0 && id.source == leader);
             self.needed_relays = self.needed_relays | needed.map(|(&relay, _)| relay).collect();

@@ -372,9 +372,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         }
     }
 
-    /// Codes `body` for the other members. `None` if it is empty or longer than [`MAX_BODY_BYTES`].
-    pub fn encode_body(&self, body: Vec<u8>) -> Option<CodedBody> {
-        CodedBody::encode_as(self.id, self.members.without(self.id).len(), self.link_profile, false, body)
+    /// Codes the concatenation of `parts` for the other members. `None` if it is empty or longer than [`MAX_BODY_BYTES`].
+    pub fn encode_body(&self, parts: &[impl AsRef<[u8]>]) -> Option<CodedBody> {
+        CodedBody::encode_as(self.id, self.members.without(self.id).len(), self.link_profile, false, parts)
     }
 
     /// Sends each other member its slice, unless it is lagging.
@@ -392,7 +392,8 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     pub fn send_recoded_slice(&mut self, now: Instant, requesters: MemberSet, body: Vec<u8>) {
         let relays = self.members.without(self.leader);
         let Some(rank) = relays.iter().position(|relay| relay == self.id) else { return };
-        let Some(coded) = CodedBody::encode_as(self.leader, relays.len(), LinkProfile::RECODED, true, body)
+        let Some(coded) =
+            CodedBody::encode_as(self.leader, relays.len(), LinkProfile::RECODED, true, &[body])
         else {
             return;
         };

@@ -8,20 +8,39 @@
 //! holds more than `f` bulk windows, so the large messages of correct owners complete in the order of their arrival.
 //!
 //! Memory: [`LaneCollector::get_max_bytes`], at the leader and at a member that may be about to lead. The own batches
-//! are shared with their sender.
+//! are shared with their sender. Within a step, up to `MAX_QUEUED_BATCHES` more wait to be hashed.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
-    BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Membership, Message,
-    Reason, ReplicaId, is_bug_planted,
+    BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, BatchError, BatchHeader, LaneId, LaneTip,
+    MAX_BATCH_BODY_BYTES, Membership, Message, Reason, ReplicaId, is_bug_planted, map_in_parallel,
 };
 
 use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT};
 
+/// Bounds the batches that are hashed together.
+const MAX_QUEUED_BATCHES: usize = 128;
+
 fn get_memory_bytes(batch: &Batch) -> u64 {
     BATCH_CHARGE_BYTES + (batch.encoding.len() + batch.messages.capacity() * size_of::<Message>()) as u64
+}
+
+/// Returns `None` for a batch of another incarnation.
+fn check_header(
+    owner: ReplicaId,
+    encoding: &[u8],
+    membership: &Membership,
+) -> Result<Option<BatchHeader>, Reason> {
+    // A correct member sends only batches that it sealed itself, and those decode in every epoch.
+    let header = Batch::decode_header(encoding).map_err(|_| Reason::MalformedFrame)?;
+    if header.lane.get_owner() != owner && !is_bug_planted("batch_of_foreign_lane") {
+        return Err(Reason::UnrequestedDelivery);
+    }
+    let is_current =
+        membership.epoch.get_member(owner).is_some_and(|member| member.incarnation == header.incarnation);
+    Ok(is_current.then_some(header))
 }
 
 #[derive(Debug, Default)]
@@ -34,7 +53,7 @@ struct LaneBuffer {
     waiting_since: Option<(u64, LaneTip)>,
     /// The base of the last call, and the end of the gap-free chain above it.
     chain: Option<(LaneTip, LaneTip)>,
-    /// The charge of the batches that were decoded after a gap, less the bytes by which the base has advanced since.
+    /// The charge of the batches that were decoded and did not extend the chain, less the bytes by which the base has advanced since.
     unchained_bytes: u64,
 }
 
@@ -76,6 +95,8 @@ impl LaneBuffer {
 pub struct LaneCollector {
     lanes: BTreeMap<LaneId, LaneBuffer>,
     arrival_count: u64,
+    /// The encodings that arrived in this step, with their senders.
+    queue: Vec<(ReplicaId, Bytes)>,
 }
 
 impl LaneCollector {
@@ -88,6 +109,47 @@ impl LaneCollector {
             .max(STREAM_TIMEOUT.as_secs() * parameters.capacity_bytes_per_s)
     }
 
+    /// Keeps a batch from its owner's link for [`Self::collect_queued_batches`]. Returns whether that call is due at once.
+    pub fn queue_batch(&mut self, owner: ReplicaId, encoding: Bytes) -> bool {
+        self.queue.push((owner, encoding));
+        self.queue.len() >= MAX_QUEUED_BATCHES
+    }
+
+    /// Like [`Self::collect_batch`] for each queued batch, but hashes those that extend a chain in parallel. Returns the offences.
+    pub fn collect_queued_batches(
+        &mut self,
+        membership: &Membership,
+        get_base: impl Fn(LaneId) -> LaneTip,
+    ) -> Vec<(ReplicaId, Reason)> {
+        let (queue, mut last_sequences) = (std::mem::take(&mut self.queue), BTreeMap::new());
+        let mut is_extension = |owner, encoding: &Bytes| {
+            let Ok(Some(header)) = check_header(owner, encoding, membership) else { return false };
+            let (base, window_bytes) =
+                (get_base(header.lane), membership.epoch.parameters.get_window_bytes(header.lane));
+            let buffer = self.lanes.entry(header.lane).or_default();
+            let head = buffer.advance_base(base);
+            let last_sequence = last_sequences.entry(header.lane).or_insert(head.sequence);
+            let is_extension = header.sequence == *last_sequence + 1
+                && (*last_sequence > head.sequence || header.parent == head.digest)
+                && header.offset <= base.offset + window_bytes
+                && buffer.unchained_bytes + encoding.len() as u64 <= window_bytes;
+            *last_sequence += u64::from(is_extension);
+            is_extension
+        };
+        let extensions: Vec<_> = queue
+            .iter()
+            .map(|(owner, encoding)| is_extension(*owner, encoding).then_some(encoding))
+            .collect();
+        let total_bytes = extensions.iter().flatten().map(|encoding| encoding.len()).sum();
+        let batches = map_in_parallel(extensions, total_bytes, |encoding| {
+            encoding.map(|encoding| Batch::decode(membership.group_id, encoding.clone()))
+        });
+        let store_batch = |((owner, encoding), batch)| {
+            Some((owner, self.store_batch(owner, encoding, batch, membership, &get_base).err()?))
+        };
+        queue.into_iter().zip(batches).filter_map(store_batch).collect()
+    }
+
     /// Stores a batch from its owner's link. A batch that is useless or has no space is dropped before it is hashed.
     pub fn collect_batch(
         &mut self,
@@ -96,14 +158,18 @@ impl LaneCollector {
         membership: &Membership,
         get_base: impl Fn(LaneId) -> LaneTip,
     ) -> Result<(), Reason> {
-        // A correct member sends only batches that it sealed itself, and those decode in every epoch.
-        let header = Batch::decode_header(&encoding).map_err(|_| Reason::MalformedFrame)?;
-        if header.lane.get_owner() != owner && !is_bug_planted("batch_of_foreign_lane") {
-            return Err(Reason::UnrequestedDelivery);
-        }
-        if membership.epoch.get_member(owner).is_none_or(|member| member.incarnation != header.incarnation) {
-            return Ok(());
-        }
+        self.store_batch(owner, encoding, None, membership, get_base)
+    }
+
+    fn store_batch(
+        &mut self,
+        owner: ReplicaId,
+        encoding: Bytes,
+        decoded: Option<Result<Batch, BatchError>>,
+        membership: &Membership,
+        get_base: impl Fn(LaneId) -> LaneTip,
+    ) -> Result<(), Reason> {
+        let Some(header) = check_header(owner, &encoding, membership)? else { return Ok(()) };
         let (base, window_bytes) =
             (get_base(header.lane), membership.epoch.parameters.get_window_bytes(header.lane));
         let buffer = self.lanes.entry(header.lane).or_default();
@@ -118,7 +184,9 @@ impl LaneCollector {
                 && buffer.unchained_bytes + encoding.len() as u64 <= window_bytes
         };
         if is_useful {
-            let batch = Batch::decode(membership.group_id, encoding).map_err(|_| Reason::MalformedFrame)?;
+            let batch = decoded
+                .unwrap_or_else(|| Batch::decode(membership.group_id, encoding))
+                .map_err(|_| Reason::MalformedFrame)?;
             // A correct owner of any release seals no larger charge. The budget and the voters allow a body one such
             // batch beyond their limits.
             if batch.charge_bytes > MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES {
@@ -136,6 +204,8 @@ impl LaneCollector {
             }
             self.insert_batch(Arc::new(batch), base, window_bytes);
             self.evict_batches(Self::get_max_bytes(membership), get_base);
+        } else if decoded.is_some() {
+            buffer.unchained_bytes += encoding.len() as u64;
         }
         Ok(())
     }
@@ -193,9 +263,11 @@ impl LaneCollector {
 
     pub fn reset_member(&mut self, member: ReplicaId) {
         self.lanes.retain(|lane, _| lane.get_owner() != member);
+        self.queue.retain(|(owner, _)| *owner != member);
     }
 
     pub fn clear_lanes(&mut self) {
         self.lanes.clear();
+        self.queue.clear();
     }
 }

@@ -46,9 +46,8 @@ pub struct SignedProposal {
 }
 
 /// What is erasure-coded. It repeats the proposal, so that a member whom the leader skips gets that too.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockBody {
-    #[borsh(serialize_with = "write_compact_proposal")]
     pub proposal: Arc<Proposal>,
     /// The encoded batches that the block orders, and fragments that a later block will order.
     pub batches: Vec<Bytes>,
@@ -67,11 +66,17 @@ fn split_byte_strings(encoding: &mut Bytes) -> Option<Vec<Bytes>> {
 }
 
 impl BlockBody {
-    /// Allocates the result once, since growing it would copy a large body several times.
+    /// Returns the encoding in parts, which share the memory of the batches.
+    pub fn to_parts(&self) -> Vec<Bytes> {
+        let mut prefix = Vec::new();
+        write_compact_proposal(&self.proposal, &mut prefix).expect("writing to a Vec does not fail");
+        let encode_length = |length: usize| Bytes::copy_from_slice(&(length as u32).to_le_bytes());
+        let batches = self.batches.iter().flat_map(|batch| [encode_length(batch.len()), batch.clone()]);
+        [prefix.into(), encode_length(self.batches.len())].into_iter().chain(batches).collect()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        let mut encoding = Vec::with_capacity(borsh::object_length(self).unwrap_or(0));
-        self.serialize(&mut encoding).expect("writing to a Vec does not fail");
-        encoding
+        self.to_parts().concat()
     }
 
     pub fn decode(encoding: Bytes) -> Option<Self> {

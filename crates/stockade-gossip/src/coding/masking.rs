@@ -4,26 +4,37 @@
 //! Rationale: the code is systematic, so a payload would otherwise appear in symbols verbatim. Its author could prepare a
 //! collision of the 64-bit hash once, and replace that symbol in every block. The mask hides nothing.
 
-use stockade_types::{Digest, map_in_parallel};
+use stockade_types::Digest;
 
-use crate::tuning::{MASK_SEED_BYTES, STREAM_SYMBOL_BYTES};
+use crate::tuning::MASK_SEED_BYTES;
 
 const WORD_BYTES: usize = size_of::<u64>();
-const TASK_WORD_COUNT: usize = STREAM_SYMBOL_BYTES / WORD_BYTES;
 
-/// XORs the words after the seed with an arithmetic sequence, whose start and step are a hash of the seed. The last
-/// `body.len() % 8` bytes stay unchanged.
-pub(super) fn toggle_mask(body: &mut [u8]) {
-    let Some((seed, remainder)) = body.split_at_mut_checked(MASK_SEED_BYTES) else { return };
-    let digest = Digest::of_parts("stockade/body-mask", [&*seed]);
-    let [start, step] = [0, 1].map(|index| u64::from_le_bytes(digest.0.as_chunks().0[index]));
-    let total_bytes = remainder.len();
-    let tasks = remainder.as_chunks_mut::<WORD_BYTES>().0.chunks_mut(TASK_WORD_COUNT).enumerate();
-    map_in_parallel(tasks, total_bytes, |(task_index, words)| {
-        let mut mask = start.wrapping_add(step.wrapping_mul((task_index * TASK_WORD_COUNT) as u64));
-        for word in words {
+/// An arithmetic sequence of words, whose start and step are a hash of the seed. It covers the words after the seed, and
+/// not the last `body_bytes % 8` bytes.
+pub(super) struct Mask {
+    start: u64,
+    step: u64,
+    body_bytes: usize,
+}
+
+impl Mask {
+    /// `first_symbol` has the seed, unless the body is shorter than that.
+    pub fn new(first_symbol: &[u8], body_bytes: usize) -> Self {
+        let digest = Digest::of_parts("stockade/body-mask", first_symbol.get(..MASK_SEED_BYTES));
+        let [start, step] = [0, 1].map(|index| u64::from_le_bytes(digest.0.as_chunks().0[index]));
+        Self { start, step, body_bytes }
+    }
+
+    /// XORs the mask into `data`, which starts at `offset` of the body. `offset` is a multiple of the word size.
+    pub fn toggle_range(&self, offset: usize, data: &mut [u8]) {
+        let (start, end) = (offset.max(MASK_SEED_BYTES), self.body_bytes.min(offset + data.len()));
+        let Some(masked) = data.get_mut(start - offset..end.saturating_sub(offset)) else { return };
+        let word_index = (start - MASK_SEED_BYTES) / WORD_BYTES;
+        let mut mask = self.start.wrapping_add(self.step.wrapping_mul(word_index as u64));
+        for word in masked.as_chunks_mut::<WORD_BYTES>().0 {
             *word = (u64::from_le_bytes(*word) ^ mask).to_le_bytes();
-            mask = mask.wrapping_add(step);
+            mask = mask.wrapping_add(self.step);
         }
-    });
+    }
 }

@@ -11,10 +11,11 @@ mod masking;
 mod stripes;
 mod symbol;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use stockade_types::{Digest, MAX_DATAGRAM_FRAME_BYTES, ReplicaId, hash_inputs, map_in_parallel};
 
 pub(crate) use self::layout::get_max_symbol_bytes;
+use self::masking::Mask;
 pub use self::{
     layout::{Layout, LinkProfile},
     symbol::{BodyId, Symbol, verify_paths},
@@ -122,25 +123,31 @@ pub struct CodedBody {
 impl CodedBody {
     /// Returns `None` if [`Layout::new`] does.
     pub fn encode(source: ReplicaId, relay_count: usize, body: Vec<u8>) -> Option<Self> {
-        Self::encode_as(source, relay_count, LinkProfile::BEST, false, body)
+        Self::encode_as(source, relay_count, LinkProfile::BEST, false, &[body])
     }
 
+    /// Codes the concatenation of `parts`.
     pub(crate) fn encode_as(
         source: ReplicaId,
         relay_count: usize,
         link_profile: LinkProfile,
         is_recoded: bool,
-        mut body: Vec<u8>,
+        parts: &[impl AsRef<[u8]>],
     ) -> Option<Self> {
-        let layout = Layout::for_coding(relay_count, body.len(), link_profile, is_recoded)?;
-        masking::toggle_mask(&mut body);
-        let source_data = body.chunks(layout.symbol_bytes).chain(std::iter::repeat(&[][..]));
-        let mut frames = create_frames(layout, source_data.take(layout.get_symbol_count()));
+        let body_bytes = parts.iter().map(|part| part.as_ref().len()).sum();
+        let layout = Layout::for_coding(relay_count, body_bytes, link_profile, is_recoded)?;
+        let pieces = split_into_symbols(layout, parts);
+        let mask = Mask::new(&pieces[0].concat(), body_bytes);
+        let mut frames = map_in_parallel(pieces.iter().enumerate(), body_bytes, |(index, pieces)| {
+            let mut frame = create_frame(layout, pieces);
+            mask.toggle_range(index * layout.symbol_bytes, &mut frame[layout.get_data_offset()..]);
+            frame
+        });
         let mut data = frames.iter_mut().map(|frame| &mut frame[layout.get_data_offset()..]).enumerate();
         let known: Vec<_> =
             data.by_ref().take(layout.source_count).map(|(index, data)| (index, &*data)).collect();
         fill_symbols(layout, known.into_iter(), data)?;
-        Some(Self::add_paths(source, link_profile, is_recoded, body.len(), layout, frames))
+        Some(Self::add_paths(source, link_profile, is_recoded, body_bytes, layout, frames))
     }
 
     /// Adds the Merkle paths to `data`, which must have one element per symbol of the layout.
@@ -151,7 +158,7 @@ impl CodedBody {
         data: &[&[u8]],
     ) -> Option<Self> {
         let layout = Layout::new(relay_count, body_bytes)?;
-        let frames = create_frames(layout, data.iter().copied());
+        let frames = data.iter().map(|data| create_frame(layout, &[data])).collect();
         Some(Self::add_paths(source, LinkProfile::BEST, false, body_bytes, layout, frames))
     }
 
@@ -187,35 +194,58 @@ impl CodedBody {
     }
 }
 
-/// Returns a frame for each element of `data`, which is padded with zeros. The header and the path are zero.
-fn create_frames<'a>(layout: Layout, data: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<u8>> {
-    map_in_parallel(data, layout.get_source_bytes(), |data| {
-        let mut frame = Vec::with_capacity(layout.get_frame_bytes());
-        frame.resize(layout.get_data_offset(), 0);
-        frame.extend_from_slice(data);
-        frame.resize(layout.get_frame_bytes(), 0);
-        frame
-    })
+/// Returns for each symbol the pieces of `parts` that it holds. Parity symbols have none.
+fn split_into_symbols(layout: Layout, parts: &[impl AsRef<[u8]>]) -> Vec<Vec<&[u8]>> {
+    let (mut symbols, mut offset) = (vec![Vec::new(); layout.get_symbol_count()], 0);
+    for mut part in parts.iter().map(AsRef::as_ref) {
+        while !part.is_empty() {
+            let free_bytes = layout.symbol_bytes - offset % layout.symbol_bytes;
+            let (piece, remainder) = part.split_at(part.len().min(free_bytes));
+            symbols[offset / layout.symbol_bytes].push(piece);
+            (part, offset) = (remainder, offset + piece.len());
+        }
+    }
+    symbols
+}
+
+/// Returns a frame with the concatenation of `pieces`, padded with zeros. The header and the path are zero.
+fn create_frame(layout: Layout, pieces: &[&[u8]]) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(layout.get_frame_bytes());
+    frame.resize(layout.get_data_offset(), 0);
+    pieces.iter().for_each(|piece| frame.extend_from_slice(piece));
+    frame.resize(layout.get_frame_bytes(), 0);
+    frame
 }
 
 /// Restores a body from symbols of one [`BodyId`]. Returns `None` if a codeword has too few.
 pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
+    decode_body_into(symbols, &mut Bytes::new())
+}
+
+/// Like [`decode_body`], but overwrites `buffer` if it is unshared and of a similar size, and otherwise replaces it.
+/// That saves zeroing a new allocation.
+pub(crate) fn decode_body_into(symbols: &[&Symbol], buffer: &mut Bytes) -> Option<Bytes> {
     let (id, layout) = symbols.first().map(|symbol| (symbol.body, symbol.layout))?;
     let mut parts = vec![None; layout.get_symbol_count()];
     for symbol in symbols.iter().filter(|symbol| symbol.layout == layout) {
         parts[usize::from(symbol.index)] = Some(symbol.get_data());
     }
+    let source_bytes = layout.get_source_bytes();
+    let mut output = (std::mem::take(buffer).try_into_mut().ok())
+        .filter(|output| (source_bytes..2 * source_bytes).contains(&output.len()))
+        .unwrap_or_else(|| BytesMut::zeroed(source_bytes + source_bytes / 4));
+    let body = &mut output[..source_bytes];
     let known = parts.iter().enumerate().filter_map(|(index, part)| Some((index, (*part)?)));
-    let mut body = vec![0; layout.get_source_bytes()];
-    let copy_known =
-        |(index, output): (usize, &mut [u8])| parts[index].map(|data| output.copy_from_slice(data));
-    map_in_parallel(body.chunks_mut(layout.symbol_bytes).enumerate(), layout.get_source_bytes(), copy_known);
     let unknown =
         body.chunks_mut(layout.symbol_bytes).enumerate().filter(|(index, _)| parts[*index].is_none());
     fill_symbols(layout, known, unknown)?;
-    body.truncate(id.body_bytes as usize);
-    masking::toggle_mask(&mut body);
-    Some(body.into())
+    let mask = Mask::new(parts[0].unwrap_or(body), id.body_bytes as usize);
+    map_in_parallel(body.chunks_mut(layout.symbol_bytes).enumerate(), source_bytes, |(index, output)| {
+        parts[index].inspect(|data| output.copy_from_slice(data));
+        mask.toggle_range(index * layout.symbol_bytes, output);
+    });
+    *buffer = output.freeze();
+    Some(buffer.slice(..id.body_bytes as usize))
 }
 
 #[cfg(test)]
@@ -249,6 +279,25 @@ mod tests {
                     std::mem::replace(count, *count + 1)
                 });
             }
+        }
+    }
+
+    #[test]
+    fn the_division_into_parts_and_a_reused_buffer_change_nothing() {
+        let (mut random, mut buffer) = (fastrand::Rng::with_seed(1), Bytes::new());
+        for body_bytes in [1, 511, 512, 513, 30_001, 29_000, 30_003, 2_000_005, 1_900_000, 700] {
+            let body: Vec<u8> = (0..body_bytes).map(|_| random.u8(..)).collect();
+            let mut ends: Vec<_> =
+                (0..20).map(|_| random.usize(..body_bytes)).chain([0, body_bytes]).collect();
+            ends.sort_unstable();
+            let parts: Vec<_> = ends.windows(2).map(|ends| &body[ends[0]..ends[1]]).collect();
+            let source = ReplicaId::from_index(0);
+            let coded = CodedBody::encode_as(source, 12, LinkProfile::BEST, false, &parts).unwrap();
+            let expected = CodedBody::encode(source, 12, body.clone()).unwrap();
+            assert!(coded.symbols == expected.symbols, "body_bytes={body_bytes}");
+            let symbols: Vec<_> = coded.symbols[coded.symbols[0].layout.slice_length..].iter().collect();
+            assert!(decode_body_into(&symbols, &mut buffer).unwrap() == body, "body_bytes={body_bytes}");
+            assert!(buffer.len() < 2 * symbols[0].layout.get_source_bytes(), "body_bytes={body_bytes}");
         }
     }
 

@@ -2,12 +2,19 @@
 //!
 //! Invariant: the code treats each 64 bytes of a symbol independently, so the result does not depend on the ranges.
 //! Rationale: the codec passes many times over a work buffer of up to four times its input, which must fit the L2 cache.
+//! Memory: each thread keeps its largest work buffer for decoding, since zeroing a new one is a fifth of a decode.
 
-use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
+use std::cell::Cell;
+
+use reed_solomon_simd::rate::{DecoderWork, HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
 
 use super::{Layout, engine::CodingEngine};
 
 const STRIPE_BYTES: usize = 2048;
+
+thread_local! {
+    static DECODER_WORK: Cell<Option<DecoderWork>> = const { Cell::new(None) };
+}
 
 /// Fills `unknown` from `known`, which are as described for [`super::Columns`] and not empty.
 pub(super) fn fill_symbols(
@@ -33,7 +40,7 @@ pub(super) fn fill_symbols(
         }
         return Some(());
     }
-    let mut work = None;
+    let mut work = DECODER_WORK.take();
     for columns in stripes {
         let mut decoder =
             HighRateDecoder::new(source_count, parity_count, columns.len(), engine, work).ok()?;
@@ -53,5 +60,6 @@ pub(super) fn fill_symbols(
         let parts = decoder.into_parts();
         (engine, work) = (parts.0, Some(parts.1));
     }
+    DECODER_WORK.set(work);
     Some(())
 }

@@ -48,7 +48,7 @@ fn encode_for_paths(bad_path_count: usize, bad_path: (usize, u8)) -> Symbol {
     };
     let mut source = create_member(0);
     source.set_paths(&(1..13).map(create_path).collect::<Vec<_>>());
-    source.encode_body(create_body(85_000, 0)).unwrap().symbols.remove(0)
+    source.encode_body(&[create_body(85_000, 0)]).unwrap().symbols.remove(0)
 }
 
 #[test]

@@ -97,9 +97,9 @@ impl Leader {
     }
 
     fn collect_batches(&mut self, batches: &[Arc<Batch>]) -> Result<(), Reason> {
-        batches.iter().try_for_each(|batch| {
-            self.collector.collect_batch(OWNER, batch.encoding.clone(), &self.group.membership, |_| self.base)
-        })
+        batches.iter().for_each(|batch| _ = self.collector.queue_batch(OWNER, batch.encoding.clone()));
+        let offences = self.collector.collect_queued_batches(&self.group.membership, |_| self.base);
+        offences.first().map_or(Ok(()), |&(_, reason)| Err(reason))
     }
 
     fn count_chain(&self, base: LaneTip) -> usize {
@@ -169,4 +169,16 @@ fn ordered_bytes_renew_the_allowance_for_batches_after_a_gap() {
     leader.base = chain[WINDOW_BATCH_COUNT].to_tip();
     leader.collect_batches(&chain[WINDOW_BATCH_COUNT + 2..]).unwrap();
     assert_eq!(leader.count_chain(chain[WINDOW_BATCH_COUNT + 1].to_tip()), 1);
+}
+
+/// Only its hash shows that the parent of a queued batch is not its predecessor in the queue.
+#[test]
+fn queued_batch_of_a_fork_spends_the_allowance_for_batches_after_a_gap() {
+    let mut leader = Leader::new();
+    let [chain, fork] = [0, 1].map(|seed| seal_chain(&leader.group, BASE, WINDOW_BATCH_COUNT + 2, seed));
+    leader.collect_batches(&[chain[0].clone(), fork[1].clone()]).unwrap();
+    leader.collect_batches(&chain[2..=WINDOW_BATCH_COUNT]).unwrap();
+    let last = &chain[WINDOW_BATCH_COUNT + 1].encoding;
+    leader.collector.queue_batch(OWNER, last.slice(..last.len() - 1));
+    assert_eq!(leader.collect_batches(&[]), Ok(()), "the truncated batch was decoded");
 }

@@ -97,7 +97,7 @@ fn spends_the_highest_grant_and_no_more() {
     assert_eq!(count_sendable_batches(&mut member), 900);
     drain_transmits(&mut member);
 
-    let coded = member.encode_body(create_body(1_000_000, 0)).unwrap();
+    let coded = member.encode_body(&[create_body(1_000_000, 0)]).unwrap();
     (0..10).for_each(|_| member.disperse_body(&coded));
     let sent_count = drain_transmits(&mut member).iter().filter(|transmit| transmit.peer == PEER).count();
     assert_eq!(sent_count, INITIAL_SYMBOL_CREDIT as usize / coded.symbols[0].frame.len());
@@ -156,7 +156,7 @@ fn symbol_credit_covers_bodies_at_the_capacity() {
     for member in [&mut source, &mut relay] {
         member.set_members(create_set(0..13), create_limits(&parameters, 40_000));
     }
-    let bodies = [40_000, 1].map(|size_bytes| source.encode_body(create_body(size_bytes, 0)).unwrap());
+    let bodies = [40_000, 1].map(|size_bytes| source.encode_body(&[create_body(size_bytes, 0)]).unwrap());
     for time_ms in (0..40_000).step_by(40) {
         relay.update_credit(at_ms(time_ms), None);
         relay.send_control(at_ms(time_ms), SOURCE, Channel::Datagram, &());
@@ -176,7 +176,7 @@ fn count_forwarded_symbols(body_bytes: usize, interval_ms: usize) -> (u64, u64) 
     let mut members = Network::new(4).members;
     let [source, relay, other, _] = &mut members[..] else { unreachable!() };
     let (coded, other_id) =
-        (source.encode_body(create_body(body_bytes, 0)).unwrap(), ReplicaId::from_index(2));
+        (source.encode_body(&[create_body(body_bytes, 0)]).unwrap(), ReplicaId::from_index(2));
     for now in (0..10_000).step_by(interval_ms).map(at_ms) {
         let deliver_frames = |sender: &mut Member, sender_id, receiver: &mut Member, receiver_id| {
             for transmit in

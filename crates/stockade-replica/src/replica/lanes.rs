@@ -81,6 +81,17 @@ impl Replica {
         }
     }
 
+    /// Hashes and stores the other members' batches that have arrived since the last call.
+    pub(super) fn collect_queued_batches(&mut self) {
+        let is_leader = self.get_leader() == self.group.id;
+        let get_base = |lane| {
+            if is_leader { self.orderer.get_proposed_tip(lane) } else { self.orderer.get_final_tip(lane) }
+        };
+        for (member, reason) in self.collector.collect_queued_batches(&self.group.membership, get_base) {
+            self.report_member(member, reason);
+        }
+    }
+
     /// A proposal can leave without a sync, so `batch` must be one that the outbox has released.
     pub(super) fn collect_own_batch(&mut self, batch: Arc<stockade_types::Batch>) {
         if self.get_leader() == self.group.id {

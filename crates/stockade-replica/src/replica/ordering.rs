@@ -69,7 +69,7 @@ impl Replica {
                     }
                     let body =
                         if let Signed::Proposal(_, body) = &mut statement { body.take() } else { None };
-                    let coded_body = body.and_then(|body| self.gossip.encode_body(body.encode()));
+                    let coded_body = body.and_then(|body| self.gossip.encode_body(&body.to_parts()));
                     self.outbox.push_action(Action::Statement { epoch, view, statement, coded_body });
                 }
                 OrderEvent::Blame(member, reason) => self.report_member(member, reason),

@@ -38,6 +38,7 @@ impl Replica {
         let now = self.group.now;
         let lateness = now.instant - self.group.deadline.replace(now.instant + MAX_TICK_INTERVAL);
         self.group.timing.record_delay(now.instant, lateness);
+        self.collect_queued_batches();
         if now.instant - self.ticked_at >= MIN_TICK_INTERVAL {
             self.run_tick();
         } else if self.monitor.get_deadline().is_some_and(|deadline| deadline <= now.instant) {

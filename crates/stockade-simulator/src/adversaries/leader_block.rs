@@ -5,7 +5,7 @@ use stockade_gossip::{CodedBody, Symbol, decode_body};
 use stockade_replica::wire::{BlockBody, Control, Frame, SignedProposal};
 use stockade_types::{
     Batch, BlockHeader, Channel, MAX_DATAGRAM_FRAME_BYTES, MemberSet, Membership, ReplicaId, SecretKey,
-    Signature, TipSignatures, encode,
+    Signature, TipSignatures,
 };
 
 use super::{Outgoing, create_control_frame, sign_proposal};
@@ -63,7 +63,7 @@ impl LeaderBlock {
 
     pub fn encode_body(&self, leader: ReplicaId, members: MemberSet) -> CodedBody {
         let body =
-            encode(&BlockBody { proposal: self.signed.proposal.clone(), batches: self.batches.clone() });
+            BlockBody { proposal: self.signed.proposal.clone(), batches: self.batches.clone() }.encode();
         CodedBody::encode(leader, members.len() - 1, body).expect("the body is within MAX_BODY_BYTES")
     }
 

@@ -2,7 +2,6 @@
 //! that only the other members can decode. In some views they also withhold proposals or votes, or fall silent.
 
 use stockade_replica::wire::{BlockBody, Control, Frame};
-use stockade_types::encode;
 
 use super::{Context, Outgoing, Strategy};
 
@@ -23,7 +22,7 @@ impl Strategy for StarveMembers {
                 if is_victim && let Some(mut body) = BlockBody::decode(encoding.clone()) =>
             {
                 body.batches.drain(..body.batches.len() / 2);
-                *encoding = encode(&body).into();
+                *encoding = body.encode().into();
             }
             Frame::Symbol(_) | Frame::Response { .. } if is_victim || is_silent => return,
             Frame::Control { body: Control::Proposal(_), .. } if is_victim && withholds_proposals => return,

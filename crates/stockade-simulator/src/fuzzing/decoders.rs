@@ -14,7 +14,7 @@ pub fn fuzz_decoders(data: &[u8]) {
         assert_eq!(frame.encode(), data);
     }
     if let Some(body) = BlockBody::decode(bytes.clone()) {
-        assert!(data.starts_with(&encode(&body)));
+        assert!(data.starts_with(&body.encode()));
     }
     if let Ok(batch) = Batch::decode(Digest::ZERO, bytes) {
         assert!(batch.charge_bytes >= data.len() as u64);

@@ -135,7 +135,7 @@ impl HostileMember {
             ..=199 => block.encode_body(id, members),
             200..=215 => block.encode_non_codeword(id, members),
             _ => {
-                let body = encode(&BlockBody { proposal: block.signed.proposal, batches: block.batches });
+                let body = BlockBody { proposal: block.signed.proposal, batches: block.batches }.encode();
                 let relay_count = draw_near(input, MEMBER_COUNT as u64 - 1)? as usize;
                 CodedBody::encode(id, relay_count, mutate_bytes(input, &body)?)
                     .ok_or(arbitrary::Error::IncorrectFormat)?

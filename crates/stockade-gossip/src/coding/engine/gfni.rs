@@ -12,6 +12,8 @@ use reed_solomon_simd::engine::{
     tables::{self, ExpLog, Skew},
 };
 
+use super::interpolation::{WINDOW_CHUNKS, Window};
+
 /// Each pair of input and output byte of an element. 0 is the low byte.
 const BYTE_PAIRS: [(usize, usize); 4] = [(0, 0), (1, 1), (0, 1), (1, 0)];
 
@@ -43,10 +45,6 @@ pub(super) struct GfniEngine {
     skew: &'static Skew,
     matrices: &'static [[[u64; 4]; 256]; 2],
 }
-
-/// The sums for this many chunks fit the registers.
-pub(super) const WINDOW_CHUNKS: usize = 8;
-pub(super) type Window = [[u8; 64]; WINDOW_CHUNKS];
 
 /// The matrices for each half's contribution to the same half of the product, and to the other half.
 type Factor = [__m512i; 2];

@@ -6,25 +6,35 @@
 
 use reed_solomon_simd::engine::{GF_MODULUS, GfElement, tables};
 
-use super::{
-    evaluate_locator,
-    gfni::{GfniEngine, WINDOW_CHUNKS},
-};
+use super::{avx2::Avx2Engine, evaluate_locator, gfni::GfniEngine};
 use crate::Layout;
 
-/// With more source symbols, the transforms are faster.
+/// With more source symbols, the transforms are faster. A product takes about four times as long with AVX2.
 const MAX_SOURCE_COUNT: usize = 128;
 
+/// The sums for this many chunks fit the registers of AVX-512.
+pub(super) const WINDOW_CHUNKS: usize = 8;
+pub(super) type Window = [[u8; 64]; WINDOW_CHUNKS];
+
+enum Engine {
+    Gfni(GfniEngine),
+    Avx2(Avx2Engine),
+}
+
 pub struct Interpolator {
-    engine: GfniEngine,
+    engine: Engine,
     layout: Layout,
 }
 
 impl Interpolator {
     /// Returns `None` if the CPU or the layout does not suit.
     pub fn new(layout: Layout) -> Option<Self> {
-        (layout.source_count <= MAX_SOURCE_COUNT && layout.symbol_bytes >= WINDOW_CHUNKS * 64)
-            .then_some(Self { engine: GfniEngine::new()?, layout })
+        let (engine, max_source_count) = match GfniEngine::new() {
+            Some(engine) => (Engine::Gfni(engine), MAX_SOURCE_COUNT),
+            None => (Engine::Avx2(Avx2Engine::new()?), MAX_SOURCE_COUNT / 4),
+        };
+        (layout.source_count <= max_source_count && layout.symbol_bytes >= WINDOW_CHUNKS * 64)
+            .then_some(Self { engine, layout })
     }
 
     /// Fills the `unknown` symbols from `source_count` `known` ones. All have distinct indexes, and one size of at least a
@@ -39,7 +49,10 @@ impl Interpolator {
             inputs.clear();
             inputs.extend(known.iter().filter_map(|(_, data)| data[offset..].as_chunks().0.first_chunk()));
             for ((_, output), factors) in unknown.iter_mut().zip(factors.chunks(known.len())) {
-                let window = self.engine.combine_windows(&inputs, factors);
+                let window = match &self.engine {
+                    Engine::Gfni(engine) => engine.combine_windows(&inputs, factors),
+                    Engine::Avx2(engine) => engine.combine_windows(&inputs, factors),
+                };
                 output[offset..][..size_of_val(&window)].copy_from_slice(window.as_flattened());
             }
         }
@@ -71,9 +84,9 @@ impl Interpolator {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
     use crate::{CodedBody, coding::stripes, decode_body};
 
-    /// Without GFNI, both sides use the transforms.
     #[test]
     fn agrees_with_the_transforms() {
         let mut random = fastrand::Rng::with_seed(1);
@@ -104,6 +117,15 @@ mod tests {
                 let mut unknown: Vec<_> =
                     actual.iter_mut().map(|(index, data)| (*index, &mut data[..])).collect();
                 stripes::fill_symbols(layout, &known, &mut unknown);
+                assert!(
+                    unknown.iter().map(|part| &*part.1).eq(expected.iter().map(|part| &part.1[..])),
+                    "{layout:?}"
+                );
+                // `Interpolator::new` does not choose this engine on a CPU with GFNI.
+                if let Some(engine) = Avx2Engine::new() {
+                    unknown.iter_mut().for_each(|(_, data)| data.fill(0));
+                    Interpolator { engine: Engine::Avx2(engine), layout }.fill_symbols(&known, &mut unknown);
+                }
                 assert!(actual == expected, "{layout:?}");
                 random.shuffle(&mut symbols);
             }

@@ -5,6 +5,8 @@
 //! through a table of 8 MiB. See `journal/coded-path-cpu.md`.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod gfni;
 #[cfg(target_arch = "x86_64")]
 pub(super) mod interpolation;
