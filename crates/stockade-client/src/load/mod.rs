@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use generator::{Generator, MAX_SHARDS, spawn_client_thread};
+use generator::{Generator, MAX_SHARDS, spawn_submitter};
 use rand::Rng;
 pub use report::LoadReport;
 use report::Tally;
@@ -62,13 +62,13 @@ struct Progress {
     recent: Vec<Mutex<Tally>>,
 }
 
-type OutcomeHandler = Box<dyn Fn(&MessageOutcome) + Send + Sync>;
+type OutcomeHandler = Box<dyn Fn(&[MessageOutcome]) + Send + Sync>;
 
 /// Lives as long as the generator or any pending message. Dropping it closes `_is_running`.
 struct Recorder {
     progress: Arc<Progress>,
     payloads: Vec<u8>,
-    handle_outcome: OutcomeHandler,
+    handle_outcomes: OutcomeHandler,
     _is_running: watch::Sender<()>,
 }
 
@@ -87,6 +87,15 @@ pub fn start_load(
     schedule: impl IntoIterator<Item = ScheduledMessage, IntoIter: Send + 'static>,
     handle_outcome: impl Fn(&MessageOutcome) + Send + Sync + 'static,
 ) -> LoadRun {
+    start_batched_load(client, schedule, move |outcomes| outcomes.iter().for_each(&handle_outcome))
+}
+
+/// Like [`start_load`], but passes the outcomes that are ready together, so that a handler takes its lock once for all.
+pub fn start_batched_load(
+    client: &Client,
+    schedule: impl IntoIterator<Item = ScheduledMessage, IntoIter: Send + 'static>,
+    handle_outcomes: impl Fn(&[MessageOutcome]) + Send + Sync + 'static,
+) -> LoadRun {
     let mut payloads = vec![0; MAX_PAYLOAD_BYTES + PAYLOAD_OFFSET_COUNT];
     rand::rng().fill_bytes(&mut payloads);
     let (taken, recent) = (Tally::new(), (0..=MAX_SHARDS).map(|_| Mutex::new(Tally::new())).collect());
@@ -94,11 +103,10 @@ pub fn start_load(
     let totals = Mutex::new(Totals { taken, taken_at: started_at, schedule_duration: None });
     let progress = Arc::new(Progress { started_at, is_stopped: AtomicBool::new(false), totals, recent });
     let (sender, is_running) = watch::channel(());
-    let handle_outcome = Box::new(handle_outcome);
-    let recorder = Recorder { progress: progress.clone(), payloads, handle_outcome, _is_running: sender };
-    spawn_client_thread("load-schedule", client, move |client| {
-        client.open_connections();
-        Generator::new(client, recorder.into()).offer_schedule(schedule)
+    let handle_outcomes = Box::new(handle_outcomes);
+    let recorder = Recorder { progress: progress.clone(), payloads, handle_outcomes, _is_running: sender };
+    spawn_submitter("load-schedule", client, recorder.into(), 0, move |submitter| {
+        Generator::new(submitter).offer_schedule(schedule)
     });
     LoadRun { progress, is_running }
 }

@@ -20,7 +20,7 @@ use rand::{
 };
 use stockade_client::{
     Client, ClientConfig, ClientError, ErrorCode, SavedMessage, SubmitOptions,
-    load::{MessageOutcome, ScheduledMessage, start_load},
+    load::{MessageOutcome, ScheduledMessage, start_batched_load},
 };
 use stockade_types::{Digest, ReplicaId};
 use tokio::{sync::mpsc, task::JoinSet};
@@ -279,16 +279,19 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
         // The load starts some milliseconds after `origin_s`, which matters beside the replicas' own times.
         let started_s = Arc::new(OnceLock::new());
         let shared_started_s = started_s.clone();
-        let load = start_load(&client, create_schedule(scenario, shares, seed, origin_s)?, move |message| {
-            let scheduled_s =
-                shared_started_s.get().unwrap_or(&origin_s) + message.scheduled.offset.as_secs_f64();
-            lock(&group.load).record_outcome(scheduled_s, message);
-            if let Some(saved) =
-                message.outcome.result.as_ref().ok().filter(|_| rand::random_bool(read_share))
-            {
-                saved_sender
-                    .send((reader.clone(), saved.clone(), (start_s..end_s).contains(&(scheduled_s as u64))))
-                    .ok();
+        let schedule = create_schedule(scenario, shares, seed, origin_s)?;
+        let load = start_batched_load(&client, schedule, move |messages| {
+            let mut recorder = lock(&group.load);
+            for message in messages {
+                let scheduled_s =
+                    shared_started_s.get().unwrap_or(&origin_s) + message.scheduled.offset.as_secs_f64();
+                recorder.record_outcome(scheduled_s, message);
+                if let Some(saved) =
+                    message.outcome.result.as_ref().ok().filter(|_| rand::random_bool(read_share))
+                {
+                    let is_measured = (start_s..end_s).contains(&(scheduled_s as u64));
+                    saved_sender.send((reader.clone(), saved.clone(), is_measured)).ok();
+                }
             }
         });
         started_s.get_or_init(|| timeline.get_time_s() - load.get_start_time().elapsed().as_secs_f64());

@@ -161,8 +161,8 @@ struct UncertifiedBlock {
 
 #[derive(Default)]
 pub struct Waiters {
-    /// The first waiter of each id, and the rare further ones.
-    by_id: HashMap<Digest, (Waiter, Vec<Waiter>)>,
+    /// The first waiter of each id, and the rare further ones. The box keeps the table small enough for the cache.
+    by_id: HashMap<Digest, (Box<Waiter>, Vec<Waiter>)>,
     /// From the oldest block that has a reply waiting for a certificate.
     uncertified: Vec<UncertifiedBlock>,
     pub next_serial: u64,
@@ -185,7 +185,7 @@ impl Waiters {
     pub fn add_waiter(&mut self, waiter: Waiter) {
         match self.by_id.entry(waiter.id) {
             Entry::Occupied(entry) => entry.into_mut().1.push(waiter),
-            Entry::Vacant(entry) => _ = entry.insert((waiter, Vec::new())),
+            Entry::Vacant(entry) => _ = entry.insert((Box::new(waiter), Vec::new())),
         }
     }
 
@@ -196,8 +196,8 @@ impl Waiters {
             return Some(others.swap_remove(others.iter().rposition(|waiter| waiter.serial == serial)?));
         }
         Some(match others.pop() {
-            Some(other) => std::mem::replace(first, other),
-            None => entry.remove().0,
+            Some(other) => std::mem::replace(first.as_mut(), other),
+            None => *entry.remove().0,
         })
     }
 
@@ -277,7 +277,7 @@ impl Waiters {
         let error = ApiError { details, ..ApiError::new(ErrorCode::OutcomeUnknown, message) };
         let mut refusals = Refusals::default();
         for (first, others) in message_ids.iter().filter_map(|id| self.by_id.remove(id)) {
-            for waiter in std::iter::once(first).chain(others) {
+            for waiter in std::iter::once(*first).chain(others) {
                 refusals.add_refusal(&waiter.session, waiter.tag, &error);
             }
         }
@@ -312,7 +312,7 @@ impl Waiters {
             }
             let Some((first, others)) = self.by_id.remove(&message.id) else { continue };
             for Waiter { session, tag, arrived_at, admitted_at, demand, .. } in
-                std::iter::once(first).chain(others)
+                std::iter::once(*first).chain(others)
             {
                 self.latencies.record_latency(now - arrived_at);
                 if let Some(admitted_at) = admitted_at {
@@ -367,8 +367,10 @@ impl Waiters {
             .by_id
             .extract_if(|_, (first, others)| is_overdue(first) || others.iter().any(is_overdue))
             .collect();
-        let mut waiters: Vec<_> =
-            affected.into_iter().flat_map(|(_, (first, others))| others.into_iter().chain([first])).collect();
+        let mut waiters: Vec<_> = affected
+            .into_iter()
+            .flat_map(|(_, (first, others))| others.into_iter().chain([*first]))
+            .collect();
         waiters.sort_unstable_by_key(|waiter| waiter.serial);
         let (mut refusals, mut expired) = (Refusals::default(), Vec::new());
         for waiter in waiters {
