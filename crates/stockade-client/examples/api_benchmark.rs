@@ -1,6 +1,7 @@
-//! Times the request-reply calls and a subscriber's replay against a running group that has some history.
+//! Times the request-reply calls and a subscriber's replay against a running group that has some history. With
+//! `--submissions`, it times submissions instead, and needs no history.
 //!
-//! `cargo run --release -p stockade-client --example api_benchmark -- GROUP_FILE`
+//! `cargo run --release -p stockade-client --example api_benchmark -- GROUP_FILE [--submissions]`
 
 use std::{
     error::Error,
@@ -18,11 +19,12 @@ use tokio::{
     net::TcpStream,
     task::LocalSet,
 };
-use tonic::transport::Endpoint;
+use tonic::transport::{Channel, Endpoint};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const DURATION: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends one HTTP/1.1 request on a persistent connection, and fails unless the status is 200.
 async fn call_json(
@@ -44,7 +46,8 @@ async fn call_json(
     if head.starts_with("HTTP/1.1 200") { Ok(()) } else { Err(String::from_utf8(body)?.into()) }
 }
 
-/// Repeats `call` from `caller_count` closed-loop callers, each with a connection slot of its own.
+/// Repeats `call` from `caller_count` closed-loop callers, each with a connection slot of its own. A failed call
+/// is counted, and its caller pauses for `RETRY_DELAY`.
 async fn time_calls(
     name: &str,
     caller_count: usize,
@@ -54,18 +57,29 @@ async fn time_calls(
     let spawn_caller = |_| {
         let call = call.clone();
         callers.spawn_local(async move {
-            let (mut connection, mut latencies) = (None, Vec::new());
+            let (mut connection, mut results) = (None, Vec::new());
             while started_at.elapsed() < DURATION {
                 let called_at = Instant::now();
-                call(&mut connection).await?;
-                latencies.push(called_at.elapsed());
+                let result = call(&mut connection).await.map(|()| called_at.elapsed());
+                if result.is_err() {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                results.push(result);
             }
-            Result::Ok(latencies)
+            results
         })
     };
-    let mut latencies = Vec::new();
+    let (mut latencies, mut errors) = (Vec::new(), Vec::new());
     for caller in (0..caller_count).map(spawn_caller).collect::<Vec<_>>() {
-        latencies.extend(callers.run_until(caller).await??);
+        for result in callers.run_until(caller).await? {
+            result.map_or_else(|error| errors.push(error), |latency| latencies.push(latency));
+        }
+    }
+    if let Some(error) = errors.first() {
+        println!("{name}: {} calls failed, the first with {}", errors.len(), error.to_string().trim());
+    }
+    if latencies.is_empty() {
+        return Err(format!("{name}: no call succeeded").into());
     }
     latencies.sort_unstable();
     let rate = latencies.len() as f64 / started_at.elapsed().as_secs_f64();
@@ -76,12 +90,15 @@ async fn time_calls(
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let group_file = std::env::args().nth(1).ok_or("usage: api_benchmark GROUP_FILE")?;
+    let group_file = std::env::args().nth(1).ok_or("usage: api_benchmark GROUP_FILE [--submissions]")?;
     let epochs = GroupFile::read_from(group_file.as_ref())?.epochs;
     let member = epochs.get_newest().epoch.members[0].clone();
     let address: &'static str = member.api_address.leak();
     let client: &'static Client = Box::leak(Box::new(Client::new(epochs, ClientConfig::default())));
     let stub = StockadeClient::new(Endpoint::from_shared(format!("http://{address}"))?.connect().await?);
+    if std::env::args().nth(2).is_some_and(|argument| argument == "--submissions") {
+        return time_submissions(client, &stub, address).await;
+    }
     let message_count = stub.clone().get_status(proto::StatusRequest {}).await?.into_inner().message_count;
     if message_count < 10_000 {
         return Err(format!("message_count {message_count} is below 10000; run `stockade load` first").into());
@@ -115,7 +132,19 @@ async fn main() -> Result<()> {
             time_calls(&format!("verified gRPC read of {limit}"), caller_count, read).await?;
         }
     }
-    for (payload_bytes, caller_count) in [(512, 1), (512, 400), (MAX_PAYLOAD_BYTES, 1)] {
+    Ok(())
+}
+
+/// JSON and unary calls go to the replica at `address`. The library chooses its entry replicas.
+async fn time_submissions(
+    client: &'static Client,
+    stub: &StockadeClient<Channel>,
+    address: &'static str,
+) -> Result<()> {
+    let sizes = [(1, 400), (3_000, 400), (40_000, 40), (300_000, 8), (MAX_PAYLOAD_BYTES, 4)];
+    for (payload_bytes, caller_count) in
+        sizes.into_iter().flat_map(|(bytes, count)| [(bytes, 1), (bytes, count)])
+    {
         let payload: &'static [u8] = vec![7; payload_bytes].leak();
         let body = format!(r#"{{"payload":"{}"}}"#, STANDARD.encode(payload));
         let request: &'static str =
@@ -126,7 +155,7 @@ async fn main() -> Result<()> {
             (stub.clone(), proto::Submission { payload: payload.into(), ..Default::default() });
         let submit = async move |_: &mut _| Ok(stub.clone().submit(submission.clone()).await.map(drop)?);
         time_calls(&format!("unary submit of {payload_bytes} B"), caller_count, submit).await?;
-        let options = SubmitOptions { entry: Some(member.replica), ..SubmitOptions::default() };
+        let options = SubmitOptions::default();
         let submit = async move |_: &mut _| {
             Ok(client.submit_message(client.create_message(payload)?, options).await.map(drop)?)
         };
