@@ -6,3 +6,70 @@ One machine with 32 cores cannot answer these. Its packets cost a few microsecon
 
 1. On 50 one-core hosts: which step of a block exceeds its limit, on which hosts, and do their CPUs compute, send or wait? Do the new rules replace honest leaders there?
 2. On 1,000 hosts: the same for all 60 groups. The slowest of 1,000 hosts decide the fleet's p99, and 100 hosts have hidden a fault before.
+
+## Method
+
+`scenarios/small_hosts.toml` with the default parameters and `--timeline`, summarized by `summarize_timeline.py` ([commands](../docs/testing.md#where-the-time-goes)).
+The hosts are one-core virtual machines in four regions, 30 to 140 ms apart with 0.1% loss and an MTU of 1,500. Their traffic passes through a user-space tunnel on the same core,
+and their speeds differ. Each holds 1.6 replicas, the clients of those, and any adversaries among them.
+
+**The full size is 60 groups on 1,000 hosts. Only 500 hosts were available, so the table has 30 groups** with 800 replicas and 120,000 messages/s.
+
+- **The limit** is the time on hosts that need no time. It adds the propagation delays from the entry replica to the leader, to each member, of the `q`-th prepare, and of the `q`-th commit vote.
+  While `f` members do not vote, only the others count. It includes no block interval, since faster hosts could shorten that at will.
+- Replicas record the time of each step of each block, and the clients that of one message in 16. A message's stages are all on one host's clock.
+- Steps on different hosts are aligned by assuming that the fastest proposal of the run took only its propagation delay. That understates them by about a millisecond.
+- The hosts' shares come from `/proc/stat`. Sending is nearly all of the kernel's share.
+
+## 500 hosts at `180b1137`
+
+One run, with about 20 s per phase. Times are in ms, with the limit in brackets. The phase of silence follows the filler, and includes its aftermath.
+
+| | All honest | The three failures | Filler | `f` silent |
+|---|---|---|---|---|
+| **p99 of the fleet** | **733** (170) | **4,030** (280) | **Over 1% unsaved** (280) | **Over 1% unsaved** (280) |
+| p99 of the median group | 647 | 1,630 | 6,816 | 1,180 |
+| Unsaved messages; leader changes | 0; 6 | 3,647; 108 | 34,110; 28 | 57,387; 13 |
+| **The typical saved message** | 273 (133) | 514 (213) | 1,353 (208) | 414 (209) |
+| Client, API and wait for the seal | 43 (0) | 61 (0) | 102 (0) | 67 (0) |
+| To the leader, wait for the block, and back | 107 (63) | 142 (70) | 381 (65) | 123 (66) |
+| Prepares and slices | 58 (34) | 143 (79) | 372 (80) | 109 (79) |
+| Sync | 7 (0) | 11 (0) | 46 (0) | 6 (0) |
+| Commits and receipt | 58 (36) | 157 (64) | 451 (63) | 109 (64) |
+| **The slowest 1% of the saved messages**\* | 1,001 (130) | 4,601 (193) | 10,034 (209) | 9,249 (238) |
+| Client, API and wait for the seal | 141 | 140 | 5,876 | 1,364 |
+| To the leader, wait for the block, and back | 661 | 1,237 | 890 | 2,348 |
+| Prepares and slices | 87 | 1,749 | 1,875 | 4,607 |
+| Sync | 38 | 99 | 89 | 26 |
+| Commits and receipt | 74 | 1,376 | 1,303 | 904 |
+| **The median block: half of the members, 90%, the last** | | | | |
+| Proposal received | 37, 75, 107 (60) | 36, 74, 95 (60) | 42, 85, 138 (60) | 30, 64, 72 (60) |
+| Body decoded | 80, 107, 143 (75) | 140, 162, 187 (130) | 107, 143, 207 (130) | 127, 146, 152 (130) |
+| Commit vote sent | 92, 134, 189 (75) | 171, 209, 254 (130) | 219, 281, 355 (130) | 141, 163, 179 (130) |
+| Final | 150, 176, 217 (120) | 310, 347, 378 (200) | 426, 474, 531 (200) | 232, 259, 269 (200) |
+| p99 over the blocks of the commit vote | 154, 516, 1,499 | 1,436, 1,631, 2,051 | 2,944, 3,272, 4,358 | 1,684, 1,743, 3,574 |
+| **The less busy 90% of the hosts, % of the time** | | | | |
+| Computing; kernel; disk wait | 23; 32; 1 | 24; 33; 1 | 27; 37; 0 | 13; 17; 0 |
+| Waiting for the hypervisor; for packets | 11; 33 | 8; 35 | 12; 24 | 6; 65 |
+| The busiest 10%: computing; kernel; hypervisor | 23; 34; 36 | 23; 33; 37 | 29; 43; 25 | 18; 24; 35 |
+| **The last commit vote, % of the blocks** | | | | |
+| Its host lost over 10% to the hypervisor | 93 | 76 | 92 | 67 |
+| It read the proposal late; synced slowly | 43; 15 | 7; 12 | 16; 10 | 5; 17 |
+| It waited for others' prepares; for the body | 33; 8 | 74; 7 | 73; 1 | 62; 16 |
+
+\* Without the 37, 45, 94 and 64% of them that another member saved, or whose block was fetched.
+
+All 550 honest logs passed their audit: of 11 million messages, none with a receipt was lost or reordered. Nobody was sanctioned.
+
+### Why the last ones were last
+
+- **Slower machines.** Every group had an honest host that lost 20 to 65% of its time to the hypervisor, in pauses of up to a second. All honest, a quorum leaves it behind, and only its own clients
+  wait. While `f` members do not vote, every block waits for it twice.
+- **More work.** The busiest hosts hold two replicas. On one of them the replicas took 25% of the core, the tunnel 28%, the kernel's workers 6% and the clients 4%. So the network costs more than the replicas:
+  8,700 packets and 10 MB a second each way. Filler doubles the bytes, and those hosts reach 100%.
+- **Reactions that add work.** Members took a slow follower for a slow leader, 156 times. A new leader cannot help, each change sends the pending batches again, and some reach a hostile leader.
+  In the worst group 18 MB of blocks were not final, a needed member fell into catch-up, and no receipt came for 19 s.
+
+So the hosts are busy, and the tail decides. The order of work is: no leader change for a slow follower, no room for filler on full hosts, and then fewer sends and bytes.
+
+Fifty hosts with groups of 13, 27 and 40 showed the same faults more mildly, with 4% of steal time instead of 14%: p99 was 365, 848, 8,126 and 3,441 ms, with six leader changes.
