@@ -171,7 +171,7 @@ pub fn enable_retention(config: &mut NodeConfig) {
 
 pub struct Node {
     pub handle: ServiceHandle,
-    thread: Option<JoinHandle<Result<(), NodeError>>>,
+    pub thread: Option<JoinHandle<Result<(), NodeError>>>,
 }
 
 impl Drop for Node {

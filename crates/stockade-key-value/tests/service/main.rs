@@ -6,6 +6,7 @@ mod counter;
 mod divergence;
 mod embedded;
 mod fetched_results;
+mod followers;
 mod harness;
 mod processes;
 mod read_lease;

@@ -21,7 +21,6 @@ const MAX_ROUND_DELAY: Duration = Duration::from_secs(30);
 pub async fn fill_gaps(upstream: Arc<Upstream>) {
     let (mut needed_heights, mut delay) = (upstream.needed_heights.subscribe(), MIN_ROUND_DELAY);
     while needed_heights.wait_for(|heights| !heights.is_empty()).await.is_ok() {
-        upstream.wait_for_confirmation().await;
         let mut fetched_heights = HeightRanges::default();
         for source in upstream.list_sources() {
             if let Err(failure) = fetch_claimed_blocks(&upstream, source, &mut fetched_heights).await {
@@ -45,6 +44,7 @@ async fn fetch_claimed_blocks(
     }
     let claimed_heights = upstream.client.get_inventory(source).await?.intact_heights;
     loop {
+        upstream.wait_for_confirmation().await;
         let highest =
             list_needed(fetched_heights).compute_intersection(&claimed_heights).iter_ranges().next_back();
         let Some((first_height, last_height)) = highest.map(RangeInclusive::into_inner) else {

@@ -205,6 +205,8 @@ impl EventLoop {
                 self.result_claims = claims;
                 self.publish_result_group();
             }
+            // Without a confirmation, the reconciler may not know which keys are retired.
+            Report::ResultResponse { .. } if !self.upstream.is_confirmed() => {}
             Report::ResultResponse { holder, request, body } => self
                 .service
                 .execute_output(ServiceOutput::ResultResponse { peer: holder, request, body }, &self.writer),
@@ -230,6 +232,7 @@ impl EventLoop {
                 Output::Service(output) => self.service.execute_output(output, &self.writer),
                 Output::SetEpochs(epochs) => {
                     self.service.set_epochs(&epochs);
+                    self.publish_result_group();
                     self.publish_status();
                 }
                 Output::Deliver(block) => {

@@ -33,8 +33,8 @@ const ROUND_DELAY: Duration = Duration::from_millis(200);
 /// Why a stream has ended.
 enum StreamEnd {
     Failed(ReplicaFailure),
-    /// A configured upstream that precedes the source is due for another attempt.
-    Superseded,
+    /// The confirmation is outdated, or a configured upstream that precedes the source is due for another attempt.
+    Interrupted,
     Conflict {
         height: u64,
     },
@@ -74,7 +74,7 @@ pub async fn follow_head(upstream: Arc<Upstream>) {
         let Err(end) = copy.copy_blocks(source, &mut state).await;
         match end {
             StreamEnd::Failed(failure) => copy.record_failure(failure, started_at).await,
-            StreamEnd::Superseded => {}
+            StreamEnd::Interrupted => {}
             StreamEnd::Conflict { height } => return upstream.send_report(Report::Conflict { height }).await,
         }
     }
@@ -162,6 +162,9 @@ impl HeadCopy {
             Vec::from_iter(upstream.client.list_followers().into_iter().take_while(|&id| id != source));
         loop {
             let mut block = self.receive_block((source, &mut stream), state, &mut deadline).await?;
+            if !upstream.is_confirmed() {
+                return Err(StreamEnd::Interrupted);
+            }
             let (record, height) = (&mut block.record, state.head.height + 1);
             if record.summary.previous != state.head.summary {
                 return Err(StreamEnd::Conflict { height });
@@ -182,7 +185,7 @@ impl HeadCopy {
             }
             upstream.send_input(LogInput::Block(block.into())).await;
             if preferred.iter().any(|&upstream| self.is_due(upstream)) {
-                return Err(StreamEnd::Superseded);
+                return Err(StreamEnd::Interrupted);
             }
         }
     }

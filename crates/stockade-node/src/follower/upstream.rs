@@ -133,15 +133,18 @@ impl Upstream {
         }
     }
 
-    /// Waits until a quorum has recently confirmed the client's epochs. Keys that a later epoch has retired could
+    /// Returns whether a quorum has recently confirmed the client's epochs. Keys that a later epoch has retired could
     /// otherwise certify anything.
+    pub fn is_confirmed(&self) -> bool {
+        let started_at = self.confirmation.borrow().map(|(started_at, _)| started_at);
+        started_at.is_some_and(|started_at| self.clock.get_now().instant < started_at + READ_LEASE_DURATION)
+    }
+
     pub async fn wait_for_confirmation(&self) {
-        let is_recent = |confirmation: &Option<(Instant, u64)>| {
-            confirmation.is_some_and(|(started_at, _)| {
-                self.clock.get_now().instant < started_at + READ_LEASE_DURATION
-            })
-        };
-        self.confirmation.subscribe().wait_for(is_recent).await.ok();
+        let mut confirmations = self.confirmation.subscribe();
+        while !self.is_confirmed() {
+            confirmations.changed().await.expect("`self` owns the sender");
+        }
     }
 
     pub fn get_confirmed_height(&self) -> u64 {

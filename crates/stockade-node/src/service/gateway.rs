@@ -192,7 +192,9 @@ impl ServiceGateway {
                             self.demand_block(&mut demand, *height, Duration::ZERO)
                         }
                         (ResultState::Unproven(section), true)
-                            if section.proven.is_some() || proof_need == ProofNeed::Optional =>
+                            if section.proven.is_some()
+                                || (proof_need == ProofNeed::Optional
+                                    && !self.results.requires_proof(section.height)) =>
                         {
                             return Ok(section.clone());
                         }

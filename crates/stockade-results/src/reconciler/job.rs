@@ -223,6 +223,7 @@ fn store_new_certificates(
 ) -> io::Result<()> {
     let epochs = prover.get_epochs();
     for certified in round.list_certificates() {
+        targets.record_contradictions(certified);
         if targets.is_improved_by(certified, &epochs) {
             targets.store_certificate(prover, certified.clone())?;
         }

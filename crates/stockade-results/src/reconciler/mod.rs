@@ -89,6 +89,7 @@ pub struct ResultReconciler {
     paused_until: Instant,
     keys: Option<(Digest, Vec<PublicKey>)>,
     completeness: Completeness,
+    contradicted_height: Option<u64>,
 }
 
 fn list_keys(epochs: &EpochChain) -> (Digest, Vec<PublicKey>) {
@@ -124,6 +125,7 @@ impl ResultReconciler {
             paused_until: Instant::default(),
             keys: None,
             completeness: Completeness::default(),
+            contradicted_height: None,
         }
     }
 
@@ -140,6 +142,11 @@ impl ResultReconciler {
     /// Returns heights whose results are stored, or that no peer can be relied on to supply.
     pub fn take_settled_heights(&mut self) -> HeightRanges {
         std::mem::take(&mut self.completeness.settled_heights)
+    }
+
+    /// Returns the lowest height since the last call at which `f + 1` members have signed other results than the stored ones.
+    pub fn take_contradicted_height(&mut self) -> Option<u64> {
+        self.contradicted_height.take()
     }
 
     /// Returns whether only a new claim can cause work.
@@ -319,6 +326,8 @@ impl ResultReconciler {
             let heights = context.awaited_heights.compute_intersection(&targets.heights);
             self.completeness.settled_heights.extend(heights.iter_ranges());
         }
+        self.contradicted_height =
+            self.contradicted_height.into_iter().chain(targets.contradicted_height).min();
         if targets.has_progress {
             (self.paused_until, self.retry_delay) = (now, MIN_RETRY_DELAY);
             self.retry_at = self.retry_at.min(now + MIN_RETRY_DELAY);

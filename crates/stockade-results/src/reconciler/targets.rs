@@ -42,6 +42,8 @@ pub(super) struct Targets {
     damaged_heights: Vec<u64>,
     pub read_bytes: u64,
     pub has_progress: bool,
+    /// The lowest height at which `f + 1` members have signed other results than the stored ones.
+    pub contradicted_height: Option<u64>,
 }
 
 /// Returns the peers that claim a result from the first message of `first` to the last one of `last`.
@@ -154,6 +156,16 @@ impl Targets {
                     && (is_first || is_current(certified, epochs, block.height))
             })
         })
+    }
+
+    /// The caller has verified that `f + 1` current keys have signed `certified`.
+    pub fn record_contradictions(&mut self, certified: &CertifiedBlocks) {
+        let contradicted = certified.blocks.iter().find(|block| {
+            let stored = self.blocks.get(&block.height).and_then(|target| target.stored);
+            stored.is_some_and(|stored| stored.summary_digest == block.summary_digest && stored != **block)
+        });
+        let heights = self.contradicted_height.into_iter().chain(contradicted.map(|block| block.height));
+        self.contradicted_height = heights.min();
     }
 
     /// The caller has verified `certified`.

@@ -1,4 +1,4 @@
-//! A follower whose only configured upstream is a mock, which falsifies the stream of a real member.
+//! A follower whose only configured upstream is a mock, which falsifies the blocks of a real member, and forges results.
 
 #![expect(
     clippy::ptr_arg,
@@ -16,16 +16,24 @@ use std::{
 use borsh::BorshDeserialize;
 use futures_util::{StreamExt, stream::BoxStream};
 use nix::sys::signal::Signal;
+use serde_json::Value;
 use stockade_client::proto::{
     self, BlockItem,
     replication_client::ReplicationClient,
     replication_server::{Replication, ReplicationServer},
 };
+use stockade_node::read_key_file;
 use stockade_test_support::wait_for_value;
-use stockade_types::{Batch, encode};
+use stockade_types::*;
 use tonic::{Request, Response, Status, transport::Server};
 
-use crate::{disaster::delete_data, followers::FOLLOWER, harness::*};
+use crate::{
+    backup_ranges::{wait_until_served, wait_until_synced},
+    disaster::{PLAN_OPTIONS, back_up_replica, complete_recovery, delete_data, stop_all},
+    followers::FOLLOWER,
+    harness::*,
+    retired_keys::replace_key,
+};
 
 const MOCK: usize = 10;
 
@@ -37,6 +45,9 @@ struct MockUpstream {
     member_address: String,
     falsification: Arc<Mutex<Falsification>>,
     page_count: Arc<AtomicUsize>,
+    /// The responses to requests for certificates and for results.
+    result_responses: Arc<Mutex<[Vec<u8>; 2]>>,
+    certificate_request_count: Arc<AtomicUsize>,
 }
 
 #[tonic::async_trait]
@@ -71,10 +82,13 @@ impl Replication for MockUpstream {
         &self,
         _: Request<proto::InventoryRequest>,
     ) -> Result<Response<proto::InventoryResponse>, Status> {
-        Ok(Response::new(proto::InventoryResponse {
-            intact_heights: vec![255; 40].into(),
-            ..Default::default()
-        }))
+        let all = encode(&HeightRanges::from(0..=u64::MAX));
+        let response = proto::InventoryResponse {
+            intact_heights: all.clone().into(),
+            result_indexes: all.into(),
+            snapshot_offers: vec![255; 40].into(),
+        };
+        Ok(Response::new(response))
     }
 
     async fn get_snapshot_part(
@@ -86,9 +100,18 @@ impl Replication for MockUpstream {
 
     async fn get_result_part(
         &self,
-        _: Request<proto::ResultPartRequest>,
+        request: Request<proto::ResultPartRequest>,
     ) -> Result<Response<proto::ReplicationResponse>, Status> {
-        Err(Status::unavailable("the mock has no results"))
+        let [certificates, results] = self.result_responses.lock().unwrap().clone();
+        let body = match borsh::from_slice(&request.get_ref().request).unwrap() {
+            ResultRequest::Signature { .. } => vec![255; 100],
+            ResultRequest::Certificates { .. } => {
+                self.certificate_request_count.fetch_add(1, Ordering::Relaxed);
+                certificates
+            }
+            ResultRequest::Results { .. } => results,
+        };
+        Ok(Response::new(proto::ReplicationResponse { body: body.into() }))
     }
 }
 
@@ -99,6 +122,8 @@ fn start_group_with_mock(falsification: Falsification) -> (Group, MockUpstream, 
         member_address: format!("http://{}", group.get_address(0)),
         falsification: Arc::new(Mutex::new(falsification)),
         page_count: Arc::default(),
+        result_responses: Arc::default(),
+        certificate_request_count: Arc::default(),
     };
     let (runtime, address) =
         (tokio::runtime::Runtime::new().unwrap(), group.get_address(MOCK).parse().unwrap());
@@ -237,4 +262,100 @@ fn follower_leaves_an_upstream_that_stalls_or_trickles_and_denies_no_message_mea
         });
         group.stop_replica(FOLLOWER, Signal::SIGKILL);
     }
+}
+
+impl MockUpstream {
+    /// Offers `result` for the only message of the block of `reply`, with `signers` as members of `epoch`.
+    fn forge_result(
+        &self,
+        group: &Group,
+        reply: &Value,
+        epoch: u64,
+        signers: &[(usize, &SecretKey)],
+        result: &[u8],
+    ) {
+        let (_, block) = group.get(3, &format!("/v1/blocks/{}", reply["height"]));
+        let summary: DeliverySummary = serde_json::from_value(block["summaries"][0].clone()).unwrap();
+        let leaf = compute_result_leaf(
+            summary.first_index,
+            reply["message_id"].as_str().unwrap().parse().unwrap(),
+            b"signed",
+        );
+        let blocks = vec![BlockResults::new(&summary, MerkleTree::from_leaves(vec![leaf]).get_root())];
+        let (statement, signing_id) = (
+            ResultStatement::from_blocks(&blocks),
+            group.read_epochs().get_membership(epoch).unwrap().signing_id,
+        );
+        let signatures = signers.iter().map(|(signer, key)| {
+            (ReplicaId::from_index(*signer), key.sign_statement(signing_id, &statement))
+        });
+        let certificate = ResultCertificate { epoch, statement, signatures: signatures.collect() };
+        *self.result_responses.lock().unwrap() =
+            [encode(&vec![(blocks, certificate)]), encode(&vec![(summary.height, vec![result.to_vec()])])];
+    }
+
+    /// Reads the result until the follower has twice been sent the forged certificate.
+    #[track_caller]
+    fn check_result_is_refused(&self, group: &Group, reply: &Value) {
+        wait_until_served(group, FOLLOWER, reply);
+        let request_count = self.certificate_request_count.load(Ordering::Relaxed);
+        wait_until("the follower has asked the mock", || {
+            let path = format!("/v1/results/{}?allow_stale=true", reply["index"]);
+            let (code, answer) = stockade_test_support::send_request(
+                group.base_port + FOLLOWER as u16,
+                &path,
+                None,
+                Duration::from_secs(1),
+            );
+            assert_ne!(code, 200, "{answer}");
+            self.certificate_request_count.load(Ordering::Relaxed) >= request_count + 2
+        });
+    }
+}
+
+/// The members have no service, so the mock's results are the only ones. The last case shows that they are well-formed.
+#[test]
+fn follower_accepts_a_result_only_with_f_plus_one_current_keys_of_its_history() {
+    let (mut group, mock, _runtime) = start_group_with_mock(|_| Duration::ZERO);
+    let read_key = |group: &Group, replica| {
+        read_key_file(&group.get_path().join(format!("replica-{replica}/replica.key"))).unwrap()
+    };
+    let [retired, hostile, correct] = [0, 1, 2].map(|replica| read_key(&group, replica));
+    let old = group.save_message(3, &create_request(b"before the rotation"));
+    group.start_follower(FOLLOWER, &format!("--upstream {}", group.get_address(MOCK)));
+    for signers in [&[(1, &hostile)][..], &[(1, &hostile), (1, &hostile)], &[(1, &hostile), (2, &hostile)]] {
+        mock.forge_result(&group, &old, 0, signers, b"signed");
+        mock.check_result_is_refused(&group, &old);
+    }
+
+    replace_key(&mut group, 0);
+    let rotated = group.save_message(3, &create_request(b"after the rotation"));
+    wait_until_served(&group, FOLLOWER, &rotated);
+    mock.forge_result(&group, &old, 0, &[(0, &retired), (1, &hostile)], b"signed");
+    mock.check_result_is_refused(&group, &old);
+
+    assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
+    wait_until_synced(&group, 0, &group.save_message(3, &create_request(b"before the backup")));
+    back_up_replica(&group, 0, "old");
+    stop_all(&mut group);
+    run_command(group.get_path(), &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    complete_recovery(&group, "old");
+    group.start_all();
+    group.start_follower(FOLLOWER, &format!("--upstream {}", group.get_address(MOCK)));
+    let new = group.save_message(3, &create_request(b"after the recovery"));
+    run_command(group.get_path(), "group update --group group.toml");
+    let newest = group.read_epochs().get_newest().clone();
+    let (epoch, abandoned_epoch) = (newest.epoch.number, newest.last_recovery.unwrap().epoch - 1);
+    let signers = [(1, &hostile), (2, &correct)];
+    mock.forge_result(&group, &new, abandoned_epoch, &signers, b"signed");
+    mock.check_result_is_refused(&group, &new);
+
+    mock.forge_result(&group, &new, epoch, &signers, b"not signed");
+    let path = format!("/v1/results/{}", new["index"]);
+    assert_ne!(group.get(FOLLOWER, &path).0, 200);
+    mock.forge_result(&group, &new, epoch, &signers, b"signed");
+    wait_until("the follower serves the proven result", || {
+        group.get(FOLLOWER, &path).1["result"] == "c2lnbmVk"
+    });
 }

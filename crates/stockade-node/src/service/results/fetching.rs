@@ -175,6 +175,9 @@ impl FetchThread {
             };
         }
         lock(&results.settled_heights).extend(self.reconciler.take_settled_heights().iter_ranges());
+        if let Some(height) = self.reconciler.take_contradicted_height() {
+            results.report_contradiction(height);
+        }
         if !demands.is_empty() {
             results.arrivals.send_replace(());
         }

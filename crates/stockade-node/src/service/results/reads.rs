@@ -5,6 +5,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use stockade_replica::ServiceInput;
 use stockade_results::{ProvenResults, ResultLookup};
 use stockade_storage::ReadError;
 use stockade_types::{DeliverySummary, MAX_RESULT_BYTES};
@@ -81,6 +82,25 @@ impl Results {
         }
     }
 
+    /// Returns whether the results at `height` may be served only with a proof: a follower's own service may have
+    /// computed them, and no member has compared them.
+    pub fn requires_proof(&self, height: u64) -> bool {
+        self.prover.get_signer().is_none() && height <= self.store.get_last_height()
+    }
+
+    /// Stops a follower's service, whose results at `height` differ from those of `f + 1` members. A member's replica
+    /// finds that in the signatures that its peers broadcast.
+    pub(super) fn report_contradiction(&self, height: u64) {
+        let refuted_height = lock(&self.progress.health).catch_up.refuted_height;
+        if self.prover.get_signer().is_none()
+            && !self.store.is_withdrawn(height)
+            && refuted_height.is_none_or(|refuted_height| height < refuted_height)
+        {
+            self.notifier
+                .send_service_input(ServiceInput::ServiceDiverged { height, refuted_height: Some(height) });
+        }
+    }
+
     fn read_block_results(
         &self,
         block: &DeliverySummary,
@@ -116,7 +136,8 @@ impl Results {
             ResultLookup::Damaged => return Ok(report_damage()),
         };
         let mut section = ResultSection { height, first_index: index, results, proven: None };
-        if query.needs_proof {
+        let is_proof_required = self.requires_proof(height);
+        if query.needs_proof || is_proof_required {
             let ResultLookup::Found(proven) =
                 self.prover.prove_block(block, self.choose_signer_goal(height))?
             else {
@@ -126,6 +147,7 @@ impl Results {
             if !section.has_current_proof() {
                 return Ok(ResultState::Unproven(section));
             }
+            section.proven = section.proven.filter(|_| query.needs_proof);
         }
         Ok(ResultState::Answered(Ok(section)))
     }

@@ -1,0 +1,87 @@
+//! The results and the service of a follower.
+
+use std::{net::SocketAddr, sync::Arc, thread};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::Value;
+use stockade_node::{Application, FollowerConfig, FollowerSettings, ServiceHandle, run_follower};
+use stockade_types::{GroupFile, ResultProof};
+
+use crate::{
+    counter::{Counter, CounterGroup},
+    harness::{Group, Node, decode_result, enable_retention, retry_until_answered, wait_until},
+};
+
+const FOLLOWER: usize = 8;
+
+impl Group {
+    fn start_follower(&self, application: Arc<dyn Application>) -> Node {
+        let config = FollowerConfig {
+            group_file: self.configs[0].group_file.clone(),
+            data_directory: self.get_path().join("follower"),
+            api_listen_address: SocketAddr::from(([127, 0, 0, 1], self.base_port + FOLLOWER as u16)),
+            upstreams: Vec::new(),
+            upstream_tls: None,
+            settings: FollowerSettings::default(),
+        };
+        let handle = ServiceHandle::default();
+        let service = Some((application, handle.clone()));
+        Node { handle, thread: Some(thread::spawn(move || run_follower(&config, service))) }
+    }
+
+    /// Returns the follower's result at `index`, after verifying its proof.
+    #[track_caller]
+    fn read_proven_result(&self, index: &Value) -> String {
+        let (_, reply) = retry_until_answered(|| self.get(FOLLOWER, &format!("/v1/results/{index}")));
+        let (result, encoding) =
+            (decode_result(&reply), BASE64_STANDARD.decode(reply["result_proof"].as_str().unwrap()));
+        let proof: ResultProof = borsh::from_slice(&encoding.unwrap()).unwrap();
+        proof
+            .verify(&GroupFile::read_from(&self.configs[0].group_file).unwrap().epochs, result.as_bytes())
+            .unwrap();
+        result
+    }
+}
+
+#[test]
+fn service_of_a_late_follower_restores_a_snapshot_and_restores_another_after_a_reset() {
+    let counters = CounterGroup::start(enable_retention);
+    let group = &counters.group;
+    group.write_until_pruned(0..4, 0);
+    let mut restored_height = None;
+    for _ in 0..2 {
+        let service = Arc::<Counter>::default();
+        let _follower = group.start_follower(service.clone());
+        wait_until("the follower is ready", || group.get(FOLLOWER, "/readyz").0 == 200);
+        let index = counters.save_with_result(0..4);
+        assert_eq!(group.read_proven_result(&index), (index.as_u64().unwrap() + 1).to_string());
+        wait_until("the service has the message", || service.lock_state().total > index.as_u64().unwrap());
+        assert!(service.lock_state().restored_height >= restored_height.max(Some(1)));
+        restored_height = service.lock_state().restored_height;
+    }
+}
+
+#[test]
+fn follower_serves_no_result_of_its_own_diverged_service() {
+    let counters = CounterGroup::start(|_| {});
+    let (group, service) = (&counters.group, Arc::<Counter>::default());
+    service.lock_state().offset = 9;
+    let _follower = group.start_follower(service.clone());
+    wait_until("the follower is ready", || group.get(FOLLOWER, "/readyz").0 == 200);
+    let index = counters.save_with_result(0..4);
+    wait_until("the follower has found the divergence", || {
+        let (_, page) = group.get(FOLLOWER, &format!("/v1/messages?from_index={index}&results=true"));
+        assert!(page["messages"].is_null() || decode_result(&page["messages"][0]) == "1", "{page}");
+        group.get_status(FOLLOWER)["service_state"] == "diverged"
+    });
+    assert_eq!(group.get(FOLLOWER, "/readyz").1["error"]["cause"], "service_unavailable");
+    assert_eq!(group.post_query(FOLLOWER, "total", 0).0, 503);
+
+    *service.lock_state() = Default::default();
+    wait_until("the reset service is current", || {
+        counters.save_with_result(0..4);
+        group.get(FOLLOWER, "/readyz").0 == 200
+    });
+    let index = counters.save_with_result(0..4);
+    assert_eq!(group.read_proven_result(&index), (index.as_u64().unwrap() + 1).to_string());
+}
