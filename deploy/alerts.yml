@@ -194,3 +194,46 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} has a TLS certificate that expires within 14 days. Replace it and send SIGHUP."
+
+  - name: stockade-follower
+    rules:
+      - alert: StockadeFollowerDown
+        expr: up{job="stockade-follower"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Follower {{ $labels.follower }} of group {{ $labels.group }} does not answer at {{ $labels.instance }}."
+      - alert: StockadeFollowerNotReady
+        expr: max by (group, follower, cause) (stockade_follower_unready{job="stockade-follower"}) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Follower {{ $labels.follower }} of group {{ $labels.group }} does not serve the current log: {{ $labels.cause }}."
+      - alert: StockadeFollowerIncomplete
+        expr: max by (group, follower) (stockade_follower_missing_retained_blocks{job="stockade-follower"} + stockade_follower_damaged_blocks) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Follower {{ $labels.follower }} of group {{ $labels.group }} has missing or damaged blocks. Give it an upstream that has them."
+      - alert: StockadeFollowerUpstreamFailing
+        expr: max by (group, follower) (increase(stockade_follower_upstream_failures_total{job="stockade-follower"}[10m])) > 5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Follower {{ $labels.follower }} of group {{ $labels.group }} keeps losing its upstream. Its status has the cause as follower.upstream_error."
+      - alert: StockadeFollowerDiskFillingUp
+        expr: min by (group, follower) (stockade_follower_disk_time_until_full_seconds{job="stockade-follower"}) < 6 * 3600
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Follower {{ $labels.follower }} of group {{ $labels.group }} has a full disk in {{ $value | humanizeDuration }}."
+      - alert: StockadeFollowerDiskFull
+        expr: max by (group, follower) (stockade_follower_disk_space_low{job="stockade-follower"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Follower {{ $labels.follower }} of group {{ $labels.group }} is out of disk space, and misses the blocks that the members prune."
+      - alert: StockadeFollowerCertificateExpiring
+        expr: min by (group, follower) (stockade_follower_certificate_expiry_timestamp_seconds{job="stockade-follower"}) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "Follower {{ $labels.follower }} of group {{ $labels.group }} has a TLS certificate that expires within 14 days. Replace it and restart the follower."

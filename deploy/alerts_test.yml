@@ -188,3 +188,53 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, group: "g", replica: "1" }
             exp_annotations: { summary: "Replica 1 of group g lacks CPU time. Run `stockade doctor`." }
+  - name: each follower's alerts need only its own target, and a member cannot raise them
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stockade-follower",group="g",follower="a",instance="h:1"}', values: 0x200 }
+      - { series: 'up{job="stockade-follower",group="g",follower="b"}', values: 1x200 }
+      - { series: 'stockade_follower_unready{job="stockade-follower",group="g",follower="b",cause="no_quorum"}', values: 1x200 }
+      - { series: 'stockade_follower_unready{job="stockade-follower",group="g",follower="b",cause="disk_full"}', values: 0x200 }
+      - { series: 'stockade_follower_unready{job="stockade",group="g",replica="3",follower="c",cause="no_quorum"}', values: 1x200 }
+      - { series: 'stockade_follower_missing_retained_blocks{job="stockade-follower",group="g",follower="b"}', values: 9x200 }
+      - { series: 'stockade_follower_damaged_blocks{job="stockade-follower",group="g",follower="b"}', values: 0x200 }
+      - { series: 'stockade_follower_upstream_failures_total{job="stockade-follower",group="g",follower="b"}', values: 0+1x200 }
+      - { series: 'stockade_follower_disk_time_until_full_seconds{job="stockade-follower",group="g",follower="b"}', values: 60x200 }
+      - { series: 'stockade_follower_disk_space_low{job="stockade-follower",group="g",follower="b"}', values: 1x200 }
+      - { series: 'stockade_follower_certificate_expiry_timestamp_seconds{job="stockade-follower",group="g",follower="b"}', values: 86400x200 }
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: StockadeFollowerDown
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", follower: "a", job: "stockade-follower", instance: "h:1" }
+            exp_annotations: { summary: "Follower a of group g does not answer at h:1." }
+      - eval_time: 45m
+        alertname: StockadeFollowerNotReady
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", follower: "b", cause: "no_quorum" }
+            exp_annotations: { summary: "Follower b of group g does not serve the current log: no_quorum." }
+      - eval_time: 45m
+        alertname: StockadeFollowerIncomplete
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", follower: "b" }
+            exp_annotations: { summary: "Follower b of group g has missing or damaged blocks. Give it an upstream that has them." }
+      - eval_time: 45m
+        alertname: StockadeFollowerUpstreamFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", follower: "b" }
+            exp_annotations: { summary: "Follower b of group g keeps losing its upstream. Its status has the cause as follower.upstream_error." }
+      - eval_time: 45m
+        alertname: StockadeFollowerDiskFillingUp
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", follower: "b" }
+            exp_annotations: { summary: "Follower b of group g has a full disk in 1m 0s." }
+      - eval_time: 45m
+        alertname: StockadeFollowerDiskFull
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g", follower: "b" }
+            exp_annotations: { summary: "Follower b of group g is out of disk space, and misses the blocks that the members prune." }
+      - eval_time: 45m
+        alertname: StockadeFollowerCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", follower: "b" }
+            exp_annotations: { summary: "Follower b of group g has a TLS certificate that expires within 14 days. Replace it and restart the follower." }

@@ -21,3 +21,16 @@ scrape_configs:
       # A target could otherwise export `up`, `ALERTS` or the result of a recording rule.
       - { action: keep, source_labels: [__name__], regex: "(stockade|process)_[a-z0-9_]+" }
       - { action: labeldrop, regex: "exported_.*" }
+  # Each entry of targets/followers/ has the labels group and follower. No rule about a group counts these targets.
+  - job_name: stockade-follower
+    file_sd_configs:
+      - files: ["targets/followers/*.json"]
+    honor_timestamps: false
+    follow_redirects: false
+    sample_limit: 200
+    body_size_limit: 100KB
+    label_limit: 12
+    label_value_length_limit: 256
+    metric_relabel_configs:
+      - { action: keep, source_labels: [__name__], regex: "(stockade_follower|process)_[a-z0-9_]+" }
+      - { action: labeldrop, regex: "exported_.*" }

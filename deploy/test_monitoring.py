@@ -258,6 +258,23 @@ def test_history_of_a_leader_change_and_a_stall(
     assert "no message could be saved" in read_text("events")
 
 
+def test_status_page_of_a_follower(group, browser, wait_for_verdict):
+    address = f"127.0.0.1:{group.base_port + 8}"
+    options = ["--group", group.group_file, "--listen", address]
+    group.launch_process(
+        "follower", 0, BINARY, "follow", "--data-directory", "copy", *options
+    )
+    wait_until("the follower is ready", lambda: group.call_api(8, "/readyz")[0] == 200)
+    browser.get(f"http://{address}/")
+    wait_for_verdict("Healthy", "the follower serves the current log")
+    assert browser.find_element("id", "title").text == "g: follower"
+    assert "member" in browser.find_element("id", "figures").text
+    assert not browser.find_element("id", "members").is_displayed()
+    for replica in (2, 3):
+        group.kill_process("replica", replica)
+    wait_for_verdict("Stalled", "no quorum has confirmed")
+
+
 def test_full_disks(base_port, replicas, wait_for_verdict, list_group_alerts):
     request = {"payload": base64.b64encode(bytes(256 << 10)).decode()}
     for _ in range(2000):

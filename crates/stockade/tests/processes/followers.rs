@@ -115,6 +115,12 @@ fn follower_serves_verified_reads_and_feeds_another_follower() {
     let (code, reply) = group.post_message(FOLLOWER, &create_request(b"refused"));
     assert!(code == 403 && reply["error"]["message"].as_str().unwrap().contains("follower"), "{reply}");
 
+    let metrics = ureq::get(format!("http://{}/metrics", group.get_address(FOLLOWER))).call().unwrap();
+    let metrics = metrics.into_body().read_to_string().unwrap();
+    assert!(metrics.contains("stockade_follower_saved_messages_total{group=\"stockade\"} 3"), "{metrics}");
+    let is_of_member = |line: &str| line.starts_with("stockade_") && !line.starts_with("stockade_follower_");
+    assert!(!metrics.lines().any(is_of_member), "{metrics}");
+
     // Without members, only the follower can answer.
     stop_all(&mut group);
     let arguments = format!(

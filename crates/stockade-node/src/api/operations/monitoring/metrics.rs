@@ -2,6 +2,7 @@
 //!
 //! Invariant: label values come from fixed sets, the member list or the group's name, so no client or peer can add
 //! a series. The exception is the five heaviest writers and readers. Each series has the labels `group` and `replica`.
+//! A follower's series lack `replica` and start with `stockade_follower_`, so no rule takes one for a member's.
 
 use std::fmt;
 
@@ -23,6 +24,7 @@ use super::{
 use crate::{
     Cause,
     api::limits::{HeaviestClients, lock},
+    follower::FollowerStatus,
     latency::StageLatencies,
 };
 
@@ -112,6 +114,32 @@ const LINK_METRICS: &[Definition<PeerStats>] = &[
     (Counter, "stockade_peer_read_pauses", "Times that the peer exhausted its byte or packet quota.", |link| link.read_pauses as f64),
 ];
 
+/// The families of a member that a follower has too.
+const FOLLOWER_FAMILIES: &[&str] = &[
+    "stockade_build_info",
+    "stockade_ready",
+    "stockade_unready",
+    "stockade_epoch",
+    "stockade_height",
+    "stockade_lag_blocks",
+    "stockade_block_timestamp_seconds",
+    "stockade_saved_messages",
+    "stockade_first_index",
+    "stockade_missing_retained_blocks",
+    "stockade_damaged_blocks",
+    "stockade_disk_used_bytes",
+    "stockade_disk_free_bytes",
+    "stockade_disk_space_low",
+    "stockade_disk_time_until_full_seconds",
+    "stockade_service_state",
+    "stockade_service_lag_blocks",
+    "stockade_certificate_expiry_timestamp_seconds",
+    "stockade_api_connections",
+    "stockade_heaviest_reader_bytes_per_second",
+    "process_cpu_seconds",
+    "process_resident_memory_bytes",
+];
+
 #[derive(Debug)]
 struct Family {
     kind: MetricType,
@@ -125,6 +153,7 @@ struct Family {
 struct Scrape {
     families: Vec<Family>,
     latency_histogram: (f64, Vec<(f64, u64)>),
+    is_follower: bool,
 }
 
 impl Scrape {
@@ -198,6 +227,16 @@ impl Scrape {
         );
     }
 
+    fn convert_for_follower(&mut self, status: &FollowerStatus) {
+        self.is_follower = true;
+        self.families.retain(|family| FOLLOWER_FAMILIES.contains(&family.name));
+        let help = "Streams of blocks that were invalid, stalled, refused or lost.";
+        self.add_family(
+            (Counter, "stockade_upstream_failures", help),
+            [(vec![], status.upstream_failure_count as f64)],
+        );
+    }
+
     fn add_process(&mut self) {
         let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else { return };
         let cpu_s = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
@@ -212,9 +251,10 @@ impl Scrape {
 
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let prefix = if self.is_follower { "stockade_follower_" } else { "stockade_" };
         for family in &self.families {
-            let mut family_encoder =
-                encoder.encode_descriptor(family.name, family.help, None, family.kind)?;
+            let name = family.name.replacen("stockade_", prefix, 1);
+            let mut family_encoder = encoder.encode_descriptor(&name, family.help, None, family.kind)?;
             for (labels, value) in &family.series {
                 let mut series_encoder = family_encoder.encode_family(labels)?;
                 match family.kind {
@@ -222,6 +262,9 @@ impl Collector for Scrape {
                     _ => series_encoder.encode_gauge(value)?,
                 }
             }
+        }
+        if self.is_follower {
+            return Ok(());
         }
         let (sum_s, buckets) = &self.latency_histogram;
         let help = "Time from the arrival of a message at this replica to its delivery.";
@@ -276,11 +319,17 @@ pub fn encode_metrics(source: &StatusSource, sampler: &Sampler, latencies: &Stag
         [(vec![], time_until_full_s)],
     );
 
-    let labels = [("group", document.group_name), ("replica", document.status.replica.to_string())];
+    let mut labels = vec![("group", document.group_name)];
+    match &document.health.follower {
+        Some(status) => scrape.convert_for_follower(status),
+        None => labels.push(("replica", document.status.replica.to_string())),
+    }
     let mut registry =
         Registry::with_labels(labels.into_iter().map(|(name, value)| (name.into(), value.into())));
     registry.register_collector(Box::new(scrape));
-    latencies.register_metrics(&mut registry);
+    if document.health.follower.is_none() {
+        latencies.register_metrics(&mut registry);
+    }
     let mut output = String::new();
     prometheus_text::encode(&mut output, &registry).expect("writing to a string cannot fail");
     output

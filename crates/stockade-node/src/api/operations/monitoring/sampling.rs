@@ -3,6 +3,7 @@
 use std::{sync::Mutex, time::Duration};
 
 use stockade_proto::ErrorCode;
+use stockade_replica::Role;
 
 use super::{
     event_log::{OBSERVATION_INTERVAL_MS, Observation},
@@ -31,7 +32,11 @@ fn build_observation(
     let late_peers = list_peers().filter(|peer| peer.is_late).map(|peer| peer.replica);
     Observation {
         unix_ms: get_unix_ms(),
-        term: is_current.then_some((status.epoch, status.view, status.leader)),
+        term: (is_current && status.role != Role::Follower).then_some((
+            status.epoch,
+            status.view,
+            status.leader,
+        )),
         view_change_cause: status.view_change_cause.clone(),
         members: node_status.governance.get_member_states(),
         sanctions: node_status.governance.list_sanctions(),

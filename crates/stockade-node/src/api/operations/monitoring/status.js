@@ -154,7 +154,8 @@ function renderStatus(status, samples) {
   const nowMs = performance.now();
   const spareVoteCount = status.spare_vote_count;
   const newest = samples.at(-1);
-  document.getElementById("title").textContent = `${status.group_name}: replica ${status.replica}`;
+  document.getElementById("title").textContent = `${status.group_name}: ${status.follower ? "follower" : `replica ${status.replica}`}`;
+  document.querySelectorAll("#members, section:has(> #latency)").forEach((section) => { section.hidden = Boolean(status.follower); });
   document.getElementById("identity").textContent = `Group ${status.group_id} · Stockade ${status.version}`;
   renderVerdict(status.verdict);
   const notices = [
@@ -166,8 +167,17 @@ function renderStatus(status, samples) {
       .map((messages) => messages.length > 0 && `In the last hour: ${messages.join("; ")}.`),
   ];
   replaceContent("notices", notices.filter(Boolean).map((notice) => createElement("div", notice)));
-  const figures = {
-    "This replica": status.is_ready ? ["ready", "good"] : [status.problem.cause.replaceAll("_", " "), "bad"],
+  const readiness = status.is_ready ? ["ready", "good"] : [status.problem.cause.replaceAll("_", " "), "bad"];
+  const figures = status.follower ? {
+    "This follower": readiness,
+    "Upstream": [status.follower.upstream ?? "–"],
+    "Missing blocks": [formatNumber(status.missing_retained_block_count), status.missing_retained_block_count > 0 ? "warning" : "good"],
+    "Copied/s": [formatNumber(newest?.saved_per_s)],
+    "Epoch": [status.epoch],
+    "Height": [formatNumber(status.height)],
+    "Free disk, GB": [formatNumber(status.disk_free_bytes / 1e9)],
+  } : {
+    "This replica": readiness,
     "Leader": [status.leader],
     "Spare votes": [spareVoteCount, spareVoteCount <= 0 ? "bad" : spareVoteCount < status.thresholds.member_count - status.thresholds.quorum ? "warning" : "good"],
     "Saved/s": [formatNumber(newest?.saved_per_s)],
