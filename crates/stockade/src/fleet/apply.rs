@@ -20,6 +20,7 @@ use super::{
     HostOptions,
     certificates::{ROLES, get_authority_path, get_certificate_path, get_denied_keys_path, read_pem},
     changes::list_changes,
+    followers::{Follower, get_instance_name},
     manifest::{Instance, Manifest, TlsMode},
     state_directory::{
         DENIED_KEYS_FILE, StateDirectory, TLS_DIRECTORY, TLS_KEY_FILE, UNUSED_KEY_MARKER, create_tls_options,
@@ -106,14 +107,8 @@ impl Installer<'_> {
     }
 
     /// Returns the chain of the instance's group file if it has a later recovery than the fleet's, or else the longer
-    /// of the two. If it lacks `key`, the members are asked for newer epochs, and `key` confirms the manifest's changes
-    /// if their adoption waits for that.
-    async fn load_epochs(
-        &self,
-        instance: &Instance<'_>,
-        own_path: &Path,
-        key: &SecretKey,
-    ) -> anyhow::Result<EpochChain> {
+    /// of the two.
+    fn read_epochs(&self, instance: &Instance<'_>, own_path: &Path) -> anyhow::Result<EpochChain> {
         let fleet_path = self.manifest.get_group_path(instance.group_name);
         let mut epochs = GroupFile::read_from(&fleet_path)?.epochs;
         if own_path.exists() {
@@ -139,6 +134,18 @@ impl Installer<'_> {
 })?;
             }
         }
+        Ok(epochs)
+    }
+
+    /// Like [`Self::read_epochs`]. If that chain lacks `key`, the members are asked for newer epochs, and `key` confirms
+    /// the manifest's changes if their adoption waits for that.
+    async fn load_epochs(
+        &self,
+        instance: &Instance<'_>,
+        own_path: &Path,
+        key: &SecretKey,
+    ) -> anyhow::Result<EpochChain> {
+        let epochs = self.read_epochs(instance, own_path)?;
         let has_key = |epochs: &EpochChain| {
             epochs.get_newest().epoch.members.iter().any(|member| member.public_key == key.get_public_key())
         };
@@ -219,16 +226,53 @@ impl Installer<'_> {
             fs::remove_file(&marker_path)?;
             fs::File::open(&directory)?.sync_all()?;
         }
-        let mut is_changed = self.state.update_file(&config_path, &config.to_toml()?)?;
-        for (name, text) in create_instance_units(&self.manifest.user, instance, &directory, &config)? {
+        let state =
+            self.write_config_and_units(instance, &config.to_toml()?, Some(config.max_memory_bytes))?;
+        Ok((resolved, state))
+    }
+
+    /// Returns what has happened to the instance.
+    fn write_config_and_units(
+        &self,
+        instance: &Instance<'_>,
+        config: &str,
+        max_memory_bytes: Option<u64>,
+    ) -> anyhow::Result<&'static str> {
+        let directory = self.state.get_instance_path(instance);
+        let config_path = directory.join("config.toml");
+        let is_new = !config_path.try_exists()?;
+        let mut is_changed = self.state.update_file(&config_path, config)?;
+        for (name, text) in
+            create_instance_units(&self.manifest.user, instance, &directory, max_memory_bytes)?
+        {
             is_changed |= update_file(&self.unit_directory.join(name), &text)?;
         }
-        let state = match (is_new, is_changed) {
+        Ok(match (is_new, is_changed) {
             (true, _) => "created",
             (false, true) => "changed",
             (false, false) => "unchanged",
-        };
-        Ok((resolved, state))
+        })
+    }
+
+    /// Returns the follower's units, and what has happened to it.
+    fn install_follower(
+        &self,
+        name: &str,
+        follower: &Follower,
+    ) -> anyhow::Result<(Vec<String>, &'static str)> {
+        let units = follower.create_unit_settings(self.manifest, &self.tls)?;
+        let instance = follower.to_instance(name, &units);
+        let entries = self.manifest.read_host_file(&follower.host)?.instances;
+        if let Some((member, _)) = entries.iter().find(|(_, entry)| entry.port == follower.port.get()) {
+            anyhow::bail!("port {} is that of {member} in hosts/{}.toml", follower.port, follower.host);
+        }
+        let directory = self.state.get_instance_path(&instance);
+        let epochs = self.read_epochs(&instance, &directory.join("group.toml"))?;
+        self.state.create_subdirectory(&directory)?;
+        self.state.update_file(&directory.join("group.toml"), &format_group_file(epochs)?)?;
+        let state =
+            self.write_config_and_units(&instance, &follower.format_settings(self.manifest)?, None)?;
+        Ok((list_unit_names(&instance), state))
     }
 }
 
@@ -252,6 +296,11 @@ fn run_systemctl(arguments: &[&str]) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn record_error(name: &str, error: &anyhow::Error, (errors, results): (&mut Vec<String>, &mut Vec<Value>)) {
+    errors.push(format!("{name}: {error:#}"));
+    results.push(json!({"instance": name, "state": "failed", "error": format!("{error:#}")}));
+}
+
 pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
     let (manifest, host_name) =
         (&Manifest::read_from(&arguments.host.manifest.manifest)?, &arguments.host.host);
@@ -259,7 +308,8 @@ pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
         (StateDirectory::open(manifest, host_name)?, manifest.list_instances(host_name)?);
     let tls = state.select_tls_options(manifest.tls, arguments.tls);
     let installer = Installer { manifest, state, tls, unit_directory: &arguments.unit_directory };
-    if manifest.tls != TlsMode::Manual && !instances.is_empty() {
+    let followers = Vec::from_iter(manifest.list_followers(host_name));
+    if manifest.tls != TlsMode::Manual && !(instances.is_empty() && followers.is_empty()) {
         installer.install_certificates(host_name)?;
     }
     let (mut results, mut lines, mut errors) = (Vec::<Value>::new(), Vec::new(), Vec::new());
@@ -277,19 +327,26 @@ pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
                     json!({"instance": name, "state": state, "replica": replica, "port": port, "disk": disk}),
                 );
             }
-            Err(error) => {
-                errors.push(format!("{name}: {error:#}"));
-                results.push(json!({"instance": name, "state": "failed", "error": format!("{error:#}")}));
-            }
+            Err(error) => record_error(name, &error, (&mut errors, &mut results)),
         }
     }
+    let mut names = Vec::from_iter(instances.iter().map(|instance| instance.name.clone()));
+    for (follower_name, follower) in followers {
+        let (name, port) = (get_instance_name(follower_name), follower.port);
+        match installer.install_follower(follower_name, follower) {
+            Ok((units, state)) => {
+                unit_names.extend(units);
+                let advice = if state == "changed" { "; restart it" } else { "" };
+                lines.push(format!("{name}: follower of {} on port {port}, {state}{advice}", follower.group));
+                results.push(json!({"instance": name, "state": state, "port": port}));
+            }
+            Err(error) => record_error(&name, &error, (&mut errors, &mut results)),
+        }
+        names.push(name);
+    }
     // An instance that failed now keeps its earlier configuration, and must still start after a reboot.
-    let configured = instances
-        .iter()
-        .filter(|instance| installer.state.get_instance_path(instance).join("config.toml").exists());
-    for (name, text) in
-        create_host_units(&configured.map(|instance| instance.name.as_str()).collect::<Vec<_>>())
-    {
+    names.retain(|name| installer.state.path.join(name).join("config.toml").exists());
+    for (name, text) in create_host_units(&Vec::from_iter(names.iter().map(String::as_str))) {
         update_file(&arguments.unit_directory.join(name), &text)?;
     }
     lines.push(format!(

@@ -13,6 +13,7 @@ use super::{
     ManifestOption,
     certificates::issue_host_certificates,
     changes::list_changes,
+    followers::write_follower_targets,
     manifest::{Manifest, TlsMode},
 };
 use crate::{
@@ -88,8 +89,14 @@ pub fn run_create(arguments: CreateArguments) -> anyhow::Result<()> {
         .map(String::as_str)
         .map(plan_named_group)
         .collect::<anyhow::Result<Vec<_>>>()?;
-    let host_names: BTreeSet<_> =
-        manifest.groups.values().flat_map(|group| &group.hosts).map(String::as_str).collect();
+    let follower_hosts = manifest.followers.values().map(|follower| &follower.host);
+    let host_names: BTreeSet<_> = manifest
+        .groups
+        .values()
+        .flat_map(|group| &group.hosts)
+        .chain(follower_hosts)
+        .map(String::as_str)
+        .collect();
     match &arguments.authority_directory {
         Some(directory) if manifest.tls != TlsMode::Manual => {
             issue_host_certificates(&manifest, directory, &Vec::from_iter(host_names))?
@@ -108,6 +115,7 @@ pub fn run_create(arguments: CreateArguments) -> anyhow::Result<()> {
             &manifest.directory.join(format!("targets/{name}.json")),
             &format_targets(name, &file.epochs),
         )?;
+        write_follower_targets(&manifest, name)?;
         let (group_id, thresholds) = (file.epochs.get_group_id(), file.epochs.get_newest().thresholds);
         results.push(json!({"name": name, "state": state, "group_id": group_id, "thresholds": thresholds}));
         let counts = [thresholds.member_count, thresholds.max_faulty].map(|count| count.to_string());

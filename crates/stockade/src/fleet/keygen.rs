@@ -71,6 +71,8 @@ pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
             state.get_instance_path(instance).display()
         );
     }
+    let is_follower_port =
+        |port| manifest.list_followers(host_name).any(|(_, follower)| follower.port.get() == port);
     let mut generated = Vec::new();
     for instance in instances {
         let directory = state.get_instance_path(&instance);
@@ -85,7 +87,7 @@ pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
         state.assign_owner(&key_path)?;
         let find_free_port = || {
             (manifest.base_port.get()..=u16::MAX)
-                .find(|&port| entries.values().all(|entry| entry.port != port))
+                .find(|&port| entries.values().all(|entry| entry.port != port) && !is_follower_port(port))
         };
         let port = (entries.get(&instance.name).map(|entry| entry.port).or_else(find_free_port))
             .with_context(|| format!("no port from base_port {} on is left", manifest.base_port))?;

@@ -18,7 +18,7 @@ use stockade_types::{
     read_toml_file,
 };
 
-use super::{state_directory::create_tls_settings, units};
+use super::{followers::Follower, state_directory::create_tls_settings, units};
 use crate::parameters::check_changed_parameters;
 
 const FORMAT_VERSION: u16 = 1;
@@ -49,6 +49,7 @@ pub struct Manifest {
     /// Loading copies these values into each group that lacks them.
     defaults: Group,
     pub groups: BTreeMap<String, Group>,
+    pub followers: BTreeMap<String, Follower>,
     #[serde(skip)]
     pub directory: PathBuf,
 }
@@ -64,6 +65,7 @@ impl Default for Manifest {
             hosts: BTreeMap::new(),
             defaults: Group::default(),
             groups: BTreeMap::new(),
+            followers: BTreeMap::new(),
             directory: PathBuf::new(),
         }
     }
@@ -95,9 +97,9 @@ pub struct Host {
 #[serde(default, deny_unknown_fields)]
 pub struct Group {
     pub hosts: Vec<String>,
-    parameters: toml::Table,
+    pub parameters: toml::Table,
     pub leader_order: Vec<ReplicaId>,
-    settings: toml::Table,
+    pub settings: toml::Table,
     /// Replaces `stockade run`, for an embedded service.
     pub command: Vec<String>,
     pub service_command: Vec<String>,
@@ -238,6 +240,10 @@ impl Manifest {
         for (name, group) in &self.groups {
             check_name(name).context("groups")?;
             self.validate_group(name, group).with_context(|| format!("groups.{name}"))?;
+        }
+        for (name, follower) in &self.followers {
+            check_name(name).context("followers")?;
+            follower.validate(self, name).with_context(|| format!("followers.{name}"))?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod approve;
 mod certificates;
 mod changes;
 mod create;
+mod followers;
 mod keygen;
 mod limits;
 mod manifest;

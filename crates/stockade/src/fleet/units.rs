@@ -5,7 +5,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use stockade_node::NodeConfig;
 
 use super::{
     limits::format_limits,
@@ -79,18 +78,14 @@ pub fn create_instance_units(
     user: &str,
     instance: &Instance,
     directory: &Path,
-    config: &NodeConfig,
+    max_memory_bytes: Option<u64>,
 ) -> anyhow::Result<Vec<(PathBuf, String)>> {
     let Instance { name, group, .. } = instance;
     let default_command = REPLICA_COMMAND.map(String::from);
     let command = if group.command.is_empty() { &default_command[..] } else { &group.command };
     // The replica's own cap excludes socket buffers and the allocator's overhead, and knows no embedded service.
-    let memory_limit = match group.command.is_empty() {
-        true => {
-            format!("MemoryMax={}\n", config.max_memory_bytes.saturating_add(config.max_memory_bytes / 4))
-        }
-        false => String::new(),
-    };
+    let memory_limit = (max_memory_bytes.filter(|_| group.command.is_empty()))
+        .map_or(String::new(), |bytes| format!("MemoryMax={}\n", bytes.saturating_add(bytes / 4)));
     let (mut units, mut dependencies) = (Vec::new(), format!("PartOf={TARGET_NAME}\n"));
     if !group.service_command.is_empty() {
         let unit_name = get_service_unit_name(name);

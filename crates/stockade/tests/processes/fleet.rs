@@ -95,7 +95,11 @@ settings.max_disk_bytes = 1_000_000_000
 
     /// Starts a host's replicas as their units specify.
     fn start_host(&mut self, host: usize) {
-        for name in GROUP_NAMES {
+        self.start_instances(host, &GROUP_NAMES);
+    }
+
+    fn start_instances(&mut self, host: usize, names: &[&'static str]) {
+        for &name in names {
             let unit = self.read_file(&format!("units/host{host}/stockade@{name}.service.d/fleet.conf"));
             let get_value = |prefix| unit.lines().rev().find_map(|line| line.strip_prefix(prefix)).unwrap();
             let arguments = get_value("ExecStart=\"stockade\"").replace('"', "") + " --stop-on-stdin-close";
@@ -133,6 +137,44 @@ fn list_files(path: PathBuf) -> Vec<PathBuf> {
     match path.read_dir() {
         Ok(entries) => entries.flat_map(|entry| list_files(entry.unwrap().path())).collect(),
         Err(_) => vec![path],
+    }
+}
+
+#[test]
+fn followers_come_up_with_tls_on_a_host_without_members() {
+    let mut fleet = Fleet::new();
+    let (path, port) = (&fleet.get_path().to_owned(), fleet.reservation.base_port);
+    let followers = format!(
+        "[followers.archive]\ngroup = 'orders'\nhost = 'host4'\nport = {port}\n\
+         [followers.edge]\ngroup = 'orders'\nhost = 'host0'\nport = {port}\nupstreams = ['archive']\n\
+         settings.snapshots.retention_s = 60\n[groups.votes]"
+    );
+    fleet.edit_manifest("[groups.votes]", &followers);
+    (0..5).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    run_command(path, CREATE);
+    (1..4).for_each(|host| _ = fleet.apply_manifest(host));
+    assert_eq!([fleet.apply_manifest(4), fleet.apply_manifest(4)], [["created"], ["unchanged"]]);
+    assert_eq!(fleet.apply_manifest(0), ["created"; 4]);
+    assert!(fleet.read_file("units/host4/stockade.target").contains("stockade@archive.follower.service"));
+    assert!(fleet.read_file("fleet/targets/followers/orders.json").contains(&format!("127.0.0.5:{port}")));
+
+    (0..4).for_each(|host| fleet.start_instances(host, &["orders"]));
+    fleet.start_instances(4, &["archive.follower"]);
+    fleet.start_instances(0, &["edge.follower"]);
+    let options = "--profile state/host0/profile.toml --group fleet/groups/orders.toml";
+    wait_until("the edge follows the archive", || {
+        create_command(path, &format!("submit hello {options}")).output().unwrap().status.success()
+            && fleet.read_file("edge.follower-0.log").contains(&format!(r#""upstream":"127.0.0.5:{port}""#))
+    });
+    let arguments = format!("subscribe --count 1 --follower https://127.0.0.1:{port} {options}");
+    assert!(run_command(path, &arguments).contains("hello"));
+
+    for (original, replacement, expected) in [
+        ("['archive']", "['edge']", "upstream \"edge\" is not another follower of group \"orders\""),
+        ("['edge']", "[]\nsettings.key_file = 'a'", "key_file"),
+    ] {
+        fleet.edit_manifest(original, replacement);
+        assert_command_fails(path, CREATE, expected);
     }
 }
 
