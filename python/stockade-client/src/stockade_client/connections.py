@@ -47,6 +47,8 @@ MAX_DESCENDANT_COUNT = 1024
 MAX_CACHED_ANCESTORS = 16_384
 # The service queries that may ask for an exact height at a time.
 MAX_EXACT_QUERIES = 8
+# Replica ids are below it. In calls, each configured follower has an id from here on.
+FIRST_FOLLOWER_ID = 128
 MIN_AVOIDANCE_S = 1.0
 MAX_AVOIDANCE_S = 128.0
 # How long a replica counts as congested after a busy reply.
@@ -93,6 +95,8 @@ class Connections:
         self.fast_upload_at = -math.inf
         self._metadata = (("stockade-group-id", group.group_id.hex()),)
         self._ranks = random.sample(range(128), 128)
+        followers = random.sample(options.followers, len(options.followers))
+        self._follower_addresses = dict(enumerate(followers, FIRST_FOLLOWER_ID))
         self._channels = Channels(options.tls)
         # Replica: (the end of its avoidance, the duration).
         self._avoidances: dict[int, tuple[float, float]] = {}
@@ -125,6 +129,11 @@ class Connections:
         offset = rotation % max(len(preferred), 1)
         preferred = preferred[offset:] + preferred[:offset] + [replica for replica in usable if replica in late]
         return sorted(preferred, key=lambda replica: max(self._congestions.get(replica, 0.0), now)) + avoided
+
+    def list_usable_followers(self) -> list[int]:
+        """Return the followers that are not avoided, in this client's random order."""
+        avoided = self.list_avoided_replicas()
+        return [follower for follower in self._follower_addresses if follower not in avoided]
 
     def list_late_replicas(self) -> set[int]:
         return self.lateness.list_late_replicas(self.group.get_newest_epoch())
@@ -180,6 +189,8 @@ class Connections:
         return UnavailableError(f"{operation}: no replica of the group is reachable: {causes}", message)
 
     def _start_call(self, replica: int) -> AbstractContextManager[Channel]:
+        if follower_address := self._follower_addresses.get(replica):
+            return self._channels.start_call(replica, follower_address)
         addresses = {member.replica: member.api_address for member in self.group.get_newest_epoch().members}
         if replica not in addresses:
             raise ReplicaError("unreachable", f"replica {replica} is not among the members {list(addresses)}")

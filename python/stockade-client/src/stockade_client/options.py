@@ -2,12 +2,17 @@
 
 import math
 import os
-from collections.abc import Mapping
+import re
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from .errors import ConfigurationError
 
 FilePath = str | os.PathLike[str]
+
+
+def is_host_and_port(address: object) -> bool:
+    return isinstance(address, str) and re.fullmatch(r"[^/\s]+:\d+", address) is not None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,8 +50,13 @@ class ClientOptions:
     tls: TlsOptions | None = None
     # HOST:PORT by replica id, to use instead of the group file's api_address.
     api_addresses: Mapping[int, str] = field(default_factory=dict)
+    # HOST:PORT of each follower. Reads and subscriptions ask them first, and verify their answers like a member's.
+    # Only members count for an answer without a proof.
+    followers: Sequence[str] = ()
 
     def __post_init__(self) -> None:
+        if isinstance(self.followers, str) or not all(map(is_host_and_port, self.followers)):
+            raise ConfigurationError(f"followers {self.followers!r} is not a sequence of HOST:PORT strings")
         for name in ("timeout_s", "lifetime_s", "hedge_delay_s", "stall_timeout_s"):
             if not 0 < getattr(self, name) < math.inf:
                 raise ConfigurationError(f"{name} {getattr(self, name)!r} is not a positive finite number")

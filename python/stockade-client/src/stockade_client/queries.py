@@ -16,7 +16,7 @@ from .codec import Epoch
 from .connections import RETRY_DELAY_S, Connections
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
 from .errors import PrunedError, StockadeError, UnavailableError
-from .failures import Failures, ReplicaError, describe_failures, list_claimants
+from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 
 T = TypeVar("T")
 Claim = TypeVar("Claim")
@@ -98,6 +98,8 @@ class QueryRun(Generic[T, Claim]):
 
     def collect_result(self) -> T:
         connections = self._connections
+        if self._query.HAS_PROOFS and (proven := self._ask_followers()):
+            return proven.value
         while time.monotonic() < self._deadline:
             self._query.wait_for_turn(connections, max(self._deadline - time.monotonic(), 0))
             epoch = connections.group.get_newest_epoch()
@@ -128,6 +130,21 @@ class QueryRun(Generic[T, Claim]):
                 self._query.record_failures(self._failures)
                 time.sleep(self._query.prepare_retry(self._claims, epoch))
         raise UnavailableError(self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}"))
+
+    def _ask_followers(self) -> Proven[T] | None:
+        """Their claims and refusals count for nothing. They get at most half of the time."""
+        connections = self._connections
+        end_time = (time.monotonic() + self._deadline) / 2
+        for follower in connections.list_usable_followers():
+            if (timeout_s := min(self._request_timeout_s, end_time - time.monotonic())) <= 0:
+                break
+            try:
+                if isinstance(answer := self._query.ask_replica(connections, follower, timeout_s), Proven):
+                    return answer
+            except REPLICA_ERRORS as error:
+                if convert_error(error).code not in self._query.REFUSAL_ERRORS:
+                    connections.avoid_replica(follower)
+        return None
 
     def _describe_outcome(self, outcome: str) -> str:
         return f"{self._query.description}: {outcome}: {describe_failures(self._failures)}"

@@ -2,6 +2,8 @@
 
 A page with a gap fails verification. A replica that withholds the end of the log cannot prove recent blocks, which an
 idle group still produces every second. It is replaced after `stall_timeout_s` without such a proof.
+The configured followers are tried before the members, and again after FOLLOWER_RETRY_FACTOR such timeouts. One is also
+kept while it replays at twice the speed of block time. Its failures establish nothing.
 A recovery that abandons a block below `next_index` ends the subscription.
 Memory: three pages.
 """
@@ -13,7 +15,7 @@ from queue import Empty, Queue
 from typing import Any, Self
 
 from . import stockade_pb2 as pb
-from .connections import RETRY_DELAY_S, Connections, LogPosition
+from .connections import FIRST_FOLLOWER_ID, RETRY_DELAY_S, Connections, LogPosition
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
 from .errors import ClosedError, HistoryReplacedError, NotFoundError, PrunedError, UnavailableError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
@@ -33,6 +35,8 @@ ARCHIVE_TIMEOUT_FACTOR = 3 * MAX_STALL_TIMEOUT_FACTOR
 PAGE_LIMITS = (0, 256, 64, 16, 4, 1)
 # A stream that delivers this many pages per timeout returns to the previous limit.
 GROWTH_PAGE_COUNT = 16
+# After every follower has failed, the members serve the subscription for this multiple of `stall_timeout_s`.
+FOLLOWER_RETRY_FACTOR = 10
 
 
 class Subscription:
@@ -60,6 +64,10 @@ class Subscription:
         self._failing_since: float | None = None
         self._outage: UnavailableError | None = None
         self._tried_replicas: set[int] = set()
+        # When a follower was last the source.
+        self._follower_left_at = time.monotonic()
+        # The block time at which a follower's replay earns it another timeout.
+        self._sufficient_timestamp_ms = 0.0
         self._timestamp_ms = 0
         # Counts only time spent waiting for the replica, so a slow consumer causes no failover.
         self._waited_s = 0.0
@@ -137,6 +145,7 @@ class Subscription:
         return messages
 
     def _receive_page_or_fail_over(self, deadline: float) -> list[LogMessage]:
+        self._return_to_followers()
         replica = self._stream.replica if self._stream else self._select_replica()
         try:
             return self._receive_page(replica, deadline)
@@ -145,9 +154,22 @@ class Subscription:
             if self._stream:
                 self._stream.cancel_call()
             self._stream = None
-            if not self._is_closed:
+            if not self._is_closed and replica < FIRST_FOLLOWER_ID:
                 self._record_failure(replica, convert_error(error), is_open)
             return []
+        finally:
+            if replica >= FIRST_FOLLOWER_ID:
+                self._follower_left_at = time.monotonic()
+
+    def _return_to_followers(self) -> None:
+        """Leave a member only between two pages, which may be slow to arrive."""
+        options, stream, now = self._connections.options, self._stream, time.monotonic()
+        is_due = options.followers and now - self._follower_left_at >= FOLLOWER_RETRY_FACTOR * options.stall_timeout_s
+        if is_due and stream and stream.replica < FIRST_FOLLOWER_ID and self._waiting_since is None:
+            stream.cancel_call()
+            self._tried_replicas = {replica for replica in self._tried_replicas if replica < FIRST_FOLLOWER_ID}
+            self._tried_replicas.discard(stream.replica)
+            self._stream, self._follower_left_at = None, now
 
     def _has_unchecked_recovery(self) -> bool:
         return self._connections.group.last_recovery != self._checked_recovery
@@ -251,7 +273,7 @@ class Subscription:
         while True:
             if (epoch := self._connections.group.get_newest_epoch()) is not self._epoch:
                 self._epoch, self._failures, self._tried_replicas = epoch, {}, set()
-            for replica in self._connections.rank_replicas():
+            for replica in self._connections.list_usable_followers() + self._connections.rank_replicas():
                 if replica not in self._tried_replicas:
                     self._tried_replicas.add(replica)
                     return replica
@@ -317,6 +339,9 @@ class Subscription:
         if is_current := timestamp_ms > max(self._timestamp_ms, now_ms - 1000 * stall_timeout_s):
             self._waited_s, self._timeout_factor = 0.0, 1
             self._current_at = receive_time
+        elif replica >= FIRST_FOLLOWER_ID and timestamp_ms >= self._sufficient_timestamp_ms:
+            self._waited_s, self._current_at = 0.0, receive_time
+            self._sufficient_timestamp_ms = timestamp_ms + 2000 * stall_timeout_s * self._timeout_factor
         elif self._waited_s < stall_timeout_s * self._timeout_factor <= receive_time - self._current_at:
             # Queued pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
             self._stream.cancel_call()
