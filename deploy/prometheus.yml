@@ -25,6 +25,7 @@ scrape_configs:
   - job_name: stockade-follower
     file_sd_configs:
       - files: ["targets/followers/*.json"]
+    # For an API with TLS, set the same two keys.
     honor_timestamps: false
     follow_redirects: false
     sample_limit: 200

@@ -110,6 +110,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Ten thousand connections](api-connections.md) | |
 | [Refusing the heaviest client](fair-admission.md) | |
 | [Read barriers without blocks](read-quorum.md) | |
+| [Followers](followers.md) | |
 | [Late members and silent connections](client-failover.md) | |
 | [Readiness and negative answers](health.md) | |
 | [Answers without a proof](negative-answers.md) | |

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -24,6 +25,8 @@ def test_three_groups_come_up_and_reject_a_double_spend(tmp_path, base_port):
     page = (Path(__file__).parents[3] / "docs/getting-started.md").read_text()
     _installation, *blocks = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
     script = "".join(blocks).replace("base_port = 7000", f"base_port = {base_port}")
+    script = script.replace("7009", str(base_port + 9))
+    shutil.copy(Path(__file__).parents[3] / "deploy/prometheus.yml", tmp_path)
     script = re.sub(r"^prometheus .*$", "", script, flags=re.MULTILINE)
     search_path = os.pathsep.join([str(BINARY.parent), str(Path(sys.executable).parent), os.environ["PATH"]])
     output_path = tmp_path / "output"
@@ -43,3 +46,4 @@ def test_three_groups_come_up_and_reject_a_double_spend(tmp_path, base_port):
             os.killpg(shell.pid, signal.SIGKILL)
     for expected in ["already spent", '"balance": 30', "euros: DEGRADED, no_answer at 0", "block_interval_ms = 20"]:
         assert expected in output_path.read_text()
+    assert (tmp_path / "prometheus.yml").read_text().count("\n    scheme: https\n") == 2
