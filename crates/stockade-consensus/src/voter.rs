@@ -122,8 +122,9 @@ impl Voter {
             self.state.reserved_sequence = 0;
         }
         // A rewound lane lowers its tip, and its abandoned batches can still be ordered.
+        let sequence_count = RESERVED_SEQUENCE_COUNT + u64::from(is_bug_planted("excess_reserved_sequence"));
         self.state.reserved_sequence =
-            self.state.reserved_sequence.max(lane_tips[0].sequence + RESERVED_SEQUENCE_COUNT);
+            self.state.reserved_sequence.max(lane_tips[0].sequence + sequence_count);
         let highest_tip = self.state.lane_tips.iter().skip(1).copied().max_by_key(|tip| tip.sequence);
         let abandoned_tip =
             highest_tip.filter(|tip| *tip != lane_tips[1] && tip.sequence >= lane_tips[1].sequence);
@@ -242,7 +243,8 @@ impl Voter {
         if !is_higher || !(extends_anchor || block == anchor) || !is_unreserved || is_abstaining {
             return None;
         }
-        self.state.reserved_height = block.height.saturating_add(self.reserved_height_count);
+        let height_count = self.reserved_height_count + u64::from(is_bug_planted("excess_reserved_height"));
+        self.state.reserved_height = block.height.saturating_add(height_count);
         (self.state.last_prepare, self.anchor, self.is_changed) =
             (Some(self.to_block_ref(block)), Some(block), true);
         self.repeat_last_prepare()

@@ -67,6 +67,8 @@ impl LaneSealer {
         start: LaneStart,
     ) {
         let LaneStart { incarnation, start_id, tips, resumption_sequence } = start;
+        let resumption_sequence =
+            resumption_sequence.filter(|_| !is_bug_planted("start_ignores_reserved_sequence"));
         self.resumption_sequence = resumption_sequence.filter(|_| !is_bug_planted("lane_without_resumption"));
         self.highest_sequence = resumption_sequence.map_or(tips[0].sequence, |sequence| sequence - 1);
         self.writer = Some(LaneWriter::new(context.membership.signing_id, key, incarnation, start_id, tips));

@@ -113,6 +113,7 @@ impl Checkers {
                     durability::check_replication(hosts, &self.lost_disks, membership, &self.history.blocks)?;
                 }
             }
+            Output::Append(LogRecord::Batch(batch)) => self.signing.record_logged_batch(&hosts[host], batch),
             Output::StoreItems(items) => durability::check_stored_items(host, items, &self.history.blocks)?,
             Output::Deliver(delivered) => delivery::check_delivered_block(host, disk, delivered)?,
             Output::Send { frame, .. } => {

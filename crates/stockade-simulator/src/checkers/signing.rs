@@ -3,8 +3,10 @@
 //! Invariants:
 //! - The synced signing state covers a statement when it is first sent. It names the statement, or reserves it if that is
 //!   a prepare or a batch of the main lane.
+//! - A reservation ends within [`MAX_RESERVED_HEIGHTS`] of the last prepare, and within [`MAX_RESERVED_SEQUENCES`] of a sealed batch.
 //! - A key signs one digest per slot, also across crashes and lost disks. The exception is an empty batch of a main lane
 //!   under another start id, so a lane's forks are no proof, and at most one of them has content at a sequence.
+//!   A tip in a status or a proposal counts as sending its whole chain, which is read from the host's log.
 //! - A report covers the key's earlier commit votes and ends its old views.
 
 use std::collections::{HashMap, HashSet};
@@ -19,6 +21,10 @@ use stockade_types::{
 
 use super::require;
 use crate::{HostId, Invariant, Violation, driver::Host};
+
+/// The documented sizes. They do not follow the replica's constants, so that the checker detects a change of those.
+const MAX_RESERVED_HEIGHTS: u64 = 8;
+const MAX_RESERVED_SEQUENCES: u64 = 16;
 
 /// What a key may sign only one digest for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -50,6 +56,10 @@ struct Signer {
     digests: HashMap<Slot, Digest>,
     /// The batches that a synced signing state has covered, on any disk and in any incarnation.
     covered_batches: HashSet<Digest>,
+    /// The batches whose content has been checked.
+    sent_batches: HashSet<Digest>,
+    /// By incarnation, the highest sequence of the main lane that was logged, or that a synced signing state has named.
+    sealed_sequences: HashMap<u64, u64>,
     /// By incarnation, the highest sequence that a synced signing state has reserved.
     reserved_sequences: HashMap<u64, u64>,
     highest_commit: Option<BlockRef>,
@@ -60,6 +70,12 @@ struct Signer {
 }
 
 impl Signer {
+    fn record_sealed_sequence(&mut self, incarnation: u64, sequence: u64) -> u64 {
+        let sealed_sequence = self.sealed_sequences.entry(incarnation).or_default();
+        *sealed_sequence = sequence.max(*sealed_sequence);
+        *sealed_sequence
+    }
+
     fn covers_batch(&self, incarnation: u64, lane: LaneId, sequence: u64, digest: Digest) -> bool {
         self.covered_batches.contains(&digest)
             || (!lane.is_bulk() && Some(&sequence) <= self.reserved_sequences.get(&incarnation))
@@ -72,6 +88,14 @@ pub(crate) struct SigningChecker {
 }
 
 impl SigningChecker {
+    /// A lane can be rewound before a signing state has named its newest batches.
+    pub fn record_logged_batch(&mut self, host: &Host, batch: &Batch) {
+        if batch.header.lane == LaneId::main_of(host.replica) {
+            let signer = self.signers.entry(host.public_key).or_default();
+            signer.record_sealed_sequence(batch.header.incarnation, batch.header.sequence);
+        }
+    }
+
     pub fn check_frame(
         &mut self,
         host_id: HostId,
@@ -88,19 +112,14 @@ impl SigningChecker {
         let frame = Frame::decode(frame.clone()).map_err(|_| {
             Violation::new(Invariant::Contract, format!("host {host_id} sent a malformed frame"))
         })?;
-        // A leader's own batches first leave inside the symbols of a body, which are not decoded here.
         for tip in &synced.lane_tips {
             let mut digest = tip.digest;
             while host.disk.is_batch_synced(digest) && signer.covered_batches.insert(digest) {
                 digest = host.disk.get_batch(digest).map_or(digest, |batch| batch.header.parent);
             }
         }
-        if let Some(incarnation) = synced.incarnation {
-            let reserved_sequence = signer.reserved_sequences.entry(incarnation).or_default();
-            *reserved_sequence = synced.reserved_sequence.max(*reserved_sequence);
-        }
         let mut check = FrameCheck { host, epochs, signer, synced };
-        check.check_frame(frame).map_err(|violation| Violation {
+        check.check_reservations().and_then(|()| check.check_frame(frame)).map_err(|violation| Violation {
             message: format!("host {host_id} {}; its synced state is {synced:?}", violation.message),
             ..violation
         })
@@ -115,6 +134,20 @@ struct FrameCheck<'a> {
 }
 
 impl FrameCheck<'_> {
+    fn check_reservations(&mut self) -> Result<(), Violation> {
+        let SigningState { incarnation, last_prepare, reserved_height, reserved_sequence, .. } = *self.synced;
+        let max_height = last_prepare.map_or(0, |block| block.height + MAX_RESERVED_HEIGHTS);
+        require!(reserved_height <= max_height, Signing, "reserved heights above {max_height}");
+        let max_sequence = incarnation.map_or(0, |incarnation| {
+            let sequence = self.signer.reserved_sequences.entry(incarnation).or_default();
+            *sequence = reserved_sequence.max(*sequence);
+            let tip_sequence = self.synced.lane_tips.first().map_or(0, |tip| tip.sequence);
+            self.signer.record_sealed_sequence(incarnation, tip_sequence) + MAX_RESERVED_SEQUENCES
+        });
+        require!(reserved_sequence <= max_sequence, Signing, "reserved sequences above {max_sequence}");
+        Ok(())
+    }
+
     fn check_frame(&mut self, frame: Frame) -> Result<(), Violation> {
         match frame {
             Frame::Control { body: Control::Status(status), .. } => self.check_status(&status),
@@ -145,7 +178,7 @@ impl FrameCheck<'_> {
                     ranges.flatten().try_for_each(|encoding| self.check_batch(encoding))
                 }
             },
-            // A body leaves together with its proposal.
+            // A body leaves together with its proposal, whose tips name its batches.
             Frame::Control { .. }
             | Frame::Request { .. }
             | Frame::Response { .. }
@@ -172,7 +205,10 @@ impl FrameCheck<'_> {
             Signing,
             "sent an unsynced leave vote in {position:?}"
         );
-        batch.iter().try_for_each(|(statement, _)| self.check_batch_statement(statement))?;
+        if let Some((statement, _)) = batch {
+            self.check_batch_statement(statement)?;
+            self.check_chain(statement.digest)?;
+        }
         votes.iter().try_for_each(|vote| {
             self.check_vote(vote.phase, vote.to_block_ref(position.epoch, position.view))
         })
@@ -245,7 +281,19 @@ impl FrameCheck<'_> {
                     self.signer.covers_batch(member.incarnation, tip.lane, tip.sequence, tip.digest)
                 });
                 require!(is_covered, Signing, "proposed its unsynced {tip:?}");
+                self.check_chain(tip.digest)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Checks the logged batch with `digest` and its ancestors, down to one that was sent before.
+    fn check_chain(&mut self, mut digest: Digest) -> Result<(), Violation> {
+        let disk = &self.host.disk;
+        while let Some(batch) = disk.get_batch(digest).filter(|_| !self.signer.sent_batches.contains(&digest))
+        {
+            self.check_own_batch(batch)?;
+            digest = batch.header.parent;
         }
         Ok(())
     }
@@ -254,20 +302,27 @@ impl FrameCheck<'_> {
         let is_own = Batch::decode_header(&encoding).is_ok_and(|header| {
             header.lane.get_owner() == self.host.replica && self.is_own_key(header.incarnation)
         });
-        let Some(batch) = is_own.then(|| Batch::decode(self.epochs.get_group_id(), encoding).ok()).flatten()
-        else {
-            return Ok(());
-        };
+        let group_id = self.epochs.get_group_id();
         // A hostile leader's body may hold a batch in this host's lane that the host never signed.
-        let (statement, group_id) = (batch.to_statement(), self.epochs.get_group_id());
-        if self.signer.covered_batches.contains(&batch.digest)
-            || self.host.public_key.verify_statement(group_id, &statement, &batch.signature)
-        {
-            self.check_batch_statement(&statement)?;
-            if batch.header.kind != BatchKind::Messages || !batch.messages.is_empty() {
-                let BatchStatement { lane, incarnation, sequence, digest, .. } = statement;
-                self.record_statement(Slot::Content { lane, incarnation, sequence }, digest)?;
-            }
+        let is_new_and_signed = |batch: &Batch| {
+            !self.signer.sent_batches.contains(&batch.digest)
+                && (self.signer.covered_batches.contains(&batch.digest)
+                    || self.host.public_key.verify_statement(
+                        group_id,
+                        &batch.to_statement(),
+                        &batch.signature,
+                    ))
+        };
+        let batch = is_own.then(|| Batch::decode(group_id, encoding).ok()).flatten();
+        batch.filter(is_new_and_signed).map_or(Ok(()), |batch| self.check_own_batch(&batch))
+    }
+
+    fn check_own_batch(&mut self, batch: &Batch) -> Result<(), Violation> {
+        let statement @ BatchStatement { lane, incarnation, sequence, digest, .. } = batch.to_statement();
+        self.signer.sent_batches.insert(digest);
+        self.check_batch_statement(&statement)?;
+        if batch.header.kind != BatchKind::Messages || !batch.messages.is_empty() {
+            self.record_statement(Slot::Content { lane, incarnation, sequence }, digest)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use stockade_consensus::{Cause, Phase, RESERVED_SEQUENCE_COUNT};
 use stockade_replica::wire::{Control, Frame, list_batches};
 use stockade_simulator::{Config, Fault, HostId, Simulation, Violation, adversaries::LeaderBlock};
-use stockade_types::{Batch, BlockHeader};
+use stockade_types::{Batch, BlockHeader, LaneTip};
 
 use crate::script::*;
 
@@ -178,6 +178,37 @@ fn lane_continues_after_a_second_power_loss_during_its_resumption() -> TestResul
     forgotten_batches.iter().try_for_each(|batch| order_batch(&mut simulation, batch))?;
     simulation.set_frame_filter(|_| true);
     save_message(&mut simulation, 1)?;
+    assert_eq!(get_epoch_number(&simulation), 0);
+    Ok(())
+}
+
+/// The forgotten batches leave only inside the symbols of host 0's bodies. The signing checker fails the test if a later
+/// batch has content at one of their sequences.
+#[test]
+fn former_leader_seals_no_message_at_the_sequences_of_its_forgotten_proposals() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+        sender != 0 || matches!(frame, Frame::Credit(_))
+    });
+    simulation.set_sync_latency(Duration::from_secs(1)..=Duration::from_secs(1));
+    // Two such messages fill a batch.
+    for _ in 0..6 {
+        offer_payload(&mut simulation, 0, 30_000);
+    }
+    simulation.run_for(Duration::from_millis(100))?;
+    simulation.apply_fault(Fault::Crash(0))?;
+    simulation.set_sync_latency(Duration::ZERO..=Duration::ZERO);
+    let synced_tip = simulation.get_disk(0).signing_state.as_ref().unwrap().lane_tips[0];
+    let is_forgotten = |tip: &LaneTip| tip.lane == synced_tip.lane && tip.sequence >= synced_tip.sequence + 2;
+    assert!(frames.has_frame(|_, frame| {
+        matches!(frame, Frame::Control { body: Control::Proposal(signed), .. }
+            if signed.proposal.header.cut.iter().any(is_forgotten))
+    }));
+    assert!(!frames.has_frame(|sender, frame| sender == 0 && !list_batches(frame).is_empty()));
+    simulation.set_frame_filter(|_| true);
+    simulation.apply_fault(Fault::Restart(0))?;
+    wait_for_honest_members(&mut simulation, |status| status.is_ready)?;
+    save_message(&mut simulation, 0)?;
     assert_eq!(get_epoch_number(&simulation), 0);
     Ok(())
 }
