@@ -16,7 +16,9 @@ def write_latencies(records, get_latency_s):
 @pytest.fixture
 def timed_records(records):
     """Records of saved messages with 100 s of latency, which no real-time order can contradict."""
-    records.write_lines("messages.jsonl", [line for line in records.read_lines("messages.jsonl") if line["receipt"]])
+    # A load generator that was delayed schedules messages after the window's end.
+    lines = [line for line in records.read_lines("messages.jsonl") if line["receipt"] and line["scheduled_s"] < 12]
+    records.write_lines("messages.jsonl", lines)
     write_latencies(records, lambda line: 100)
     limits = records.read_json("run.json")["limits"] | {"check_performance": True}
     records.update_json("run.json", limits=limits, faults=[], windows=[{"name": "all", "start_s": 0, "end_s": 12}])
@@ -115,6 +117,17 @@ def test_rejects_late_outcome_in_overload(timed_records, assert_violation, outco
 @pytest.mark.parametrize("outcome", ["outcome_unknown", "busy"])
 def test_rejects_message_without_reply(timed_records, assert_violation, outcome):
     refuse_last_message(timed_records, outcome, [])
+    assert_violation(timed_records, "overload", "without a busy reply")
+
+
+def test_accepts_only_a_timeout_without_check_performance(timed_records, run_checker, assert_violation):
+    limits = timed_records.read_json("run.json")["limits"] | {"check_performance": False}
+    timed_records.update_json("run.json", limits=limits)
+    refuse_last_message(timed_records, "outcome_unknown", [])
+    assert any("1 messages timed out" in note for note in run_checker(timed_records)["overload"]["notes"])
+    lines = timed_records.read_lines("messages.jsonl")
+    next(line for line in lines if line["outcome"] == "outcome_unknown")["outcome"] = "busy"
+    timed_records.write_lines("messages.jsonl", lines)
     assert_violation(timed_records, "overload", "without a busy reply")
 
 

@@ -45,7 +45,7 @@ def test_only_a_correctly_pruned_history_is_accepted(create_retention_records, r
 
     # The replica pruned early during the run, and those blocks have expired by its end.
     samples = (records := create_retention_records()).read_lines("samples.jsonl")
-    next(line for line in samples if (line["replica"], line["time_s"]) == (2, 2))["log_start"]["first_index"] = 50
+    next(line for line in samples if line["replica"] == 2 and line["log_start"])["log_start"]["first_index"] = 50
     records.write_lines("samples.jsonl", samples)
     assert_violation(records, "durability", "pruned early: replica 2")
 

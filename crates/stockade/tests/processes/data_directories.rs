@@ -130,6 +130,7 @@ fn continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_sn
     group.start_all();
     let log = read_log(&group, 3);
     assert!(log.contains("no usable checkpoint or snapshot") && log.contains("is usable again"), "{log}");
+    assert!(log.contains("stored block is damaged"), "{log}");
     group.save_message(3, &create_request(b"last"));
 }
 
@@ -146,12 +147,15 @@ fn scrub_finds_damage_although_the_replica_restarts_more_often_than_a_pass_takes
     assert_eq!(damage_pattern(&group, 3, payload), 1);
     // No peer runs, so nothing repairs the block. Each process is killed after the first step of its scrub.
     let position_path = group.get_path().join("replica-3/data/scrub");
+    // The findings are durable before the position advances. The log line about them may still be queued.
+    let read_findings = |group: &Group| fs::read(group.get_path().join("replica-3/data/findings")).unwrap();
+    let initial_findings = read_findings(&group);
     let is_found = (0..10).any(|_| {
         let position = fs::read(&position_path).unwrap();
         group.start_replica(3);
         wait_until("the scrub advances", || fs::read(&position_path).unwrap() != position);
         group.stop_replica(3, Signal::SIGKILL);
-        read_log(&group, 3).contains("stored block is damaged")
+        read_findings(&group) != initial_findings
     });
     assert!(is_found, "10 steps of 500 kB have not reached the damage at 2.5 MB");
     edit_config(&group, 3, |text| text.replace("scrub_bytes_per_s = 500000", "scrub_bytes_per_s = 1"));

@@ -70,7 +70,7 @@ def check_overload(run: Run, submissions: list[Submission], logged_ids: Containe
     verdict = Verdict()
     line_counts = Counter(submission.message_id for submission in submissions)
     busy_intervals = BusyIntervals(run, submissions)
-    refused_count = unsent_count = excused_count = 0
+    refused_count = unsent_count = excused_count = timeout_count = 0
     for submission in submissions:
         if submission.outcome == "saved":
             continue
@@ -88,6 +88,9 @@ def check_overload(run: Run, submissions: list[Submission], logged_ids: Containe
             unsent_count += 1
         elif overlaps_fault(run, submission):
             excused_count += 1
+        elif submission.outcome == "outcome_unknown" and not run.limits.check_performance:
+            # The client's timeout is a limit on latency.
+            timeout_count += 1
         else:
             verdict.add_violation(
                 f"message {submission.message_id} at {submission.scheduled_s:.3f} s ended as {submission.outcome}, "
@@ -102,4 +105,6 @@ def check_overload(run: Run, submissions: list[Submission], logged_ids: Containe
         f"{len(busy_intervals.start_times)} messages got a busy reply; unsaved: {refused_count} refused, "
         f"{unsent_count} not sent during the client's backoff, {excused_count} during faults"
     )
+    if timeout_count:
+        verdict.notes.append(f"{timeout_count} messages timed out (not asserted: check_performance is false)")
     return verdict
