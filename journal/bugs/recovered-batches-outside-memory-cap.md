@@ -11,6 +11,11 @@ those would refuse to start, and none would use less, so it was not kept.
 
 **Second attempt.** A prototype returned only the prepared chain and the own lanes. It passes the test, and fails seven others of storage. Among them are
 `starts_before_a_damaged_block_and_keeps_serving_later_ones` and `keeps_synced_records_and_state_across_repeated_power_losses`, so it was not kept. Disaster recovery also takes
-batches from disks that did not prepare them, and `171778e` stored batches without a block. A fix reads them on demand.
+batches from disks that did not prepare them, and `171778e` stored batches without a block.
 
-**Test.** `start_reads_only_the_batches_that_the_declared_memory_counts` is expected to fail. It reads 58 batches, where two chains have 24.
+**Fix.** A start loads the prepared chain, the own lanes, and the newest 16 MiB of the other batches by their charge, which bounds the decoded size. It still verifies the rest, and keeps
+their locations. Disaster recovery and copies load everything.
+
+**What remains.** A start that cannot read its prepared chain does not know which batches its votes promise, and one that damage sets back needs the reverted ones. Both load everything.
+
+**Tests.** `start_reads_only_the_batches_that_the_declared_memory_counts`, and the expected failure `start_without_its_prepared_chain_reads_only_the_batches_that_the_declared_memory_counts`.

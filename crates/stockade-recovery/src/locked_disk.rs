@@ -37,6 +37,8 @@ impl LockedDisk {
             }
             error => error.into(),
         };
+        // A plan can order batches that this disk has not prepared.
+        let config = &StorageConfig { loads_all_batches: true, ..config.clone() };
         let storage = stockade_storage::open_with_snapshots(config, read_snapshot, move |event| {
             drop(sender.send(event))
         })

@@ -23,6 +23,9 @@ pub struct StorageConfig {
     /// Read rate of the background checksum verification; 0 disables it. By default it is 4 MiB/s, plus the rate at which
     /// the log grows, plus the rate that reads the whole log in a week.
     pub scrub_bytes_per_s: Option<u64>,
+    /// Whether a start returns all unordered batches, whatever their size. By default it limits those that the signing
+    /// state does not promise.
+    pub loads_all_batches: bool,
 }
 
 impl StorageConfig {
@@ -36,6 +39,7 @@ impl StorageConfig {
             reserve_bytes: 512 << 20,
             segment_bytes: 64 << 20,
             scrub_bytes_per_s: None,
+            loads_all_batches: false,
         }
     }
 

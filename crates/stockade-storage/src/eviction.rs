@@ -22,8 +22,8 @@ const UNIT_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 1 << 20 };
 pub const REWRITE_DISTANCE_BYTES: u64 = 16 * UNIT_BYTES;
 /// Only a batch that is further than this from the end of the log can be evicted.
 const EVICTION_DISTANCE_BYTES: u64 = 96 * UNIT_BYTES;
-/// Of the evictable batches, the newest are kept up to this size.
-const MAX_EVICTABLE_BYTES: u64 = 16 * UNIT_BYTES;
+/// Of the evictable batches, the newest are kept up to this size. A start loads as much beside the promised ones.
+pub const MAX_EVICTABLE_BYTES: u64 = 16 * UNIT_BYTES;
 /// Minimum growth of the log between two searches for evictable batches.
 pub const EVICTION_INTERVAL_BYTES: u64 = 8 * UNIT_BYTES;
 /// Beyond it, the older half of the proposals is evicted.
@@ -94,6 +94,20 @@ fn list_chain_batches(
             key = (header.lane, header.sequence.saturating_sub(1), header.parent);
         }
     }
+    Some(keys)
+}
+
+/// Returns the pending batches of the own lanes and of the chain of `state.prepared`, unless part of that is unreadable.
+pub fn list_promised_batches(
+    blocks: &BlockStore,
+    manifest: &Manifest,
+    state: &SigningState,
+) -> Option<BTreeSet<BatchKey>> {
+    let mut keys = match &state.prepared {
+        Some(prepared) => list_chain_batches(blocks, manifest, prepared.block)?,
+        None => BTreeSet::new(),
+    };
+    keys.extend(manifest.batches.keys().filter(|key| state.lane_tips.iter().any(|tip| tip.lane == key.0)));
     Some(keys)
 }
 

@@ -146,7 +146,10 @@ pub fn recover_log_with_snapshots(
         .filter_map(|stored| read_checkpoint(blocks, stored))
         .take(1)
         .collect();
-    let batches = read_pending_batches(blocks, config, &mut manifest);
+    let loads_all_batches =
+        config.loads_all_batches || blocks.disk.is_read_only || final_height < stored_height;
+    let limiting_state = signing_state.as_ref().filter(|_| !loads_all_batches);
+    let batches = read_pending_batches(blocks, config, &mut manifest, limiting_state);
     if let Some(path) = blocks.disk.find_bad_sector()? {
         if !signing_state.as_ref().is_some_and(|state| has_promised_records(blocks, &manifest, state)) {
             blocks.disk.check_reads()?;
@@ -349,19 +352,33 @@ fn publish_final_height(blocks: &BlockStore, final_height: u64) {
     });
 }
 
-/// Returns the intact pending batches in the order of appending, and removes the others from `manifest`.
+/// Returns intact pending batches in the order of appending, and removes the damaged ones from `manifest`. Of those that
+/// `limiting_state` does not promise, it returns only the newest. The replica fetches any other if a block orders it.
 fn read_pending_batches(
     blocks: &BlockStore,
     config: &StorageConfig,
     manifest: &mut Manifest,
+    limiting_state: Option<&SigningState>,
 ) -> Vec<Arc<Batch>> {
-    let mut batches = Vec::new();
-    manifest.batches.retain(|&(.., digest), &mut location| {
+    let promised_keys =
+        limiting_state.and_then(|state| eviction::list_promised_batches(blocks, manifest, state));
+    let mut pending: Vec<_> = manifest.batches.iter().map(|(&key, &location)| (location, key)).collect();
+    pending.sort_unstable();
+    let (mut batches, mut unpromised_bytes) = (Vec::new(), 0);
+    for (location, key) in pending.into_iter().rev() {
         let batch = (blocks.read_batch_at(location))
             .and_then(|(_, encoding)| Batch::decode(config.group_id, encoding).ok())
-            .filter(|batch| batch.digest == digest);
-        batch.map(|batch| batches.push((location, Arc::new(batch)))).is_some()
-    });
-    batches.sort_unstable_by_key(|&(location, _)| location);
-    batches.into_iter().map(|(_, batch)| batch).collect()
+            .filter(|batch| batch.digest == key.2);
+        let Some(batch) = batch else {
+            manifest.batches.remove(&key);
+            continue;
+        };
+        let is_required = promised_keys.as_ref().is_none_or(|keys| keys.contains(&key));
+        unpromised_bytes += if is_required { 0 } else { batch.charge_bytes };
+        if is_required || unpromised_bytes <= eviction::MAX_EVICTABLE_BYTES {
+            batches.push(Arc::new(batch));
+        }
+    }
+    batches.reverse();
+    batches
 }

@@ -130,7 +130,6 @@ fn evicts_no_batch_while_a_proposal_of_the_prepared_chain_is_missing() {
 
 /// The declared memory counts two chains above the final block, and no abandoned fork.
 #[test]
-#[should_panic(expected = "exceeds the batches of two chains")]
 fn start_reads_only_the_batches_that_the_declared_memory_counts() {
     let (history, directory) = (History::generate(1, 1), create_directory());
     let config = create_config(directory.path(), &history);
@@ -140,6 +139,26 @@ fn start_reads_only_the_batches_that_the_declared_memory_counts() {
         fork.append_to(&fixture);
         fork.sync_prepared(&fixture, view);
     }
+    drop(fixture);
+    let batch_count = Fixture::open(&config).unwrap().recovered.batches.len();
+    assert!(
+        batch_count <= 2 * forks[0].batches.len(),
+        "batch_count {batch_count} exceeds the batches of two chains"
+    );
+    assert!(forks[11].is_recovered(&Fixture::open(&config).unwrap().recovered));
+    let fixture = Fixture::open(&StorageConfig { loads_all_batches: true, ..config }).unwrap();
+    assert!(forks[8..].iter().all(|fork| fork.is_recovered(&fixture.recovered)));
+}
+
+#[test]
+#[should_panic(expected = "exceeds the batches of two chains")]
+fn start_without_its_prepared_chain_reads_only_the_batches_that_the_declared_memory_counts() {
+    let (history, directory) = (History::generate(1, 1), create_directory());
+    let config = create_config(directory.path(), &history);
+    let forks: Vec<_> = (0..5).map(|view| Fork::new(&history, LaneId(2), view)).collect();
+    let fixture = Fixture::open(&config).unwrap();
+    forks[1..].iter().for_each(|fork| fork.append_to(&fixture));
+    forks[0].sync_prepared(&fixture, 5);
     drop(fixture);
     let batch_count = Fixture::open(&config).unwrap().recovered.batches.len();
     assert!(
