@@ -25,6 +25,8 @@ The common cause: a block's record was the only carrier of the chain of summarie
 **Lane starts.** A holder could repeat earlier batches up to the header's `backlog_bytes`. The plan was to require that a record's charges equal what the block adds to the backlog of the preceding header.
 That refuses true records: the offsets of a forked lane need not continue its previous tip. The check has three results instead. If the preceding header has the lane, the batch count is exact, and a wrong one is refused.
 Equal sizes prove the rest. Anything else uses a quota of 64 blocks per holder, which refills by one per minute, since a fixed quota would leave the 65th forked block unfetched for ever.
+Each lost record of a holder is a missing preceding header, so its 65th one stalled a correct transfer. A complete block that is no larger than its proven messages with one batch each now
+needs no quota. Exempting each block whose predecessor the holder does not list was rejected: a hostile holder could pad every second block.
 
 **Incomplete blocks have no quota any more.** An archive can have more than 64 damaged blocks. Removing the limit first opened a hole, found by rereading: below a batch that it calls unreadable, a holder can invent batches and
 governance entries. Each present batch must now fit its listed offsets, and the record must fit the block's charges.

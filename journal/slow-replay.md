@@ -44,6 +44,8 @@ Every correct peer that prunes reaches that state if the replay is slower than t
 
 - An archive waits while fewer than `f + 1` linked peers lack its next block or are archives. That lasts if it has no link to some correct members while `f` others lie, or if hostile members keep it
   exactly at the log's rate beside correct holders that are slower. Both look like a group in which only the replay saves the blocks, and blocks take precedence over a vote.
+  The first case is in the threat model: its correct members are no quorum that can communicate. Filling a gap from the bottom would make a restore cheaper, but not free, since the
+  holders also prune while the archive replays the blocks after the snapshot. It was not built.
 - If one correct peer has pruned the block and another has it, a lie and one slow window make an only archive restore. It then loses the blocks that are pruned before the reconciler has them.
   That looks like two correct peers that have pruned, beside a hostile claimant.
 

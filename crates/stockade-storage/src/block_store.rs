@@ -390,19 +390,34 @@ impl BlockStore {
         missing_indexes
     }
 
+    /// Yields the end of the damaged record of `height` as unverified locations, from its last batch backward.
+    fn read_trailing_locations(&self, height: u64) -> impl Iterator<Item = Location> {
+        let record = self.read_entry(height).ok().and_then(|HeightEntry { location, .. }| {
+            self.select_segments(location.position).read_unverified_record(location).ok()?
+        });
+        let mut record = record.unwrap_or_default();
+        std::iter::from_fn(move || {
+            borsh::from_slice(&record.split_off(record.len().checked_sub(LOCATION_BYTES)?)).ok()
+        })
+    }
+
+    /// Returns the encodings of the intact batches that the damaged record of `height` lists.
+    pub fn read_salvaged_batches(&self, height: u64) -> Vec<Bytes> {
+        let batches = (0..).zip(self.read_trailing_locations(height)).map_while(|(count, location)| {
+            let batch = self.read_batch_at(location);
+            // The number of locations precedes them, so it decodes as the length of one more.
+            (batch.is_some() || count == 0 || location.length != count).then_some(batch)
+        });
+        batches.flatten().map(|(_, encoding)| encoding).collect()
+    }
+
     /// Returns `block` with the batch locations that end the damaged record of its height. They are unverified, so a
     /// wrong one reads as a missing batch.
     pub fn salvage_batches(&self, block: Arc<FinalBlock>) -> StoredBlock {
-        let read_locations = || {
-            let location = self.read_entry(block.header.height).ok()?.location;
-            let record = self.select_segments(location.position).read_unverified_record(location).ok()??;
-            let offset = record.len().checked_sub(block.batches.len() * LOCATION_BYTES)?;
-            record[offset..].chunks(LOCATION_BYTES).map(|bytes| borsh::from_slice(bytes).ok()).collect()
-        };
-        match read_locations() {
-            Some(batch_locations) => StoredBlock { block, batch_locations },
-            None => StoredBlock::without_batches(block),
-        }
+        let (locations, mut stored) =
+            (self.read_trailing_locations(block.header.height), StoredBlock::without_batches(block));
+        stored.batch_locations.iter_mut().rev().zip(locations).for_each(|(slot, location)| *slot = location);
+        stored
     }
 
     /// Returns the height of the block that delivers the message at `index`.

@@ -253,6 +253,10 @@ impl HistoryReader for Reader {
         Reader::read_unverified_summary(self, height)
     }
 
+    fn read_salvaged_batches(&self, height: u64) -> Vec<Bytes> {
+        self.shared.blocks.read_salvaged_batches(height)
+    }
+
     fn read_proof(&self, height: u64) -> Option<stockade_types::BlockProof> {
         self.wait_for_appended_block(height);
         self.read_block_proof(height).ok()

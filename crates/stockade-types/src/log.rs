@@ -263,6 +263,11 @@ pub trait HistoryReader {
         self.read_final_block(height).map(|block| block.summary)
     }
 
+    /// Returns the encodings of the intact batches of the block at `height`, whose record is damaged.
+    fn read_salvaged_batches(&self, _height: u64) -> Vec<Bytes> {
+        Vec::new()
+    }
+
     /// Returns a proof of the block at `height`, if the reader keeps proofs beside its records' certificates.
     fn read_proof(&self, _height: u64) -> Option<BlockProof> {
         None

@@ -7,8 +7,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_types::{
-    Batch, BlockHeader, DeliveredMessage, Digest, EpochChain, FinalBlock, LaneTip, assemble_message,
-    is_bug_planted,
+    BATCH_CHARGE_BYTES, Batch, BlockHeader, DeliveredMessage, Digest, EpochChain, FinalBlock, LaneTip,
+    assemble_message, is_bug_planted,
 };
 
 use crate::history::{
@@ -32,6 +32,7 @@ pub(super) struct BlockCopy {
 /// Whether a record lists the batches that the group ordered in its block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LaneStarts {
+    /// Or the preceding header is unknown, and the proven messages leave no space for repeated batches.
     Proven,
     /// The preceding header is unknown, or the sizes disagree with it. Those of a forked lane can, in a true record too.
     Unproven,
@@ -64,9 +65,9 @@ impl BlockCopy {
         self.record_bytes + self.iter_batches().map(|batch| batch.encoding.len() as u64).sum::<u64>()
     }
 
-    /// Takes the absent batches that `other` has, whatever its record.
-    pub fn merge_batches(&mut self, other: &Self) {
-        let batches: BTreeMap<_, _> = other.iter_batches().map(|batch| (batch.to_tip(), batch)).collect();
+    /// Takes those of `batches` that the record lists and that are absent.
+    pub fn merge_batches<'a>(&mut self, batches: impl Iterator<Item = &'a Arc<Batch>>) {
+        let batches: BTreeMap<_, _> = batches.map(|batch| (batch.to_tip(), batch)).collect();
         for (batch, tip) in
             self.batches.iter_mut().zip(&self.record.batches).filter(|(batch, _)| batch.is_none())
         {
@@ -74,8 +75,9 @@ impl BlockCopy {
         }
     }
 
-    /// Returns whether each message can be read, as storage reads it. `None` if the header or a batch contradicts the record.
-    pub fn list_readable_messages(&self) -> Option<Vec<bool>> {
+    /// Returns the size of each message that can be read as storage reads it. `None` if the header or a batch contradicts
+    /// the record.
+    fn measure_messages(&self) -> Option<Vec<Option<u64>>> {
         let (record, group_id) = (&self.record, self.record.header.group_id);
         let is_complete = self.is_complete();
         // A lane without an absent batch is then the digest chain of its tip, so no peer blames this replica for serving it.
@@ -99,21 +101,20 @@ impl BlockCopy {
             let batches =
                 self.batches.get(batch_index..)?.get(..if is_fragmented { entry_index } else { 1 })?;
             let Some(batches) = batches.iter().cloned().collect::<Option<Vec<_>>>() else {
-                return Some(false);
+                return Some(None);
             };
             let message = match is_fragmented {
                 true => assemble_message(group_id, &batches)?,
                 false => batches[0].messages.get(entry_index)?.clone(),
             };
-            ((message.get_id(), message.get_expiry_ms()) == (entry.id, entry.expires_at_ms)).then_some(true)
+            ((message.get_id(), message.get_expiry_ms()) == (entry.id, entry.expires_at_ms))
+                .then_some(Some(message.get_encoding().len() as u64))
         };
         record.messages.iter().map(check_message).collect()
     }
 
     pub fn is_valid(&self) -> bool {
-        self.is_confirmed
-            || is_bug_planted("accept_unverified_record")
-            || self.list_readable_messages().is_some()
+        self.is_confirmed || is_bug_planted("accept_unverified_record") || self.measure_messages().is_some()
     }
 
     /// Returns whether this valid copy, which has the batches of `other`, should replace its different record.
@@ -122,9 +123,16 @@ impl BlockCopy {
         if other.is_confirmed || self.is_confirmed || other.is_complete() {
             return self.is_confirmed && !other.is_confirmed;
         }
-        let [own, previous] = [self, other].map(|copy| copy.list_readable_messages().unwrap_or_default());
+        let [own, previous] = [self, other].map(|copy| copy.measure_messages().unwrap_or_default());
         self.is_complete()
             || (own != previous && own.iter().zip(&previous).all(|(own, previous)| own >= previous))
+    }
+
+    /// Returns whether the copy is complete, and no larger than a block with one batch for each of its proven messages.
+    fn is_bounded_by_messages(&self) -> bool {
+        let sizes_bytes = self.measure_messages().into_iter().flatten().flatten();
+        let max_bytes = sizes_bytes.map(|size_bytes| size_bytes + BATCH_CHARGE_BYTES).sum::<u64>();
+        self.is_complete() && self.count_bytes() <= max_bytes + MIN_BLOCK_CHARGE_BYTES
     }
 
     /// Compares the lanes' ranges with the backlog that the block adds to that of `parent`, its preceding header.
@@ -155,6 +163,7 @@ impl BlockCopy {
             _ if header.height == 1 => 0,
             (Some(parent), Some(membership)) => (membership.epoch.parameters)
                 .drain_backlog(parent.backlog_bytes, header.timestamp_ms.saturating_sub(parent.timestamp_ms)),
+            _ if self.is_bounded_by_messages() => return LaneStarts::Proven,
             _ => return LaneStarts::Unproven,
         };
         let added_bytes = header.backlog_bytes.saturating_sub(carried_bytes);

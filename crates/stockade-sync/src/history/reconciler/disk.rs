@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
+use bytes::Bytes;
 use stockade_types::{Batch, DeliverySummary, Digest, HistoryItem, HistoryReader};
 
 use super::{block_copy::BlockCopy, wire::Purpose};
@@ -104,6 +105,8 @@ pub(super) struct LocalBlocks {
     pub copies: BTreeMap<u64, BlockCopy>,
     /// Of the heights without a readable record.
     pub unverified_summaries: BTreeMap<u64, DeliverySummary>,
+    /// Of the same heights.
+    pub salvaged_batches: BTreeMap<u64, Vec<Bytes>>,
 }
 
 impl Inspection {
@@ -111,18 +114,26 @@ impl Inspection {
         let Self { purpose, heights, anchor } = self;
         let (last_height, mut size_bytes) = (*heights.end(), 0);
         let anchor = anchor.unwrap_or_else(|| read_anchor(reader, last_height));
-        let (copies, unverified_summaries) = Default::default();
-        let mut blocks =
-            LocalBlocks { purpose, heights: heights.clone(), anchor, copies, unverified_summaries };
+        let (copies, unverified_summaries, salvaged_batches) = Default::default();
+        let mut blocks = LocalBlocks {
+            purpose,
+            heights: heights.clone(),
+            anchor,
+            copies,
+            unverified_summaries,
+            salvaged_batches,
+        };
         for height in heights.rev() {
-            let Some(copy) = read_copy(reader, height, purpose) else {
-                blocks
-                    .unverified_summaries
-                    .extend(reader.read_unverified_summary(height).map(|summary| (height, summary)));
-                continue;
-            };
-            size_bytes += copy.count_bytes();
-            blocks.copies.insert(height, copy);
+            if let Some(copy) = read_copy(reader, height, purpose) {
+                size_bytes += copy.count_bytes();
+                blocks.copies.insert(height, copy);
+            } else {
+                let (summary, batches) =
+                    (reader.read_unverified_summary(height), reader.read_salvaged_batches(height));
+                size_bytes += count_encoded_bytes(&batches);
+                blocks.unverified_summaries.extend(summary.map(|summary| (height, summary)));
+                blocks.salvaged_batches.insert(height, batches);
+            }
             if size_bytes >= MAX_INSPECTED_BYTES {
                 blocks.heights = height..=last_height;
                 break;
@@ -130,6 +141,10 @@ impl Inspection {
         }
         blocks
     }
+}
+
+pub(super) fn count_encoded_bytes(batches: &[Bytes]) -> u64 {
+    batches.iter().map(|encoding| encoding.len() as u64).sum()
 }
 
 fn read_copy(reader: &dyn HistoryReader, height: u64, purpose: Purpose) -> Option<BlockCopy> {

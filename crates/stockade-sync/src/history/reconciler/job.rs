@@ -20,6 +20,7 @@ use stockade_types::{
 
 use super::{
     block_copy::{BlockCopy, LaneStarts},
+    disk::count_encoded_bytes,
     holders::Holders,
     wire::BlockItems,
 };
@@ -78,6 +79,9 @@ pub(super) struct Job {
     pub proof: Option<Arc<BlockProof>>,
     /// The copy on the disk.
     stored: Option<BlockCopy>,
+    /// The intact batches on the disk, if the record there is damaged. Storage links them to the next record, so they are
+    /// part of each copy, and can refute it.
+    salvaged_batches: Vec<Bytes>,
     best: Option<BlockCopy>,
     attempt: Option<Attempt>,
     /// The holders of the finished attempts.
@@ -122,7 +126,7 @@ impl Attempt {
         index: u32,
         encoding: Bytes,
         summary: &DeliverySummary,
-        best: Option<&BlockCopy>,
+        (best, salvaged_batches): (Option<&BlockCopy>, &[Bytes]),
     ) -> Option<()> {
         let size_bytes = encoding.len() as u64;
         match &mut self.record {
@@ -136,7 +140,16 @@ impl Attempt {
                     _ if !is_proven => self.record = Record::False,
                     Some(record) => {
                         let mut copy = BlockCopy::new(&record, self.is_confirmed);
-                        best.inspect(|best| copy.merge_batches(best));
+                        let salvaged_batches: Vec<_> = (salvaged_batches.iter())
+                            .filter(|_| !is_bug_planted("record_ignores_salvaged_batches"))
+                            .filter_map(|encoding| {
+                                Batch::decode(record.header.group_id, encoding.clone()).ok()
+                            })
+                            .map(Arc::new)
+                            .collect();
+                        copy.merge_batches(
+                            best.into_iter().flat_map(BlockCopy::iter_batches).chain(&salvaged_batches),
+                        );
                         // Another encoding would have other item indexes.
                         self.record =
                             if copy.digest == self.digest { Record::Complete(copy) } else { Record::False };
@@ -167,7 +180,7 @@ impl Attempt {
 }
 
 impl Job {
-    pub fn new(height: u64, stored: Option<BlockCopy>) -> Self {
+    pub fn new(height: u64, stored: Option<BlockCopy>, salvaged_batches: Vec<Bytes>) -> Self {
         Self {
             height,
             summary: stored.as_ref().map(|copy| copy.record.summary),
@@ -175,6 +188,7 @@ impl Job {
             proof: None,
             best: stored.clone(),
             stored,
+            salvaged_batches,
             attempt: None,
             tried_holders: MemberSet::EMPTY,
             refused_holders: MemberSet::EMPTY,
@@ -188,6 +202,7 @@ impl Job {
 
     pub fn count_buffered_bytes(&self) -> u64 {
         self.best.as_ref().map_or(0, BlockCopy::count_bytes)
+            + count_encoded_bytes(&self.salvaged_batches)
             + self.attempt.as_ref().map_or(0, |attempt| attempt.received_bytes)
     }
 
@@ -283,7 +298,7 @@ impl Job {
             }
             self.best = Some(copy);
         } else if let Some(mut merged) = self.best.clone() {
-            merged.merge_batches(&copy);
+            merged.merge_batches(copy.iter_batches());
             self.best = Some(merged).filter(BlockCopy::is_valid).or(self.best.take());
         }
         is_valid.then_some(())
@@ -313,7 +328,10 @@ impl Job {
         for (index, item) in (first_index..end_index).zip(block.items) {
             self.is_damaged_at_holder |= item.is_none();
             let Some(encoding) = item else { continue };
-            if attempt.insert_item(index, encoding, summary, self.best.as_ref()).is_none() {
+            if attempt
+                .insert_item(index, encoding, summary, (self.best.as_ref(), &self.salvaged_batches))
+                .is_none()
+            {
                 return if attempt.is_confirmed { Err(InvalidItem) } else { Ok(0) };
             }
         }

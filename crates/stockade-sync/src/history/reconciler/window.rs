@@ -114,9 +114,13 @@ fn take_proof(
 
 impl Window {
     pub fn new(blocks: LocalBlocks, epochs: &EpochChain) -> Self {
-        let LocalBlocks { purpose, heights, anchor, mut copies, unverified_summaries } = blocks;
+        let LocalBlocks { purpose, heights, anchor, mut copies, unverified_summaries, mut salvaged_batches } =
+            blocks;
+        let create_job = |height| {
+            Job::new(height, copies.remove(&height), salvaged_batches.remove(&height).unwrap_or_default())
+        };
         let mut window = Self {
-            jobs: heights.clone().rev().map(|height| Job::new(height, copies.remove(&height))).collect(),
+            jobs: heights.clone().rev().map(create_job).collect(),
             heights,
             purpose,
             anchor,

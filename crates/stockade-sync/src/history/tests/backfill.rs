@@ -571,9 +571,8 @@ fn serves_an_unconfirmed_record_only_to_the_reconciler() {
     }
 }
 
-/// Each lost record is the preceding header of an intact block, which then counts toward [`UNPROVEN_BLOCK_BURST`].
+/// Each lost record has the preceding header of an intact block.
 #[test]
-#[should_panic(expected = "intact blocks wait for the quota")]
 fn fetches_the_successors_of_more_than_64_lost_records_without_a_delay() {
     let mut fixture = Fixture::from_snapshot(create_short_history(200), &[1]);
     fixture.edit_holder(1, |disk| (1..200).step_by(2).for_each(|height| disk.damage_record(height)));

@@ -124,6 +124,10 @@ impl HistoryReader for MemoryDisk {
         self.summaries.get(&height).copied()
     }
 
+    fn read_salvaged_batches(&self, height: u64) -> Vec<Bytes> {
+        self.batches.iter().filter(|(key, _)| key.0 == height).map(|(_, encoding)| encoding.clone()).collect()
+    }
+
     fn read_proof(&self, height: u64) -> Option<BlockProof> {
         self.proofs
             .iter()

@@ -63,6 +63,30 @@ fn takes_a_batch_from_a_holder_whose_record_differs() {
     fixture.assert_history_is_restored();
 }
 
+/// The replica has lost the record and the last batch. Peer 1 calls the first lane unreadable, and states it falsely.
+#[test]
+fn refuses_a_record_that_the_intact_batches_of_the_lost_record_refute() {
+    let edits: [fn(&mut FinalBlock); 3] = [
+        |block| block.batches[0].digest = Digest::ZERO,
+        |block| block.messages[0].expires_at_ms = 1,
+        |block| block.messages[1].entry_index = 1,
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let mut fixture = Fixture::from_archive(create_short_history(1), &[1, 1]);
+        fixture.disk.damage_batch(1, 3);
+        fixture.disk.records.clear();
+        fixture.edit_holder(1, |disk| {
+            disk.edit_block(1, |block, _| edit(block));
+            [0, 1].into_iter().for_each(|index| disk.damage_batch(1, index));
+        });
+        fixture.run_steps(100, |peer, _, body| body.filter(|_| peer == 1));
+        assert!(fixture.disk.records.is_empty(), "index={index}");
+        fixture.edit_holder(2, |disk| (0..3).for_each(|index| disk.damage_batch(1, index)));
+        fixture.run_steps(400, |_, _, body| body);
+        fixture.assert_block_is_stored(1, false);
+    }
+}
+
 #[test]
 fn block_without_a_certificate_or_a_successor_waits_for_f_plus_one_holders() {
     let mut history = History::new(7);

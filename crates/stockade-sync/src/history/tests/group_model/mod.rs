@@ -324,10 +324,9 @@ fn member_reaches_the_head_if_every_correct_uplink_is_about_the_rate_of_the_log(
     Model::new(1_000_182).run_to_end();
 }
 
-/// The only archive loses the record of block 4, and takes one from a hostile member that lists a false lost batch. The
-/// intact second batch on its disk refutes that record, so the learner refuses it, and nobody has the true one.
+/// The only archive loses the record of block 4, and a hostile member offers one that lists a false lost batch. The intact
+/// second batch on the archive's disk refutes that record, so its learner would refuse it.
 #[test]
-#[should_panic(expected = "its learner is not promoted")]
-fn learner_replaces_an_archive_that_holds_a_refuted_record() {
+fn learner_replaces_an_archive_that_is_offered_a_refuted_record() {
     Model::new(50_392).run_to_end();
 }
