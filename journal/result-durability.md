@@ -50,3 +50,16 @@ With equal states and different results, all members sign a snapshot before they
 
 Holding each snapshot for a second would delay all of them, and a sample's verdict does not survive a restart. Stored certificates do: a result with a quorum's signatures is not one of a split.
 The reset of a diverged service therefore skips the snapshots above results without such a certificate. If pruning forces one, the error names the first of those results.
+
+## At most `f` holders and retired keys: not cured
+
+Readiness now keeps a replaced disk from lowering the number of holders. What remains is a group with at most `f` archives that rotates all but `f` keys after the others have pruned.
+To the current members, the archive's proof is then the same as one that it forged with leaked keys. Only evidence from before the rotation tells them apart. These options are reasoned, not built:
+
+| Option | Result |
+|---|---|
+| Members sign a statement for whoever shows a proof with current keys | It costs `f + 1` verifications per window of the whole history and rotation at each member, and a request that carries a certificate. It fails for an archive that is down meanwhile, and for a backup |
+| Pruning members keep one root per window | 36 bytes per 256 blocks, but every new disk must fetch them all from `f + 1` peers |
+| The log orders a digest of the stored proofs | The complete cure: the summaries prove that block under any later keys, so it dates the proofs. It needs a second kind of proof in both libraries and in `stockade verify` |
+
+Since the third exists, this is a known issue and no limit of the threat model.

@@ -261,7 +261,12 @@ impl Link {
                 );
                 ReplicaFailure::from_invalid_answer(replica, text)
             })?;
-        let leaves = Arc::new(ProvenLeaves { proof, tree });
+        let leaves = Arc::new(ProvenLeaves {
+            proof,
+            tree,
+            leaf_indexes: saved.leaf_indexes.clone(),
+            results: Default::default(),
+        });
         let (now, mut latency, mut newest_sent_at) = (Instant::now(), None, None);
         let mut queue = lock(&self.queue);
         let messages = claims().filter_map(|(&tag, &leaf_index)| {

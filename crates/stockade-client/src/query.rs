@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Time without an answer after which the number of open calls doubles.
-const HEDGE_DELAY: Duration = Duration::from_millis(400);
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// Replaces it after a large answer has timed out at `f + 1` members, of which one is correct.
 const SLOW_LINK_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// Pause before the members are asked again, if some answered but too few agree.

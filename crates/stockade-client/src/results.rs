@@ -6,7 +6,12 @@
 //! the client has not verified otherwise also needs a recent confirmation.
 //! Memory: `MAX_CACHED_CERTIFICATES` digests.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use stockade_types::{
@@ -22,7 +27,7 @@ use crate::{
     group::Group,
     mutex::lock,
     proto,
-    query::{Answer, Query, ROUND_DELAY, run_query},
+    query::{Answer, HEDGE_DELAY, Query, ROUND_DELAY, run_query},
     service::{SERVICE_REFUSAL_CODES, is_service_failure_transient},
 };
 
@@ -112,22 +117,31 @@ impl Group {
         messages: &mut [LogMessage],
         block: proto::BlockResults,
     ) -> Result<(), ReplicaFailure> {
-        let height = messages.first().map_or(0, |message| message.height);
+        let ids = Vec::from_iter(messages.iter().map(|message| (message.index, message.message.get_id())));
+        let results = self.verify_block_results(replica, &ids, block).await?;
+        messages.iter_mut().zip(results).for_each(|(message, result)| message.result = result);
+        Ok(())
+    }
+
+    /// `messages` has the index and id of each result of `block`. A result above the limit yields `None`.
+    async fn verify_block_results(
+        &self,
+        replica: ReplicaId,
+        messages: &[(u64, Digest)],
+        block: proto::BlockResults,
+    ) -> Result<Vec<Option<ProvenResult>>, ReplicaFailure> {
         let describe_failure = || {
+            let index = messages.first().map_or(0, |message| message.0);
             ReplicaFailure::from_invalid_answer(
                 replica,
-                format!("the page does not prove its results at height {height}"),
+                format!("the page does not prove its results from index {index}"),
             )
         };
         let proof = borsh::from_slice::<Arc<BlockResultProof>>(&block.block_result_proof).ok();
         let proof = proof.filter(|_| block.results.len() == messages.len()).ok_or_else(describe_failure)?;
-        let get_leaf_index =
-            |message: &LogMessage| u32::try_from(message.index.checked_sub(proof.summary.first_index)?).ok();
-        let leaves = messages.iter().zip(&block.results).map(|(message, result)| {
-            Some((
-                get_leaf_index(message)?,
-                compute_result_leaf(message.index, message.message.get_id(), result),
-            ))
+        let get_leaf_index = |index: u64| u32::try_from(index.checked_sub(proof.summary.first_index)?).ok();
+        let leaves = messages.iter().zip(&block.results).map(|(&(index, message_id), result)| {
+            Some((get_leaf_index(index)?, compute_result_leaf(index, message_id, result)))
         });
         let (leaves, siblings) = (leaves.collect::<Option<_>>(), proto::decode_digests(&block.siblings));
         let tree = leaves
@@ -136,13 +150,38 @@ impl Group {
             })
             .ok_or_else(describe_failure)?;
         self.verify_result_proof(replica, &proof).await?;
-        for (message, result) in messages.iter_mut().zip(block.results) {
-            let path = tree.get_path(get_leaf_index(message).ok_or_else(describe_failure)?);
-            let inclusion = Inclusion { message_id: message.message.get_id(), index: message.index, path };
+        let prove_result = |(&(index, message_id), result): (&(u64, Digest), Bytes)| {
+            let inclusion = Inclusion { message_id, index, path: tree.get_path(get_leaf_index(index)?) };
             let proof = ResultProof { format_version: FORMAT_VERSION, inclusion, proof: proof.clone() };
-            message.result = (result.len() <= MAX_RESULT_BYTES).then_some(ProvenResult { result, proof });
-        }
-        Ok(())
+            (result.len() <= MAX_RESULT_BYTES).then_some(ProvenResult { result, proof })
+        };
+        Ok(messages.iter().zip(block.results).map(prove_result).collect())
+    }
+
+    /// Asks the member that sent the receipt of `saved` for the results of all messages in that reply. A failure only costs
+    /// each of them a call of its own, so the member is spared the check of the signatures.
+    async fn fetch_reply_results(&self, saved: &SavedMessage) -> Option<BTreeMap<u64, ProvenResult>> {
+        let first_index = saved.leaves.proof.summaries[0].first_index;
+        let indexes =
+            BTreeSet::from_iter(saved.leaves.leaf_indexes.iter().map(|&leaf| first_index + u64::from(leaf)));
+        let request = proto::ResultsRequest {
+            indexes: indexes.iter().copied().take(proto::MAX_RESULT_INDEXES).collect(),
+            allow_stale: self.config.allow_stale,
+            allow_unverified_signatures: true,
+        };
+        let call = |mut stub: Stub| async move { stub.get_results(request).await };
+        let block = self.call_replica(saved.replica, call).await.ok()?.blocks.into_iter().next()?;
+        let messages = Vec::from_iter(indexes.into_iter().zip(proto::decode_digests(&block.message_ids)));
+        let results = self.verify_block_results(saved.replica, &messages, block).await.ok()?;
+        Some(results.into_iter().flatten().map(|proven| (proven.proof.inclusion.index, proven)).collect())
+    }
+
+    async fn take_reply_result(&self, saved: &SavedMessage) -> Option<ProvenResult> {
+        let fetch_results = async || {
+            let results = tokio::time::timeout(HEDGE_DELAY, self.fetch_reply_results(saved)).await;
+            Mutex::new(results.ok().flatten().unwrap_or_default())
+        };
+        lock(saved.leaves.results.get_or_init(fetch_results).await).remove(&saved.index)
     }
 }
 
@@ -208,25 +247,36 @@ impl Client {
 
     /// Like [`Self::wait_for_result`], with the proof.
     pub async fn wait_for_proven_result(&self, index: u64) -> Result<ProvenResult, ClientError> {
-        self.run_result_query(ResultQuery { index, first_replica: None }).await
+        self.run_result_query(ResultQuery { index, first_replica: None }, None).await
     }
 
     /// Like [`Self::wait_for_proven_result`] for a message that this client has saved. It first asks the member that sent
-    /// the receipt, and fails if a recovery has given the index to another message.
+    /// the receipt, and fails if a recovery has given the index to another message. Messages whose receipts arrived
+    /// together share one call.
     pub async fn wait_for_saved_result(&self, saved: &SavedMessage) -> Result<ProvenResult, ClientError> {
-        let proven = self
-            .run_result_query(ResultQuery { index: saved.index, first_replica: Some(saved.replica) })
-            .await?;
+        let query = ResultQuery { index: saved.index, first_replica: Some(saved.replica) };
+        let proven = self.run_result_query(query, Some(saved)).await?;
         let is_kept = proven.proof.inclusion.message_id == saved.message_id;
         is_kept
             .then_some(proven)
             .ok_or(ClientError::HistoryReplaced { height: saved.height, next_index: saved.index + 1 })
     }
 
-    async fn run_result_query(&self, query: ResultQuery) -> Result<ProvenResult, ClientError> {
+    async fn run_result_query(
+        &self,
+        query: ResultQuery,
+        saved: Option<&SavedMessage>,
+    ) -> Result<ProvenResult, ClientError> {
         let (group, deadline) = (&self.group, Instant::now() + self.group.config.submit_timeout);
+        let mut fetched = match saved {
+            Some(saved) => group.take_reply_result(saved).await,
+            None => None,
+        };
         loop {
-            let proven = run_query(group, query, deadline - Instant::now()).await?;
+            let proven = match fetched.take() {
+                Some(proven) => proven,
+                None => run_query(group, query, deadline - Instant::now()).await?,
+            };
             let summary = proven.proof.proof.summary;
             let is_verified =
                 group.get_cached_proof(summary.height).is_some_and(|known| known.summaries[0] == summary);

@@ -1,12 +1,16 @@
 //! The options and results of a submission.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
 use stockade_types::{
     BlockProof, Digest, FORMAT_VERSION, Inclusion, Message, PartialTree, Receipt, ReplicaId,
 };
+use tokio::sync::OnceCell;
 
-use crate::{ClientError, ErrorCode};
+use crate::{ClientError, ErrorCode, ProvenResult};
 
 /// The options of one submission.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,6 +26,10 @@ pub struct SubmitOptions {
 pub(crate) struct ProvenLeaves {
     pub proof: Arc<BlockProof>,
     pub tree: PartialTree,
+    /// Of those messages, in the order of the reply.
+    pub leaf_indexes: Vec<u32>,
+    /// Their results that nobody has taken, by index. The first wait for one of them fetches all, up to about 512 KiB.
+    pub results: OnceCell<Mutex<BTreeMap<u64, ProvenResult>>>,
 }
 
 /// A message whose index the client has verified.

@@ -31,7 +31,7 @@ pub trait ResultLog: Send + Sync {
 }
 
 /// What proves each result of one block.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ProvenResults {
     pub proof: Arc<BlockResultProof>,
     pub message_ids: Vec<Digest>,
@@ -39,6 +39,8 @@ pub struct ProvenResults {
     pub tree: MerkleTree,
     /// Clients do not accept such a proof, and the members can replace it while `f + 1` of them have the results.
     pub rests_on_retired_keys: bool,
+    /// `false` only for [`SignerGoal::UnverifiedQuorum`].
+    pub is_verified: bool,
 }
 
 impl ProvenResults {
@@ -57,13 +59,15 @@ impl ProvenResults {
 pub enum SignerGoal {
     OneHonest,
     Quorum,
+    /// The caller verifies them. Only those of a member that has sent an invalid one before are verified here.
+    UnverifiedQuorum,
 }
 
 impl SignerGoal {
-    fn count_signers(self, membership: &Membership) -> usize {
+    pub(crate) fn count_signers(self, membership: &Membership) -> usize {
         match self {
             Self::OneHonest => membership.thresholds.one_honest,
-            Self::Quorum => membership.thresholds.quorum,
+            Self::Quorum | Self::UnverifiedQuorum => membership.thresholds.quorum,
         }
     }
 }
@@ -228,6 +232,11 @@ impl ResultProver {
         self.signatures.add_signature(delivered_height, signer, height, signature)
     }
 
+    /// Returns whether a quorum has sent signatures of the block at `height`. Otherwise [`Self::add_signature`] reports it.
+    pub fn await_quorum(&self, height: u64) -> bool {
+        self.signatures.await_signatures(height, self.get_epochs().get_newest().thresholds.quorum)
+    }
+
     fn get_cache_slot(&self, block: &DeliverySummary) -> (Arc<EpochChain>, CacheSlot) {
         let mut group = self.group.lock();
         let cached = group.cache.iter().rfind(|(summary, _)| summary == block).map(|(_, slot)| slot.clone());
@@ -254,11 +263,15 @@ impl ResultProver {
     ) -> io::Result<ResultLookup<Option<Arc<ProvenResults>>>> {
         let (epochs, slot) = self.get_cache_slot(block);
         let mut cached = slot.lock();
-        if let Some(proven) = cached.as_ref().filter(|_| !self.store.is_withdrawn(block.height)) {
+        if let Some(proven) = cached.as_ref()
+            && (proven.is_verified || goal == SignerGoal::UnverifiedQuorum)
+            && !self.store.is_withdrawn(block.height)
+        {
             return Ok(ResultLookup::Found(Some(proven.clone())));
         }
         Ok(self.store.find_block(block)?.read_found(|stored| {
-            let Some(proof) = self.find_block_proof(block, stored.entry.to_block_results(), &epochs, goal)
+            let Some((proof, is_verified)) =
+                self.find_block_proof(block, stored.entry.to_block_results(), &epochs, goal)
             else {
                 return Some(None);
             };
@@ -267,21 +280,27 @@ impl ResultProver {
                 .build_tree(block.first_index, &message_ids)
                 .filter(|tree| tree.get_root() == proof.root)?;
             let rests_on_retired_keys = proof.certificate.rests_on_retired_keys(&epochs);
-            let proven =
-                Arc::new(ProvenResults { proof: proof.into(), message_ids, tree, rests_on_retired_keys });
+            let proven = Arc::new(ProvenResults {
+                proof: proof.into(),
+                message_ids,
+                tree,
+                rests_on_retired_keys,
+                is_verified,
+            });
             *cached = Some(proven.clone()).filter(|_| !rests_on_retired_keys);
             Some(Some(proven))
         }))
     }
 
-    /// Prefers a stored certificate, which costs no verification, unless it rests on retired keys.
+    /// Prefers a stored certificate, which costs no verification, unless it rests on retired keys. Also returns whether
+    /// the signatures are verified.
     fn find_block_proof(
         &self,
         summary: &DeliverySummary,
         block: BlockResults,
         epochs: &EpochChain,
         goal: SignerGoal,
-    ) -> Option<BlockResultProof> {
+    ) -> Option<(BlockResultProof, bool)> {
         let stored = (self.store.list_certificates(&(block.height..=block.height)).into_iter())
             .filter(|certified| {
                 certified.blocks.binary_search(&block).is_ok()
@@ -289,21 +308,22 @@ impl ResultProver {
             })
             .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len());
         let build_recent = || {
-            let newest = epochs.get_newest();
-            let certificate = self.signatures.build_certificate(block, newest, goal.count_signers(newest))?;
-            Some(Arc::new(CertifiedBlocks { blocks: vec![block], certificate }))
+            let (certificate, is_verified) =
+                self.signatures.build_certificate(block, epochs.get_newest(), goal)?;
+            Some((Arc::new(CertifiedBlocks { blocks: vec![block], certificate }), is_verified))
         };
-        let certified = match stored {
-            Some(certified) if !certified.certificate.rests_on_retired_keys(epochs) => certified,
-            stored => build_recent().or(stored)?,
+        let (certified, is_verified) = match stored {
+            Some(certified) if !certified.certificate.rests_on_retired_keys(epochs) => (certified, true),
+            stored => build_recent().or(stored.map(|certified| (certified, true)))?,
         };
         let (position, _) = certified.find_block(block.height)?;
-        Some(BlockResultProof {
+        let proof = BlockResultProof {
             summary: *summary,
             root: block.root,
             position: position as u32,
             path: BlockResults::build_tree(&certified.blocks).get_path(position),
             certificate: select_signatures(certified.certificate.clone(), epochs),
-        })
+        };
+        Some((proof, is_verified))
     }
 }

@@ -11,6 +11,8 @@ use stockade_types::{
     BlockResults, Membership, ReplicaId, ResultCertificate, ResultStatement, Signature, Statement,
 };
 
+use crate::SignerGoal;
+
 /// Below and above the replica's delivered height.
 pub(crate) const PAST_BLOCKS: u64 = 256;
 pub(crate) const FUTURE_BLOCKS: u64 = 64;
@@ -91,6 +93,16 @@ impl RecentSignatures {
         Some(candidates)
     }
 
+    /// Returns whether the block at `height` has `count` signatures, and otherwise registers the wait for them.
+    pub fn await_signatures(&self, height: u64, count: usize) -> bool {
+        self.select_signatures(height, count, 0).is_some()
+    }
+
+    fn has_invalid_signer(&self, signatures: &[(ReplicaId, Signature)]) -> bool {
+        let table = self.0.lock();
+        signatures.iter().any(|(signer, _)| table.invalid_counts.contains_key(signer))
+    }
+
     fn discard_signature(&self, height: u64, signer: ReplicaId) {
         let mut table = self.0.lock();
         *table.invalid_counts.entry(signer).or_default() += 1;
@@ -98,15 +110,15 @@ impl RecentSignatures {
         signatures.filter(|(other, _)| *other == signer).for_each(|(_, signature)| *signature = None);
     }
 
-    /// Returns a verified certificate of `block` alone with up to a quorum of signatures, if `min_count` of `membership`
-    /// have signed it.
+    /// Returns a certificate of `block` alone with up to a quorum of signatures, if enough of `membership` have signed it
+    /// for `goal`, and whether it is verified.
     pub fn build_certificate(
         &self,
         block: BlockResults,
         membership: &Membership,
-        min_count: usize,
-    ) -> Option<ResultCertificate> {
-        let statement = ResultStatement::from_blocks(&[block]);
+        goal: SignerGoal,
+    ) -> Option<(ResultCertificate, bool)> {
+        let (statement, min_count) = (ResultStatement::from_blocks(&[block]), goal.count_signers(membership));
         let (signed_bytes, mut valid_signers) =
             (statement.to_signed_bytes(membership.signing_id), Vec::new());
         loop {
@@ -114,8 +126,10 @@ impl RecentSignatures {
             let unverified = signatures.iter().filter(|(signer, _)| !valid_signers.contains(signer));
             let checks =
                 Vec::from_iter(unverified.map(|&(signer, signature)| (signer, &signed_bytes[..], signature)));
-            if checks.is_empty() || membership.verify_signatures(&checks) {
-                return Some(ResultCertificate { epoch: membership.epoch.number, statement, signatures });
+            let is_verified = goal != SignerGoal::UnverifiedQuorum || self.has_invalid_signer(&signatures);
+            if !is_verified || checks.is_empty() || membership.verify_signatures(&checks) {
+                let certificate = ResultCertificate { epoch: membership.epoch.number, statement, signatures };
+                return Some((certificate, is_verified));
             }
             for check in checks {
                 match membership.verify_signature(&check) {

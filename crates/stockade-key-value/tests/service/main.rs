@@ -13,5 +13,6 @@ mod read_lease;
 mod results;
 mod retention;
 mod slow_snapshots;
+mod slow_subscribers;
 mod snapshot_calls;
 mod state_sync;

@@ -186,6 +186,10 @@ fn reset_after_an_even_split_compares_the_results_below_a_snapshot_that_a_quorum
     counters.wait_for_error(2, MISMATCH);
     let error = counters.group.get_status(2)["service_error"].to_string();
     assert!(
+        error.contains(&format!("at height {wrong_height} differ")),
+        "wrong_height={wrong_height}: {error}"
+    );
+    assert!(
         error.contains(&format!("--from-height {wrong_height}`")),
         "wrong_height={wrong_height}: {error}"
     );

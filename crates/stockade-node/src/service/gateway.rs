@@ -38,6 +38,8 @@ pub(crate) enum ProofNeed {
     Optional,
     /// The proof rests on retired keys if one request to the peers yields no other.
     Required,
+    /// Like `Required`, but the reader verifies the signatures of a new block.
+    Unverified,
 }
 
 /// The requests to the peers on behalf of one read.
@@ -149,6 +151,12 @@ impl ServiceGateway {
         }
     }
 
+    pub async fn wait_for_new_signatures(&self, index: u64) {
+        if matches!(self.check_results(), Ok(Ok(_))) {
+            self.results.wait_for_new_signatures(index).await;
+        }
+    }
+
     /// Returns the results of one block from the start of `indexes`, up to the one that reaches `max_bytes`. `run_read`
     /// runs its argument on a thread that may block.
     pub async fn wait_for_results<E: From<ServiceCallError>, F: Future<Output = Result<ResultState, E>>>(
@@ -158,10 +166,13 @@ impl ServiceGateway {
         run_read: impl Fn(ResultRead) -> F,
     ) -> Result<ResultSection, E> {
         let Results { store, reader, changes, arrivals, .. } = &*self.results;
-        let (index, needs_proof) = (indexes.start, proof_need != ProofNeed::None);
+        let index = indexes.start;
         let (mut changes, mut state, mut demand) = (changes.subscribe(), None, DemandProgress::default());
         let mut arrivals = arrivals.subscribe();
         let wait = async {
+            if proof_need != ProofNeed::None {
+                self.wait_for_new_signatures(index).await;
+            }
             loop {
                 changes.mark_unchanged();
                 arrivals.mark_unchanged();
@@ -180,7 +191,7 @@ impl ServiceGateway {
                         .is_some();
                     let (results, query) = (
                         self.results.clone(),
-                        ResultQuery { indexes: indexes.clone(), max_bytes, needs_proof },
+                        ResultQuery { indexes: indexes.clone(), max_bytes, proof_need },
                     );
                     let read = Box::new(move || results.read_results(&query, applied_height));
                     match (state.insert(run_read(read).await?), demand.has_finished_attempt) {

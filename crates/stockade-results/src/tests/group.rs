@@ -511,6 +511,27 @@ fn recent_signatures_prove_a_block_beside_forged_ones() {
     assert_eq!(count_signers(SignerGoal::Quorum), 5);
 }
 
+#[test]
+fn forged_signature_reaches_only_callers_that_verify_and_only_until_it_is_found() {
+    let group = Group::new(|_, _| Some(0));
+    let prover = &group.members[0].prover;
+    let is_proof_valid = |height, goal| {
+        let block = group.log.read_summary(height).unwrap();
+        prover.add_signature(BLOCK_COUNT, ReplicaId::from_index(6), height, Signature([7; 64]));
+        for member in &group.members {
+            let signature = member.prover.sign_block(&block).unwrap().unwrap();
+            prover.add_signature(BLOCK_COUNT, member.prover.get_signer().unwrap(), height, signature);
+        }
+        let ResultLookup::Found(Some(proven)) = prover.prove_block(&block, goal).unwrap() else {
+            panic!("the block at height {height} has no proof");
+        };
+        proven.proof.verify(&group.keys.epochs).is_ok()
+    };
+    assert!(!is_proof_valid(38, SignerGoal::UnverifiedQuorum));
+    assert!(is_proof_valid(38, SignerGoal::Quorum));
+    assert!([38, 39].into_iter().all(|height| is_proof_valid(height, SignerGoal::UnverifiedQuorum)));
+}
+
 impl Group {
     /// Leaves member 0 as the only holder, and runs the fetch.
     fn replace_other_disks(&mut self) {
@@ -519,19 +540,6 @@ impl Group {
         }
         self.restart_members();
         self.run_for(30);
-    }
-
-    /// Returns the proof of the block at `height` that member 0 builds once all members have sent their signatures.
-    fn prove_new_block(&self, height: u64) -> Arc<BlockResultProof> {
-        let (prover, block) = (&self.members[0].prover, self.log.read_summary(height).unwrap());
-        for member in &self.members {
-            let signature = member.prover.sign_block(&block).unwrap().unwrap();
-            prover.add_signature(BLOCK_COUNT, member.prover.get_signer().unwrap(), height, signature);
-        }
-        match prover.prove_block(&block, SignerGoal::Quorum).unwrap() {
-            ResultLookup::Found(Some(proven)) => proven.proof.clone(),
-            lookup => panic!("the block at height {height} has no proof: {lookup:?}"),
-        }
     }
 }
 
@@ -544,19 +552,4 @@ fn result_of_the_only_holder_is_proven_after_the_keys_of_its_certificate_are_ret
     group.start_epoch(&[1, 2, 3, 4, 5, 6], 0);
     group.replace_other_disks();
     assert!(group.list_proven_heights(0).contains(&39), "the only holder has no proof with current keys");
-}
-
-/// A subscription reads an evicted page again, and ends as `unavailable` unless its bytes are the same.
-#[test]
-#[should_panic(expected = "the proof changes after it has left the cache")]
-fn proof_of_a_block_is_the_same_when_its_page_is_read_again() {
-    let mut group = Group::new(|_, _| Some(0));
-    let first_proof = group.prove_new_block(39);
-    group.run_for(5);
-    let other_block = group.log.read_summary(1).unwrap();
-    for timestamp_ms in 0..prover::MAX_CACHED_BLOCKS as u64 {
-        let block = DeliverySummary { timestamp_ms, ..other_block };
-        group.members[0].prover.prove_block(&block, SignerGoal::OneHonest).unwrap();
-    }
-    assert!(group.prove_new_block(39) == first_proof, "the proof changes after it has left the cache");
 }

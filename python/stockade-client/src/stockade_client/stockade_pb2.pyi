@@ -358,12 +358,14 @@ class ResultResponse(_message.Message):
     def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ..., newest_epoch: _Optional[int] = ..., signing_id: _Optional[bytes] = ..., result_proof: _Optional[bytes] = ...) -> None: ...
 
 class ResultsRequest(_message.Message):
-    __slots__ = ("indexes", "allow_stale")
+    __slots__ = ("indexes", "allow_stale", "allow_unverified_signatures")
     INDEXES_FIELD_NUMBER: _ClassVar[int]
     ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_UNVERIFIED_SIGNATURES_FIELD_NUMBER: _ClassVar[int]
     indexes: _containers.RepeatedScalarFieldContainer[int]
     allow_stale: bool
-    def __init__(self, indexes: _Optional[_Iterable[int]] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
+    allow_unverified_signatures: bool
+    def __init__(self, indexes: _Optional[_Iterable[int]] = ..., allow_stale: _Optional[bool] = ..., allow_unverified_signatures: _Optional[bool] = ...) -> None: ...
 
 class ResultsResponse(_message.Message):
     __slots__ = ("blocks",)

@@ -10,4 +10,6 @@ mod router;
 mod service;
 mod shared_pages;
 
-pub use router::{GrpcRouter, get_library_buffer_bytes, get_required_role, is_bidirectional, is_monitoring};
+pub use router::{
+    GrpcRouter, get_library_buffer_bytes, get_required_role, is_bidirectional, is_monitoring, is_subscription,
+};

@@ -20,7 +20,7 @@ use crate::{
     api::{
         limits::{ApiError, Charge, ClientQuota, MAX_SHARED_PAGE_BYTES},
         operations::{
-            History, PageBuffer, ReadMode, ResultSource, Section, ServiceCalls, WindowedPage,
+            History, PageBuffer, PinnedProofs, ReadMode, ResultSource, Section, ServiceCalls, WindowedPage,
             choose_page_bytes, choose_window_bytes,
         },
     },
@@ -33,13 +33,18 @@ const SUBSCRIPTION_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A subscriber that is further behind reads its own pages, under its own quota.
 const MAX_SHARED_LAG_BLOCKS: u64 = 16;
 
-fn encode_page(page: &proto::Page) -> EncodedPage {
+/// Selects the same bytes each time, if the limit is the page's message count.
+type PageRequest = (proto::ReadRequest, PinnedProofs);
+
+fn encode_page(page: &proto::Page, proofs: PinnedProofs) -> EncodedPage {
     let last_section = page.sections.last();
     EncodedPage {
         bytes: encode_stream_message(page),
         message_count: page.sections.iter().map(|section| section.messages.len() as u32).sum(),
         last_height: last_section.map_or(0, |section| section.height),
         ends_with_whole_block: last_section.is_some_and(|section| section.siblings.is_empty()),
+        proof_bytes: proofs.count_bytes(),
+        proofs,
     }
 }
 
@@ -47,13 +52,14 @@ fn encode_page(page: &proto::Page) -> EncodedPage {
 async fn read_whole_page(
     service: &ServiceCalls,
     client: &Arc<ClientQuota>,
-    request: proto::ReadRequest,
+    (request, proofs): &PageRequest,
     max_bytes: usize,
 ) -> Result<EncodedPage, ApiError> {
-    let mode = ReadMode::from_allow_stale(request.allow_stale);
+    let (request, mode) = (*request, ReadMode::from_allow_stale(request.allow_stale));
     let read = |results: Option<ResultSource>| {
+        let (results, proofs) = (results.map(|source| source.pin_proofs(proofs)), proofs.clone());
         let read = move |history: &History, _| {
-            Ok(encode_page(&read_page(history, request, results.as_ref(), max_bytes)?))
+            Ok(encode_page(&read_page(history, request, results.as_ref(), max_bytes)?, proofs))
         };
         service.reads.read_large(client, mode, read)
     };
@@ -66,11 +72,11 @@ pub async fn stream_first_message(
     client: Arc<ClientQuota>,
     request: proto::ReadRequest,
 ) -> Result<PageStream, ApiError> {
+    let request = (proto::ReadRequest { limit: 1, ..request }, PinnedProofs::default());
     let page = WindowedPage::start(client.clone(), move || {
-        let (service, client, request) =
-            (service.clone(), client.clone(), proto::ReadRequest { limit: 1, ..request });
+        let (service, client, request) = (service.clone(), client.clone(), request.clone());
         async move {
-            let page = read_whole_page(&service, &client, request, usize::MAX).await?;
+            let page = read_whole_page(&service, &client, &request, usize::MAX).await?;
             // An empty page would claim the end of the log without a read barrier.
             (page.message_count > 0).then_some(page.bytes).ok_or_else(WindowedPage::create_empty_page_error)
         }
@@ -85,8 +91,8 @@ struct Subscription {
     client: Arc<ClientQuota>,
     /// Selects the page after the one in `buffer`.
     request: proto::ReadRequest,
-    /// The page that is being sent, and the request that selects exactly it.
-    buffer: Option<(PageBuffer, proto::ReadRequest)>,
+    /// The page that is being sent, the request that selects exactly it, and the charge for that request's proofs.
+    buffer: Option<(PageBuffer, PageRequest, Charge)>,
     /// The height of the previous page's last block, if other subscribers' pages can end at the same message.
     aligned_height: Option<u64>,
     _charge: Charge,
@@ -109,22 +115,24 @@ pub fn subscribe_to_pages(
 
 impl Subscription {
     async fn take_chunk(&mut self) -> Result<Bytes, ApiError> {
-        let (mut buffer, page_request) = match self.buffer.take() {
+        let (mut buffer, page_request, proof_charge) = match self.buffer.take() {
             Some(buffer) => buffer,
             None => {
                 let (page, charge) = self.wait_for_page().await?;
-                let page_request = proto::ReadRequest { limit: page.message_count, ..self.request };
+                let page_request =
+                    (proto::ReadRequest { limit: page.message_count, ..self.request }, page.proofs);
+                let proof_charge = self.client.subscription_bytes.force_charge(page.proof_bytes);
                 self.request.from_index += u64::from(page.message_count);
-                (PageBuffer::new(self.client.clone(), page.bytes, charge), page_request)
+                (PageBuffer::new(self.client.clone(), page.bytes, charge), page_request, proof_charge)
             }
         };
         loop {
             if let Some(chunk) = buffer.take_chunk() {
-                self.buffer = (!buffer.is_empty()).then_some((buffer, page_request));
+                self.buffer = (!buffer.is_empty()).then_some((buffer, page_request, proof_charge));
                 return Ok(chunk);
             }
             let (page, charge) =
-                load_page(&self.service, &self.client, page_request, PageSize::Exact).await?;
+                load_page(&self.service, &self.client, &page_request, PageSize::Exact).await?;
             buffer.reload_page(page.bytes, charge)?;
         }
     }
@@ -135,12 +143,10 @@ impl Subscription {
         let (progress, request) = (&self.service.reads.progress, self.request);
         let mode = ReadMode::from_allow_stale(request.allow_stale);
         progress.wait_for_lease(mode).await?;
-        let mut head = progress.subscribe_to_head();
-        let is_caught_up = {
-            let head = head.borrow();
-            head.message_count == request.from_index
-                || self.aligned_height.is_some_and(|height| height + MAX_SHARED_LAG_BLOCKS >= head.height)
-        };
+        let (head, mut heads) =
+            (*progress.subscribe_to_head().borrow(), progress.subscribe_to_relayed_head());
+        let is_caught_up = head.message_count == request.from_index
+            || self.aligned_height.is_some_and(|height| height + MAX_SHARED_LAG_BLOCKS >= head.height);
         let wait_for_heartbeat = async {
             loop {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
@@ -151,7 +157,7 @@ impl Subscription {
             }
         };
         let has_messages = tokio::select! {
-            _ = head.wait_for(|head| head.message_count > request.from_index) => true,
+            _ = heads.wait_for(|head| head.message_count > request.from_index) => true,
             result = wait_for_heartbeat => result.map(|_| false)?,
         };
         if is_caught_up
@@ -163,7 +169,9 @@ impl Subscription {
             self.aligned_height = Some(page.last_height);
             return Ok((page, charge));
         }
-        let (page, charge) = load_page(&self.service, &self.client, request, PageSize::Fitting).await?;
+        let (page, charge) =
+            load_page(&self.service, &self.client, &(request, PinnedProofs::default()), PageSize::Fitting)
+                .await?;
         self.aligned_height = page.ends_with_whole_block.then_some(page.last_height);
         Ok((page, charge))
     }
@@ -173,7 +181,8 @@ impl Subscription {
         let (service, request) = (self.service.clone(), self.request);
         // Proofs and results can double the size of the messages.
         let read = |quota| async move {
-            read_whole_page(&service, &quota, request, MAX_SHARED_PAGE_BYTES / 2).await
+            read_whole_page(&service, &quota, &(request, PinnedProofs::default()), MAX_SHARED_PAGE_BYTES / 2)
+                .await
         };
         let page = self.shared_pages.read_page(request, read).await.transpose()?;
         Ok(page.filter(|page| can_buffer(&self.client, page, PageSize::Fitting)).and_then(|page| {
@@ -242,7 +251,7 @@ fn can_buffer(client: &ClientQuota, page: &EncodedPage, size: PageSize) -> bool 
 async fn load_page(
     service: &ServiceCalls,
     client: &Arc<ClientQuota>,
-    request: proto::ReadRequest,
+    request: &PageRequest,
     size: PageSize,
 ) -> Result<(EncodedPage, Charge), ApiError> {
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;

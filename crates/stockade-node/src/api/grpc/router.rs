@@ -66,6 +66,10 @@ pub fn is_monitoring(path: &str) -> bool {
     matches!(path, "/stockade.v1.Stockade/GetStatus" | "/grpc.health.v1.Health/Check")
 }
 
+pub fn is_subscription(path: &str) -> bool {
+    matches!(path, "/stockade.v1.Stockade/Subscribe" | "/stockade.v1.Replication/SubscribeBlocks")
+}
+
 pub fn is_bidirectional(path: &str) -> bool {
     path == SUBMIT_STREAM_PATH || path.starts_with("/grpc.reflection.")
 }

@@ -22,6 +22,7 @@ use crate::api::{
         encode_json,
     },
 };
+use crate::service::ProofNeed;
 
 type GrpcResult<T> = Result<Response<T>, Status>;
 
@@ -309,7 +310,13 @@ impl Stockade for GrpcService {
     ) -> GrpcResult<proto::ResultsResponse> {
         let (caller, request) = split_request(request);
         let mode = ReadMode::from_allow_stale(request.allow_stale);
-        let runs = self.api.service.read_listed_results(&caller.client, mode, request.indexes.into()).await?;
+        let proof_need =
+            if request.allow_unverified_signatures { ProofNeed::Unverified } else { ProofNeed::Required };
+        let runs = self
+            .api
+            .service
+            .read_listed_results(&caller.client, mode, request.indexes.into(), proof_need)
+            .await?;
         let blocks =
             runs.chunk_by(|left, right| left.height == right.height).map(|runs| encode_results(runs, true));
         Ok(Response::new(proto::ResultsResponse { blocks: blocks.collect() }))

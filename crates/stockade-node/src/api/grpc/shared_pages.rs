@@ -18,11 +18,12 @@ use tokio::sync::watch;
 use crate::api::limits::{
     ApiConfig, ApiError, ClientQuota, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, Quotas, lock,
 };
+use crate::api::operations::PinnedProofs;
 
 /// How long a page is kept for subscribers that are still sending the previous one.
 const RETENTION: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct EncodedPage {
     /// A length-prefixed gRPC message.
     pub bytes: Bytes,
@@ -31,6 +32,16 @@ pub struct EncodedPage {
     pub last_height: u64,
     /// Whether the last section has all messages of its block.
     pub ends_with_whole_block: bool,
+    pub proofs: PinnedProofs,
+    /// The size of `proofs`.
+    pub proof_bytes: usize,
+}
+
+impl PartialEq for EncodedPage {
+    /// The other fields follow from the bytes.
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
 }
 
 /// `from_index`, `results` and `proofs` of a request.
@@ -112,7 +123,13 @@ mod tests {
 
     fn create_page(size_bytes: usize) -> EncodedPage {
         let bytes = vec![0; size_bytes].into();
-        EncodedPage { bytes, message_count: 1, last_height: 1, ends_with_whole_block: true }
+        EncodedPage {
+            bytes,
+            message_count: 1,
+            last_height: 1,
+            ends_with_whole_block: true,
+            ..EncodedPage::default()
+        }
     }
 
     fn create_request(from_index: u64) -> proto::ReadRequest {

@@ -17,8 +17,8 @@ use crate::{
     api::{
         limits::{ApiError, ClientQuota, RequestBody},
         operations::{
-            Api, Evidence, History, Lookup, MessageResult, ReadMode, ResultSource, SavedMessage,
-            WindowedPage, create_receipt, encode_base64,
+            Api, Evidence, History, Lookup, MessageResult, PinnedProofs, ReadMode, ResultSource,
+            SavedMessage, WindowedPage, create_receipt, encode_base64,
         },
     },
     service::ProofNeed,
@@ -147,11 +147,12 @@ pub async fn read_messages(
         Err(error) if WindowedPage::is_needed(&error) => {}
         result => return result.map(|json| create_response(StatusCode::OK, json)),
     }
-    let (service, reader) = (api.service.clone(), client.clone());
+    let (service, reader, proofs) = (api.service.clone(), client.clone(), PinnedProofs::default());
     let read_first_message = move || {
-        let (service, client) = (service.clone(), reader.clone());
+        let (service, client, proofs) = (service.clone(), reader.clone(), proofs.clone());
         async move {
             let read_with = |results: Option<ResultSource>| {
+                let results = results.map(|source| source.pin_proofs(&proofs));
                 service.reads.read_large(&client, mode, move |history: &History, _| {
                     encode_page(history, from_index, 1, MAX_PAYLOAD_BYTES, has_proofs, results.as_ref())
                 })

@@ -83,6 +83,8 @@ pub struct Connection {
     pub is_prepaid_request_active: AtomicBool,
     /// Streams whose request body waits in the HTTP library until the client takes their responses.
     pub unread_body_count: AtomicUsize,
+    pub has_subscribed: AtomicBool,
+    pub has_submitted: AtomicBool,
     pub is_http2: AtomicBool,
     pub is_new_turn: AtomicBool,
     pub is_read_paused: AtomicBool,
@@ -119,6 +121,8 @@ impl Connection {
             unsent_responses: UnsentResponses::default(),
             is_prepaid_request_active: AtomicBool::default(),
             unread_body_count: AtomicUsize::default(),
+            has_subscribed: AtomicBool::default(),
+            has_submitted: AtomicBool::default(),
             is_http2: AtomicBool::default(),
             is_new_turn: AtomicBool::default(),
             is_read_paused: AtomicBool::default(),

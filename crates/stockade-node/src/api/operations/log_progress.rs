@@ -13,7 +13,10 @@ use stockade_proto::ErrorCode;
 use stockade_replica::Role;
 use stockade_storage::Reader;
 use stockade_types::{DeliverySummary, FinalBlock, READ_LEASE_DURATION, is_bug_planted};
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use crate::{
     NodeHandle, NodeStatus,
@@ -62,6 +65,9 @@ pub struct LogProgress {
     node: NodeHandle,
     submit_timeout_ms: u64,
     head: watch::Sender<Head>,
+    /// Follows `head` while it has receivers. The thread that sends receipts then wakes one task, and not every subscriber.
+    relayed_head: watch::Sender<Head>,
+    relay_demand: Notify,
     /// Of the newest block that was delivered since the start.
     delivered: Mutex<Option<DeliverySummary>>,
     passed_barrier: watch::Sender<PassedBarrier>,
@@ -75,6 +81,8 @@ impl LogProgress {
             node,
             submit_timeout_ms,
             head: watch::Sender::new(Head { height, message_count }),
+            relayed_head: watch::Sender::new(Head { height, message_count }),
+            relay_demand: Notify::new(),
             delivered: Mutex::default(),
             passed_barrier: watch::Sender::default(),
         }
@@ -108,6 +116,25 @@ impl LogProgress {
 
     pub fn subscribe_to_head(&self) -> watch::Receiver<Head> {
         self.head.subscribe()
+    }
+
+    /// Like [`Self::subscribe_to_head`], but its value can be older. It needs [`Self::relay_heads`].
+    pub fn subscribe_to_relayed_head(&self) -> watch::Receiver<Head> {
+        let receiver = self.relayed_head.subscribe();
+        self.relay_demand.notify_one();
+        receiver
+    }
+
+    pub async fn relay_heads(self: Arc<Self>) {
+        let mut heads = self.head.subscribe();
+        loop {
+            self.relay_demand.notified().await;
+            heads.changed().await.expect("`self` owns the sender");
+            self.relayed_head.send_replace(*heads.borrow_and_update());
+            if self.relayed_head.receiver_count() > 0 {
+                self.relay_demand.notify_one();
+            }
+        }
     }
 
     /// Fails unless the replica can save a message now.

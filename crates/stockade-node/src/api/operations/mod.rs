@@ -17,8 +17,8 @@ pub use encoding::{TextValue, encode_base64, encode_json, parse_value};
 pub use log_progress::ReadMode;
 pub use monitoring::{PAGE_POLICY, STATUS_PAGE, STATUS_SCRIPT};
 pub use reads::{
-    BlockCursor, BlockRange, Evidence, History, Lookup, PageBuffer, ResultSource, Section, WindowedPage,
-    choose_page_bytes, choose_window_bytes, create_receipt,
+    BlockCursor, BlockRange, Evidence, History, Lookup, PageBuffer, PinnedProofs, ResultSource, Section,
+    WindowedPage, choose_page_bytes, choose_window_bytes, create_receipt,
 };
 pub use service_calls::{MessageResult, ServiceCalls};
 pub use submissions::{Refusals, Reply, SavedMessage, Session, Submissions};

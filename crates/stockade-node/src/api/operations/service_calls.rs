@@ -106,7 +106,7 @@ impl ServiceCalls {
         read: impl Fn(Option<ResultSource>) -> F,
     ) -> Result<T, ApiError> {
         let Some(proof_need) = proof_need else { return read(None).await };
-        let source = ResultSource { gateway: self.get_gateway()?, proof_need, accepts_retired_keys: false };
+        let source = ResultSource::new(self.get_gateway()?, proof_need);
         match read(Some(source.clone())).await {
             Err(error) if error == ApiError::from_lacking_result(from_index) => {
                 let first =
@@ -123,6 +123,7 @@ impl ServiceCalls {
         client: &Arc<ClientQuota>,
         mode: ReadMode,
         indexes: Arc<[u64]>,
+        proof_need: ProofNeed,
     ) -> Result<Vec<ResultSection>, ApiError> {
         let index_count = indexes.len();
         if !(1..=MAX_RESULT_INDEXES).contains(&index_count) {
@@ -135,26 +136,25 @@ impl ServiceCalls {
                 pair[1], pair[0]
             )));
         }
-        let first = self
-            .wait_for_results(
-                client,
-                mode,
-                (indexes[0]..indexes[0].saturating_add(1), 0),
-                ProofNeed::Required,
-            )
-            .await?;
-        if index_count == 1 {
-            return Ok(vec![first]);
-        }
-        let source = ResultSource {
-            gateway: self.get_gateway()?,
-            proof_need: ProofNeed::Required,
-            accepts_retired_keys: !first.has_current_proof(),
+        let (gateway, first_index) = (self.get_gateway()?, indexes[0]);
+        let read_runs = |accepts_retired_keys| {
+            let source =
+                ResultSource { accepts_retired_keys, ..ResultSource::new(gateway.clone(), proof_need) };
+            let indexes = indexes.clone();
+            let read = move |_: &_, _, max_bytes| Ok(source.read_listed_results(&indexes, max_bytes));
+            let count_bytes =
+                |runs: &Vec<ResultSection>| runs.iter().flat_map(|run| &run.results).map(Bytes::len).sum();
+            self.reads.read_fitting_page(client, mode, read, count_bytes)
         };
-        let read = move |_: &_, _, max_bytes| Ok(source.read_listed_results(&indexes, max_bytes));
-        let count_bytes =
-            |runs: &Vec<ResultSection>| runs.iter().flat_map(|run| &run.results).map(Bytes::len).sum();
-        let runs = self.reads.read_fitting_page(client, mode, read, count_bytes).await?;
+        gateway.wait_for_new_signatures(first_index).await;
+        if let Ok(runs) = read_runs(false).await
+            && !runs.is_empty()
+        {
+            return Ok(runs);
+        }
+        let selection = (first_index..first_index.saturating_add(1), 0);
+        let first = self.wait_for_results(client, mode, selection, proof_need).await?;
+        let runs = if index_count == 1 { Vec::new() } else { read_runs(!first.has_current_proof()).await? };
         Ok(if runs.is_empty() { vec![first] } else { runs })
     }
 

@@ -5,12 +5,12 @@ use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc, task::Poll,
 use futures_util::FutureExt;
 use hyper::service::service_fn;
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use super::request::Router;
+use super::{request::Router, subscriber_threads::StreamExecutor};
 use crate::api::limits::{
     BUFFER_BYTES, Connection, MAX_CONCURRENT_STREAMS, MAX_PENDING_RESET_STREAMS, MeteredStream, Phase,
 };
@@ -26,8 +26,8 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 /// Browsers and proxies send about 30. hyper keeps this many on the stack, and replies 431 to more.
 const MAX_HTTP1_HEADERS: usize = 100;
 
-fn create_builder(is_keep_alive: bool) -> auto::Builder<TokioExecutor> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+fn create_builder(executor: StreamExecutor, is_keep_alive: bool) -> auto::Builder<StreamExecutor> {
+    let mut builder = auto::Builder::new(executor);
     (builder.http1())
         .max_buf_size(BUFFER_BYTES as usize)
         .max_headers(MAX_HTTP1_HEADERS)
@@ -59,7 +59,8 @@ pub async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     connection: Arc<Connection>,
 ) {
-    let builder = create_builder(connection.refusal.get().is_none());
+    let builder =
+        create_builder(router.create_executor(connection.clone()), connection.refusal.get().is_none());
     let service = service_fn(|request| router.handle_request(&connection, request).map(Ok::<_, Infallible>));
     let stream = TokioIo::new(MeteredStream::new(stream, connection.clone()));
     let mut serving = pin!(builder.serve_connection(stream, service));

@@ -21,6 +21,7 @@ use super::{
     http::serve_http,
     request::Router,
     socket::{configure_listener, configure_socket},
+    subscriber_threads::{SubscriberThreads, run_connection},
 };
 use crate::{
     NodeConfig,
@@ -41,10 +42,14 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Serves clients until the event loop stops.
 pub async fn serve_api(config: NodeConfig, resources: ApiResources) -> Result<(), ServeError> {
+    let (_subscriber_threads, subscriber_runtime) =
+        SubscriberThreads::start(config.api_thread_count).map_err(ServeError::ReadThreads)?;
     let api = Arc::new(Api::start(config, &resources)?);
     let ApiResources { listener, tls, events, .. } = resources;
     let listener = configure_listener(listener, api.config.max_connections)?;
-    let server = Arc::new(Server { api: api.clone(), router: Router::new(api.clone()), tls });
+    subscriber_runtime.spawn(api.progress.clone().relay_heads());
+    let server =
+        Arc::new(Server { api: api.clone(), router: Router::new(api.clone(), subscriber_runtime), tls });
     // A task of its own, so that a sweep or a burst of connections delays no receipt on another thread.
     let mut acceptor = JoinSet::new();
     acceptor.spawn(server.accept_connections(listener));
@@ -114,6 +119,7 @@ impl Server {
                 Some(tls) => self.clone().serve_tls(accepted, tls).boxed(),
                 None => self.clone().serve_plaintext(accepted).boxed(),
             };
+            let serving = run_connection(serving, cell.clone(), self.router.subscriber_runtime.clone());
             let entry = Entry { task: tasks.spawn(serving), connection: cell };
             if is_admitted { table.add_admitted(entry, self.tls.is_some()) } else { table.add_refused(entry) }
         }

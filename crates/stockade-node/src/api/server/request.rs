@@ -2,7 +2,12 @@
 //!
 //! Invariant: a request is charged to its client before its handler starts.
 
-use std::{future::ready, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    future::ready,
+    net::IpAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, future::Either};
 use hyper::{
@@ -13,9 +18,10 @@ use hyper::{
 };
 use stockade_proto::{ErrorCode, GROUP_ID_HEADER, HEARTBEAT_HEADER};
 use stockade_types::Digest;
+use tokio::runtime::Handle;
 use tonic::body::Body;
 
-use super::browser::check_browser_request;
+use super::{browser::check_browser_request, subscriber_threads::StreamExecutor};
 use crate::api::{
     grpc::{self, GrpcRouter},
     json,
@@ -67,11 +73,23 @@ fn is_write(head: &Parts, is_grpc: bool) -> bool {
 pub struct Router {
     api: Arc<Api>,
     grpc: GrpcRouter,
+    api_runtime: Handle,
+    pub subscriber_runtime: Handle,
 }
 
 impl Router {
-    pub fn new(api: Arc<Api>) -> Arc<Self> {
-        Arc::new(Self { grpc: GrpcRouter::new(api.clone()), api })
+    pub fn new(api: Arc<Api>, subscriber_runtime: Handle) -> Arc<Self> {
+        Arc::new(Self {
+            grpc: GrpcRouter::new(api.clone()),
+            api,
+            api_runtime: Handle::current(),
+            subscriber_runtime,
+        })
+    }
+
+    pub fn create_executor(&self, connection: Arc<Connection>) -> StreamExecutor {
+        let (api_runtime, subscriber_runtime) = (self.api_runtime.clone(), self.subscriber_runtime.clone());
+        StreamExecutor { connection, api_runtime, subscriber_runtime }
     }
 
     /// Admits or refuses the request before it returns, so that a refused request holds only its response.
@@ -98,7 +116,10 @@ impl Router {
                 let ((copy, copied_bytes), path) = (copy_head(&head), head.uri.path());
                 let buffer_bytes = copied_bytes + grpc::get_library_buffer_bytes(path);
                 active_request.admit_request(buffer_bytes, is_grpc && grpc::is_bidirectional(path))?;
-                active_request.is_read = !is_monitoring && !is_write(&head, is_grpc);
+                let is_write = is_write(&head, is_grpc);
+                active_request.is_read = !is_monitoring && !is_write;
+                connection.has_submitted.fetch_or(is_write, Relaxed);
+                connection.has_subscribed.fetch_or(is_grpc && grpc::is_subscription(path), Relaxed);
                 Ok(copy)
             });
         let timeout = Duration::from_millis(self.api.config.request_timeout_ms);

@@ -35,7 +35,7 @@ use tokio::sync::watch;
 use self::fetching::{FetchEvent, FetchQueue, FetchThread};
 pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
 pub(super) use self::waiting::ProofBarrier;
-use super::{HeldResults, ServiceSetupError, lock, progress::Progress, spawn_thread};
+use super::{HeldResults, ProofNeed, ServiceSetupError, lock, progress::Progress, spawn_thread};
 use crate::{NodeConfig, driver::Notifier, follower::FOLLOWER_KEY};
 
 /// Of pruning, and of the listing of the stored results.
@@ -77,7 +77,9 @@ pub(super) struct Results {
     /// The recorded blocks that await their sync and signature, oldest first.
     unsigned_blocks: Mutex<VecDeque<DeliverySummary>>,
     /// The blocks that were recorded within [`QUORUM_TIMEOUT`], and when, oldest first.
-    new_blocks: Mutex<VecDeque<(u64, Instant)>>,
+    new_blocks: Mutex<VecDeque<(DeliverySummary, Instant)>>,
+    /// The end index of the newest of those that has its signatures.
+    signed_end_index: watch::Sender<u64>,
     /// Whether a quorum of linked members has results.
     is_quorum_expected: AtomicBool,
     /// See [`ResultGroup::has_quorum_claims`].
@@ -143,6 +145,7 @@ impl Results {
             held_results: Mutex::default(),
             unsigned_blocks: Mutex::default(),
             new_blocks: Mutex::default(),
+            signed_end_index: watch::Sender::default(),
             is_quorum_expected: true.into(),
             has_quorum_claims: AtomicBool::default(),
             settled_heights: Mutex::default(),
@@ -193,6 +196,9 @@ impl Results {
             if let Some((signer, signature)) = self.prover.get_signer().zip(self.prover.sign_block(block)?) {
                 let height = block.height;
                 self.add_signatures(signer, [(height, signature)]);
+                if self.prover.await_quorum(height) {
+                    self.announce_signatures(height);
+                }
                 self.notifier.send_service_input(ServiceInput::ResultSignature { height, signature });
             }
         }
@@ -263,14 +269,48 @@ impl Results {
             drop(blocks);
             let mut new_blocks = lock(&self.new_blocks);
             new_blocks.retain(|(_, recorded_at)| recorded_at.elapsed() < QUORUM_TIMEOUT);
-            new_blocks.push_back((block.height, Instant::now()));
+            new_blocks.push_back((*block, Instant::now()));
             self.request_sync();
         }
     }
 
-    fn choose_signer_goal(&self, height: u64) -> SignerGoal {
-        let is_new = |block: &(u64, Instant)| block.0 == height && block.1.elapsed() < QUORUM_TIMEOUT;
+    /// Returns once the result at `index` is likely to have a proof, without a read. A read for each of the steps before
+    /// that would cost more than the one that succeeds.
+    pub async fn wait_for_new_signatures(&self, index: u64) {
+        let is_unapplied = lock(&self.next_index).is_some_and(|next_index| index >= next_index);
+        let contains_index =
+            |block: &DeliverySummary| (block.first_index..block.get_end_index()).contains(&index);
+        let recorded_at =
+            lock(&self.new_blocks).iter().find(|(block, _)| contains_index(block)).map(|block| block.1);
+        if let Some(started_at) = recorded_at.or(is_unapplied.then(Instant::now))
+            && self.is_quorum_expected.load(Ordering::Relaxed)
+            && *self.signed_end_index.borrow() > 0
+        {
+            let (mut end_indexes, deadline) =
+                (self.signed_end_index.subscribe(), started_at + QUORUM_TIMEOUT);
+            _ = tokio::time::timeout_at(
+                deadline.into(),
+                end_indexes.wait_for(|&end_index| end_index > index),
+            )
+            .await;
+        }
+    }
+
+    fn announce_signatures(&self, height: u64) {
+        let block =
+            lock(&self.new_blocks).iter().map(|(block, _)| *block).find(|block| block.height == height);
+        if let Some(block) = block {
+            self.signed_end_index.send_modify(|end_index| *end_index = block.get_end_index().max(*end_index));
+        }
+        self.arrivals.send_replace(());
+    }
+
+    fn choose_signer_goal(&self, height: u64, proof_need: ProofNeed) -> SignerGoal {
+        let is_new = |block: &(DeliverySummary, Instant)| {
+            block.0.height == height && block.1.elapsed() < QUORUM_TIMEOUT
+        };
         match self.is_quorum_expected.load(Ordering::Relaxed) && lock(&self.new_blocks).iter().any(is_new) {
+            true if proof_need == ProofNeed::Unverified => SignerGoal::UnverifiedQuorum,
             true => SignerGoal::Quorum,
             false => SignerGoal::OneHonest,
         }
@@ -279,7 +319,7 @@ impl Results {
     pub fn add_signatures(&self, peer: ReplicaId, signatures: impl IntoIterator<Item = (u64, Signature)>) {
         for (height, signature) in signatures {
             if self.prover.add_signature(self.progress.get_delivered_height(), peer, height, signature) {
-                self.arrivals.send_replace(());
+                self.announce_signatures(height);
             }
         }
     }

@@ -11,7 +11,7 @@ use stockade_storage::ReadError;
 use stockade_types::{DeliverySummary, MAX_RESULT_BYTES};
 
 use super::Results;
-use crate::service::{ServiceCallError, lock};
+use crate::service::{ProofNeed, ServiceCallError, lock};
 
 /// Consecutive results of one block.
 #[derive(Clone, Debug)]
@@ -42,7 +42,7 @@ impl ResultSection {
 pub(crate) struct ResultQuery {
     pub indexes: Range<u64>,
     pub max_bytes: usize,
-    pub needs_proof: bool,
+    pub proof_need: ProofNeed,
 }
 
 /// The outcome of reading results.
@@ -137,9 +137,9 @@ impl Results {
         };
         let mut section = ResultSection { height, first_index: index, results, proven: None };
         let is_proof_required = self.requires_proof(height);
-        if query.needs_proof || is_proof_required {
+        if query.proof_need != ProofNeed::None || is_proof_required {
             let ResultLookup::Found(proven) =
-                self.prover.prove_block(block, self.choose_signer_goal(height))?
+                self.prover.prove_block(block, self.choose_signer_goal(height, query.proof_need))?
             else {
                 return Ok(report_damage());
             };
@@ -147,7 +147,7 @@ impl Results {
             if !section.has_current_proof() {
                 return Ok(ResultState::Unproven(section));
             }
-            section.proven = section.proven.filter(|_| query.needs_proof);
+            section.proven = section.proven.filter(|_| query.proof_need != ProofNeed::None);
         }
         Ok(ResultState::Answered(Ok(section)))
     }

@@ -14,4 +14,4 @@ pub use history::{
 };
 pub use page_buffer::{PageBuffer, WindowedPage, choose_window_bytes};
 pub use requests::{BlockRange, Lookup, PendingMessages, Reads};
-pub use results::ResultSource;
+pub use results::{PinnedProofs, ResultSource};

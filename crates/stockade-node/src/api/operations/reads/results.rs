@@ -4,16 +4,22 @@
 //! proof is lacking.
 //! Memory: half of a page's size for results and proofs, plus one result.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use stockade_proto::ErrorCode;
-use stockade_types::encode;
+use stockade_types::{BlockResultProof, encode, is_bug_planted};
 
 use super::history::Page;
 use crate::{
-    api::limits::ApiError,
+    api::limits::{ApiError, lock},
     service::{ProofNeed, ResultQuery, ResultSection, ServiceGateway},
 };
+
+/// With 40 members they are as large as the two chunks that an evicted page keeps anyway.
+const MAX_PINNED_PROOFS: usize = 16;
 
 /// The results that a reader has asked for.
 #[derive(Clone)]
@@ -22,6 +28,35 @@ pub struct ResultSource {
     pub proof_need: ProofNeed,
     /// Set once the peers have been asked for a better proof of the first result, in vain.
     pub accepts_retired_keys: bool,
+    pub pinned_proofs: Option<PinnedProofs>,
+}
+
+/// The result proofs of a page that may be read again after a part of it is sent. A block's proof changes when a
+/// certificate is stored or replaced, and the page must not.
+#[derive(Clone, Debug, Default)]
+pub struct PinnedProofs(Arc<Mutex<Vec<Arc<BlockResultProof>>>>);
+
+impl PinnedProofs {
+    pub fn count_bytes(&self) -> usize {
+        lock(&self.0).iter().map(|proof| encode(proof).len()).sum()
+    }
+
+    /// Gives `section` the first proof that its block had. Returns `None` if the page has no space for another block's.
+    fn pin_section(&self, mut section: ResultSection) -> Option<ResultSection> {
+        let Some(proven) = &mut section.proven else { return Some(section) };
+        let mut proofs = lock(&self.0);
+        match proofs.iter().find(|proof| proof.summary.height == section.height) {
+            Some(proof)
+                if *proof != proven.proof && !is_bug_planted("page_changes_with_its_result_proofs") =>
+            {
+                Arc::make_mut(proven).proof = proof.clone()
+            }
+            Some(_) => {}
+            None if proofs.len() == MAX_PINNED_PROOFS => return None,
+            None => proofs.push(proven.proof.clone()),
+        }
+        Some(section)
+    }
 }
 
 impl ApiError {
@@ -40,9 +75,21 @@ fn count_bytes(section: &ResultSection) -> usize {
 }
 
 impl ResultSource {
+    pub fn new(gateway: ServiceGateway, proof_need: ProofNeed) -> Self {
+        Self { gateway, proof_need, accepts_retired_keys: false, pinned_proofs: None }
+    }
+
+    pub fn pin_proofs(self, proofs: &PinnedProofs) -> Self {
+        Self { pinned_proofs: Some(proofs.clone()), ..self }
+    }
+
     fn read_section(&self, indexes: Range<u64>, max_bytes: usize) -> Option<ResultSection> {
-        let query = ResultQuery { indexes, max_bytes, needs_proof: self.proof_need != ProofNeed::None };
-        self.gateway.read_ready_results(&query, self.accepts_retired_keys)
+        let query = ResultQuery { indexes, max_bytes, proof_need: self.proof_need };
+        let section = self.gateway.read_ready_results(&query, self.accepts_retired_keys)?;
+        match &self.pinned_proofs {
+            Some(proofs) => proofs.pin_section(section),
+            None => Some(section),
+        }
     }
 
     /// Shortens `page` to the messages whose results are readable and fit `max_bytes`, and returns those of each section.
