@@ -532,7 +532,10 @@ impl Dispatcher {
                     self.update_candidates();
                 }
             }
-            LinkEvent::Saved { replica, messages, latency, newest_sent_at } => {
+            LinkEvent::Saved { replica, messages, view, is_late, latency, newest_sent_at } => {
+                if self.selector.record_view(self.now, view, is_late.then_some(replica)) {
+                    self.update_candidates();
+                }
                 let hedge_delay = self.selector.get_hedge_delay(replica);
                 self.windows[replica.to_index()].release_attempts(messages.len());
                 self.windows[replica.to_index()].record_receipts(messages.len());

@@ -16,7 +16,7 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(30);
 pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A replica without a newer sample counts as adequate again, so that it gets measured again.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
-/// How long a member is avoided after a reply with `is_late`. It then gets one message as a probe.
+/// How long a member is avoided after a reply with `is_late`, unless the view ends. It then gets one message as a probe.
 const LATENESS_LIFETIME: Duration = Duration::from_secs(30);
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
 /// The backoff doubles with each offence, and halves for each `BACKOFF_HALF_LIFE` without one.
@@ -82,6 +82,8 @@ pub(crate) struct EntrySelector {
     typical_latency: Duration,
     /// Members that are clearly slower than the median.
     slow: MemberSet,
+    /// The highest epoch and view of a verified certificate.
+    newest_view: (u64, u64),
 }
 
 fn find_median(values: impl Iterator<Item = Duration>) -> Option<Duration> {
@@ -113,6 +115,7 @@ impl EntrySelector {
             typical_bound: None,
             typical_latency: Duration::ZERO,
             slow: MemberSet::EMPTY,
+            newest_view: (0, 0),
         }
     }
 
@@ -205,6 +208,18 @@ impl EntrySelector {
             self.rank_members(now);
         }
         is_new
+    }
+
+    /// Records the epoch and view of a verified certificate. A member is late only under one leader, so a new view ends the
+    /// lateness of all except `late_sender`. Returns whether that changes the candidates.
+    pub fn record_view(&mut self, now: Instant, view: (u64, u64), late_sender: Option<ReplicaId>) -> bool {
+        if view <= self.newest_view {
+            return false;
+        }
+        self.newest_view = view;
+        let members = self.list_late_members(now) - late_sender.into_iter().collect();
+        members.iter().for_each(|member| self.entries[member.to_index()].late_until = now);
+        !members.is_empty()
     }
 
     fn list_late_members(&self, now: Instant) -> MemberSet {
@@ -425,6 +440,19 @@ mod tests {
         assert!(!is_chosen(&selector, now));
         selector.record_receipts(now, victim, None);
         assert!(is_chosen(&selector, now));
+    }
+
+    #[test]
+    fn new_view_ends_the_lateness_that_was_stated_before_it() {
+        let now = Instant::now();
+        let (mut selector, [victim, next_victim, ..]) = create_selector(now);
+        selector.record_view(now, (1, 3), None);
+        selector.record_lateness(now, victim);
+        assert!(!selector.record_view(now, (1, 3), None) && !selector.record_view(now, (0, 9), None));
+        selector.record_lateness(now, next_victim);
+        assert!(selector.record_view(now, (1, 4), Some(next_victim)));
+        let choices = list_choices(&selector, now, None);
+        assert!(choices.contains(victim) && !choices.contains(next_victim));
     }
 
     #[test]

@@ -43,6 +43,9 @@ pub(crate) enum LinkEvent {
     Saved {
         replica: ReplicaId,
         messages: Vec<(u64, SavedMessage)>,
+        /// The epoch and view of the certificate, and whether the batch had `is_late`.
+        view: (u64, u64),
+        is_late: bool,
         /// Of the oldest first attempt among the small messages.
         latency: Option<Duration>,
         /// When the newest first attempt was sent.
@@ -213,7 +216,7 @@ impl Link {
             self.report_event(LinkEvent::Late(self.replica));
         }
         for saved in batch.saved {
-            self.handle_saved(saved).await?;
+            self.handle_saved(saved, batch.is_late).await?;
         }
         for mut refusal in batch.refusals {
             let mut queue = lock(&self.queue);
@@ -237,13 +240,14 @@ impl Link {
         Ok(())
     }
 
-    async fn handle_saved(&self, saved: proto::SavedGroup) -> Result<(), ReplicaFailure> {
+    async fn handle_saved(&self, saved: proto::SavedGroup, is_late: bool) -> Result<(), ReplicaFailure> {
         let replica = self.replica;
         let proof = match self.group.get_cached_proof(saved.height) {
             Some(proof) => proof,
             None => self.group.verify_encoded_proof(replica, &saved.block_proof).await?,
         };
-        let summary = proof.summaries[0];
+        let (summary, view) =
+            (proof.summaries[0], (proof.certificate.block.epoch, proof.certificate.block.view));
         let claims = || saved.tags.iter().zip(&saved.leaf_indexes);
         let leaves: Option<Vec<_>> = {
             let queue = lock(&self.queue);
@@ -278,7 +282,7 @@ impl Link {
         });
         let messages = messages.collect();
         drop(queue);
-        self.report_event(LinkEvent::Saved { replica, messages, latency, newest_sent_at });
+        self.report_event(LinkEvent::Saved { replica, messages, view, is_late, latency, newest_sent_at });
         Ok(())
     }
 }

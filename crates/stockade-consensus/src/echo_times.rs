@@ -1,6 +1,6 @@
 //! Measures the round trips on which the leader's deadlines rest.
 //!
-//! Invariant: `f` members cannot raise either time above the value of a correct member's link. Both are the time to a
+//! Invariant: `f` members cannot raise a time above the value of a correct member's link. Each is the time to a
 //! quorum, and only a member that is faulty is left out of it.
 //! Memory: the arrival times of [`MAX_HEIGHT_AHEAD`] proposals.
 
@@ -17,10 +17,14 @@ pub struct EchoTimes {
     pub echo_time: Duration,
     /// The same without the members that withhold their votes or slices.
     pub vote_time: Duration,
+    /// The recent peak of the time for which no quorum without those members has echoed, if it reached [`ECHO_TIMEOUT`],
+    /// and as much again for the transport to repeat what was lost.
+    pub excused_time: Duration,
     /// The least value of `vote_time`: the longest round trip between members, if the operator has stated it.
     pub max_round_trip: Duration,
     echo_peak: Peak,
     vote_peak: Peak,
+    outage_peak: Peak,
     /// The heights of the newest proposals in ascending order, each with its time of arrival.
     proposals: VecDeque<(u64, Instant)>,
     /// Their proposer, whose prepare votes they are.
@@ -42,54 +46,76 @@ impl EchoTimes {
         self.proposals.push_back((height, now));
     }
 
-    /// Returns whether a vote of `peer` is missing, although it states no reason that the leader could have caused. A
-    /// correct member that the leader skips requests the proposal when it sees the others' votes.
-    fn is_withholding_votes(&self, now: Instant, peer: &Peer, round_trip: Duration) -> bool {
-        let PeerState { is_starved, requested_pace_ms, .. } = peer.position;
-        // A host that is short of CPU does not state that it is starved.
-        let has_reason = is_starved || requested_pace_ms > 0;
+    /// Returns whether a block has become final without a vote of `peer`, although that member is neither starved nor
+    /// behind. A correct member that the leader skips requests the proposal when it sees the others' votes.
+    fn is_withholding_votes(
+        &self,
+        now: Instant,
+        peer: &Peer,
+        final_height: u64,
+        round_trip: Duration,
+    ) -> bool {
+        let PeerState { is_starved, height, .. } = peer.position;
+        let has_reason = is_starved || final_height.saturating_sub(height) > MAX_PIPELINE_DEPTH as u64 / 2;
         let voted_height = peer.prepare_height.max(peer.commit_height);
         let unvoted =
             self.proposals.get(self.proposals.partition_point(|proposal| proposal.0 <= voted_height));
+        let timeout = peer.round_trip + 2 * round_trip + ECHO_TIMEOUT;
         !has_reason
             && unvoted
-                .is_some_and(|proposal| now - proposal.1 > peer.round_trip + 2 * round_trip + ECHO_TIMEOUT)
+                .is_some_and(|&(height, arrived_at)| height <= final_height && now - arrived_at > timeout)
     }
 
     /// `round_trip` is the group's, and `is_starved` this replica's own state.
     pub fn update_times(
         &mut self,
         now: Instant,
-        peers: &Peers,
+        peers: &mut Peers,
         quorum: usize,
+        final_height: u64,
         round_trip: Duration,
         is_starved: bool,
     ) {
-        let find_quorum_time = |excluded: MemberSet| {
-            let voters =
-                peers.select_members(|peer| peer.is_echoing(now) && peer.position.is_voter) - excluded;
-            let times = voters.iter().map(|voter| &peers[voter]).map(|peer| {
-                Reverse(
-                    peer.status_round_trip + Duration::from_millis(peer.position.processing_delay_ms.into()),
-                )
-            });
-            // A longer time is a pause of this host.
-            select_largest(times, quorum - 1).map(|time| time.0.min(round_trip + MAX_ROUND_TRIP))
+        let voters = peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
+        let find_quorum_value = |members: MemberSet, get_value: &dyn Fn(&Peer) -> Option<Duration>| {
+            let values = members.iter().filter_map(|member| get_value(&peers[member])).map(Reverse);
+            // After a longer pause or outage the replica is not ready, and times no batches.
+            select_largest(values, quorum - 1).map(|value| value.0.min(round_trip + MAX_ROUND_TRIP))
+        };
+        let get_silence = |peer: &Peer| Some(now - peer.echoed_at?);
+        let get_echo_time = |peer: &Peer| {
+            let stated_delay = Duration::from_millis(peer.position.processing_delay_ms.into());
+            (get_silence(peer)? < ECHO_TIMEOUT)
+                .then(|| peer.status_round_trip.max(peer.peak_round_trip) + stated_delay)
         };
         // The leader gets no slices.
         let expects_slices = self.leader.is_some_and(|leader| peers.members.contains(leader));
         let withholders = peers.select_members(|peer| {
             (expects_slices && is_withholding_slices(peer))
-                || self.is_withholding_votes(now, peer, round_trip)
+                || self.is_withholding_votes(now, peer, final_height, round_trip)
         });
-        let echo_time = find_quorum_time(MemberSet::EMPTY);
         // A starved replica gets the others' votes before their blocks, and so cannot tell who votes.
-        let vote_time =
-            find_quorum_time(withholders - self.leader.into_iter().collect()).filter(|_| !is_starved);
-        for (peak, time) in [(&mut self.echo_peak, echo_time), (&mut self.vote_peak, vote_time.or(echo_time))]
-        {
-            time.into_iter().for_each(|time| peak.record_value(now, time));
-        }
+        let needed_voters = Some(voters - (withholders - self.leader.into_iter().collect()))
+            .filter(|needed_voters| !is_starved && needed_voters.len() + 1 >= quorum)
+            .unwrap_or(voters);
+        let echo_time = find_quorum_value(voters, &get_echo_time);
+        let samples = [
+            (&mut self.echo_peak, echo_time),
+            (&mut self.vote_peak, find_quorum_value(needed_voters, &get_echo_time).or(echo_time)),
+            (
+                &mut self.outage_peak,
+                Some(
+                    find_quorum_value(needed_voters, &get_silence)
+                        .filter(|&time| time >= ECHO_TIMEOUT)
+                        .unwrap_or_default(),
+                ),
+            ),
+        ];
+        samples
+            .into_iter()
+            .for_each(|(peak, time)| time.into_iter().for_each(|time| peak.record_value(now, time)));
+        peers.members.iter().for_each(|member| peers[member].peak_round_trip = Duration::ZERO);
+        self.excused_time = 2 * self.outage_peak.value;
         self.echo_time = self.echo_peak.value.max(round_trip);
         self.vote_time = self.vote_peak.value.max(self.echo_time).max(self.max_round_trip);
     }

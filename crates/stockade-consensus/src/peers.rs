@@ -51,6 +51,8 @@ pub struct PeerState {
     pub quorum_round_trip_ms: u16,
     /// The same for members whose votes arrive in time for its certificates.
     pub voter_round_trip_ms: u16,
+    /// The mean round trip to the responsive members, each counted up to `quorum_round_trip_ms`.
+    pub mean_round_trip_ms: u16,
     /// The recent peak of the sender's own delays in syncs and wake-ups.
     pub processing_delay_ms: u8,
     /// The shortest block interval that the sender's host sustains.
@@ -76,7 +78,9 @@ pub struct Peer {
     pub measured_round_trip: Duration,
     /// The round trip of the newest status, including both hosts' queues.
     pub status_round_trip: Duration,
-    /// When that status arrived.
+    /// The longest such round trip since the last tick. The statuses that a stalled path has held arrive together.
+    pub peak_round_trip: Duration,
+    /// When the newest status with an echo arrived.
     pub echoed_at: Option<Instant>,
     pub position: PeerState,
     pub heard_at: Option<Instant>,
@@ -103,6 +107,7 @@ impl Default for Peer {
             unlimited_round_trip: None,
             measured_round_trip: Duration::ZERO,
             status_round_trip: Duration::ZERO,
+            peak_round_trip: Duration::ZERO,
             echoed_at: None,
             position: PeerState::default(),
             heard_at: None,
@@ -153,12 +158,6 @@ impl Peer {
 
     pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {
         self.is_linked && self.heard_at.is_some_and(|heard_at| now - heard_at < timeout)
-    }
-
-    /// Returns whether statuses currently pass in both directions. A status has an echo only within [`ECHO_TIMEOUT`] of
-    /// one that its sender received.
-    pub(crate) fn is_echoing(&self, now: Instant) -> bool {
-        self.is_linked && self.echoed_at.is_some_and(|echoed_at| now - echoed_at < ECHO_TIMEOUT)
     }
 
     pub fn is_responsive(&self, now: Instant) -> bool {

@@ -68,6 +68,7 @@ pub struct Timing {
     pub queue_delay: Duration,
     pub pace: crate::Pace,
     own_round_trip: Duration,
+    own_mean_round_trip: Duration,
     own_voter_round_trip: Peak,
     own_processing_delay: Peak,
     group_processing_delay: Duration,
@@ -119,6 +120,8 @@ impl Timing {
             select_largest(responsive().map(get_value), thresholds.one_honest).unwrap_or_default()
         };
         self.own_round_trip = get_quorum_round_trip(0).unwrap_or(self.own_round_trip);
+        let round_trips = responsive().map(|peer| peer.base_round_trip.min(self.own_round_trip));
+        self.own_mean_round_trip = round_trips.sum::<Duration>() / responsive().count().max(1) as u32;
         let settled =
             std::iter::from_fn(|| self.final_blocks.pop_front_if(|block| now - block.0 >= ARRIVAL_MARGIN));
         if let Some(round_trip) = settled.last().and_then(|(_, height)| get_quorum_round_trip(height)) {
@@ -148,6 +151,7 @@ impl Timing {
         PeerState {
             quorum_round_trip_ms: to_ms(self.own_round_trip),
             voter_round_trip_ms: to_ms(self.own_voter_round_trip.value),
+            mean_round_trip_ms: to_ms(self.own_mean_round_trip),
             processing_delay_ms: self.own_processing_delay.value.as_millis().try_into().unwrap_or(u8::MAX),
             requested_pace_ms: self.pace.get_requested_ms(),
             ..PeerState::default()

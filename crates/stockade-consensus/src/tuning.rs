@@ -84,12 +84,8 @@ pub(crate) const SILENCE_TIMEOUT: Duration = from_ms(170);
 pub(crate) const STARTUP_GRACE: Duration = from_ms(1_000);
 /// The sum of the multiplied timeouts of `f` hostile leaders: half of the promised recovery time.
 pub(crate) const MAX_BACKOFF_TOTAL: Duration = from_ms(15_000);
-/// With 25 ms, a leader that changes its victims raises p99 by over 20% at round trips of 100 ms, and stays.
-pub(crate) const DEADLINE_MARGIN: Duration = from_ms(15);
 /// Covers the repetition of a batch or of a proposal that was lost.
 pub(crate) const PROPOSAL_MARGIN: Duration = from_ms(175);
-/// After an outage, the transport repeats what was lost and the members catch up within this many round trips.
-pub(crate) const RECOVERY_ROUND_TRIPS: u32 = 3;
 /// The short window shows the onset of a burst, and the long one bridges uneven blocks.
 pub(crate) const SATURATION_WINDOWS: [Duration; 2] = [from_ms(200), from_ms(1_000)];
 /// The share of the limit, or of the guaranteed rate, that is checked. Members derive both at different final heights.
@@ -104,18 +100,15 @@ pub(crate) const LATENESS_LIMIT: Duration = from_ms(400);
 /// That much overdue time is forgiven within this time. Where a group needs slack on its deadline, the slack decays and
 /// so causes a view change this often.
 pub(crate) const LATENESS_MEMORY: Duration = from_ms(120_000);
-/// A longer time between two updates is a pause of this host.
-pub(crate) const MAX_METER_STEP: Duration = from_ms(50);
 /// A leader that changes its victims reaches `f + 1` late members within this time.
 pub(crate) const LATE_DURATION: Duration = from_ms(300_000);
-/// A replica refuses once a retry would have been faster for [`LATENESS_LIMIT`] within this time, and for this long. A
-/// client that knows no other entry loses a retry interval, so occasional delays must not suffice.
+/// A late replica refuses for this long after a batch for which a retry at another member would have been faster.
 pub(crate) const REFUSAL_DURATION: Duration = from_ms(5_000);
 /// The slack once `f + 1` leaders have failed. Each further one doubles it.
 pub(crate) const BASE_SLACK: Duration = from_ms(100);
 /// A leader that was replaced is skipped as a candidate for this long.
 pub(crate) const AVOID_DURATION: Duration = from_ms(300_000);
-/// A candidate may be this much farther from its quorum than the median member is.
+/// A candidate may be this much farther from the others than the median member is.
 pub(crate) const MAX_LEADER_DISTANCE_RATIO: f64 = 1.25;
 /// No member knows the others' bandwidth, so a load counts as heavy once it would queue on a link of this rate.
 pub(crate) const SLOW_LINK_BYTES_PER_S: u64 = 5_300_000;

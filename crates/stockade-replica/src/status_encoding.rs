@@ -79,7 +79,9 @@ impl BorshSerialize for Status {
         let votes = &votes[..votes.len().min(u8::MAX.into())];
         (votes.len() as u8).serialize(writer)?;
         let PeerState { epoch, view, height, clock_ms, next_view, suspected_until, .. } = *position;
-        let round_trips_ms = [position.quorum_round_trip_ms, position.voter_round_trip_ms].map(u64::from);
+        let round_trips_ms =
+            [position.quorum_round_trip_ms, position.voter_round_trip_ms, position.mean_round_trip_ms]
+                .map(u64::from);
         ([epoch, view, height, clock_ms, next_view, suspected_until].iter().chain(&round_trips_ms))
             .try_for_each(|value| write_varint(value, writer))?;
         (position.processing_delay_ms, position.requested_pace_ms).serialize(writer)?;
@@ -130,6 +132,7 @@ impl BorshDeserialize for Status {
             suspected_until: read_varint(reader)?,
             quorum_round_trip_ms: read_varint(reader)?,
             voter_round_trip_ms: read_varint(reader)?,
+            mean_round_trip_ms: read_varint(reader)?,
             processing_delay_ms: u8::deserialize_reader(reader)?,
             requested_pace_ms: u8::deserialize_reader(reader)?,
             missing_voters: read_varint(reader)?,

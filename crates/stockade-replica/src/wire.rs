@@ -132,7 +132,7 @@ mod tests {
     /// Members with equal versions blame each other for a frame that does not decode.
     #[test]
     fn status_size_changes_only_with_the_wire_version() {
-        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (5, 23));
+        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (5, 24));
     }
 
     /// A longer status needs two more packets per peer and block.
@@ -144,6 +144,7 @@ mod tests {
             clock_ms: 1_900_000_000_000,
             quorum_round_trip_ms: 300,
             voter_round_trip_ms: 300,
+            mean_round_trip_ms: 300,
             ..create_position(height, 100, 1 << 39)
         };
         let vote = Vote { phase: Phase::Prepare, height: height + 6, digest, summary: None, signature };

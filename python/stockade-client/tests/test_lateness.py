@@ -54,3 +54,16 @@ def test_outdated_lateness_of_all_correct_members_does_not_leave_only_the_hostil
     for _ in range(4):
         client.submit_message(b"payload")
     assert calls == [0, 1, 2, 0]
+
+
+def test_new_view_ends_the_lateness(create_mocked_client):
+    calls, late_replicas = [], {0}
+    client = create_mocked_client(create_handlers(calls, late_replicas), range(4), hedge_delay_s=20)
+    client.submit_message(b"late")
+    late_replicas.clear()
+    client.submit_message(b"same view")
+    # The next receipt has a higher view than the client has seen.
+    client._connections.lateness._newest_view = (0, -1)
+    for payload in (b"new view", b"timely"):
+        client.submit_message(payload)
+    assert calls == [0, 1, 1, 0]

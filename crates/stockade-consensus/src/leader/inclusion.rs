@@ -2,6 +2,8 @@
 //!
 //! Invariant: no deadline rests on the leader's link, its claims or its relays. A timer restarts only while the
 //! [`Entitlement`] does not cover its batch, or for a reason that the leader cannot bring about.
+//! Rationale: a batch is judged when it is final, or [`ECHO_TIMEOUT`] after its deadline. By then the deadline includes the
+//! pause of any member that the batch has waited for, because that member's vote states it, or its silence shows it.
 //! Worst delay: see [`Deadlines`].
 //! Memory: one entry per batch of the main lane that is not final, so the lane window bounds it.
 
@@ -9,7 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::Instant;
 
-use super::{ViewObservation, entitlement::Entitlement, timeliness::Delay};
+use super::{ViewObservation, entitlement::Entitlement};
 use crate::{Context, tuning::*};
 
 /// The times after the sending of a batch within which a correct leader serves it.
@@ -18,6 +20,8 @@ pub(super) struct Deadlines {
     pub echo_time: Duration,
     /// Never the stretched interval, which a leader can lengthen.
     pub block_interval: Duration,
+    /// Is taken off the age of each batch.
+    pub excused_time: Duration,
     pub proposal: Duration,
     pub finality: Duration,
 }
@@ -34,11 +38,13 @@ impl Deadlines {
         Self {
             echo_time,
             block_interval,
+            excused_time: timing.echoes.excused_time,
             proposal: echo_time.max(timing.echoes.max_round_trip)
                 + host_delay
                 + block_interval
                 + PROPOSAL_MARGIN,
-            finality: round_trips + 2 * host_delay + block_interval + DEADLINE_MARGIN,
+            // The round trips include a normal delay of each host, so only a longer one of this host or the leader counts.
+            finality: round_trips + 2 * host_delay.saturating_sub(ARRIVAL_MARGIN) + block_interval,
         }
     }
 }
@@ -48,8 +54,6 @@ impl Deadlines {
 pub(super) enum Timers {
     /// The replica has not been ready, or a correct leader makes its lanes wait.
     Stopped,
-    /// Fewer than a quorum of members echo the replica's statuses.
-    Interrupted,
     /// The view has no certificate yet, so only the time to a proposal counts.
     ViewStart,
     Running,
@@ -84,16 +88,15 @@ pub(super) struct InclusionMonitor {
     /// The same for the time to finality. `None` until the view has a certificate.
     earliest_finality_start: Option<Instant>,
     /// The longest time to finality among the batches that became final since the last update.
-    completed_age: Duration,
-    /// Until when the last overdue batch counts. The next one would have left that much later.
-    overdue_until: Instant,
+    completed_age: Option<Duration>,
 }
 
 /// The result of an update.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct InclusionReport {
-    pub delay: Delay,
-    /// The longest time that a batch has waited for finality, and that one is waiting for its proposal.
+    /// By how much the batches that were judged in this update have missed the deadline of finality.
+    pub overdue_time: Duration,
+    /// The longest time that one of them has waited for finality, and that a batch is waiting for its proposal.
     pub finality_age: Duration,
     pub proposal_age: Duration,
     pub is_large_message_omitted: bool,
@@ -106,8 +109,7 @@ impl InclusionMonitor {
     pub fn start_view(&mut self, now: Instant, vote_time: Duration) {
         self.earliest_start = self.earliest_start.max(now + vote_time);
         self.earliest_finality_start = None;
-        self.completed_age = Duration::ZERO;
-        self.overdue_until = Instant::default();
+        self.completed_age = None;
     }
 
     /// Starts the timer of the batch that ends at `offset`.
@@ -120,7 +122,7 @@ impl InclusionMonitor {
     /// Ends the timers of the batches up to the final `offset`.
     pub fn record_final_offset(&mut self, now: Instant, offset: u64) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.offset <= offset) {
-            self.completed_age = self.completed_age.max(self.get_finality_age(now, batch));
+            self.completed_age = self.completed_age.max(Some(self.get_finality_age(now, batch)));
         }
     }
 
@@ -138,9 +140,9 @@ impl InclusionMonitor {
         observation: &ViewObservation,
     ) -> InclusionReport {
         match timers {
-            Timers::Stopped | Timers::Interrupted => {
-                self.earliest_start = now + RECOVERY_ROUND_TRIPS * deadlines.echo_time;
-                self.completed_age = Duration::ZERO;
+            Timers::Stopped => {
+                self.earliest_start = now + deadlines.echo_time;
+                self.completed_age = None;
             }
             Timers::ViewStart => {}
             Timers::Running => _ = self.earliest_finality_start.get_or_insert(now),
@@ -157,22 +159,19 @@ impl InclusionMonitor {
                 batch.started_at = now;
             }
         }
-        let waiting_age =
-            self.batches.front().map_or(Duration::ZERO, |&batch| self.get_finality_age(now, batch));
-        let finality_age = waiting_age.max(std::mem::take(&mut self.completed_age));
-        if finality_age > deadlines.finality {
-            self.overdue_until = now + deadlines.block_interval;
-        }
+        let waiting_age = self.batches.front().map(|&batch| self.get_finality_age(now, batch));
         let unproposed = self.batches.get(proposed_count);
+        let proposal_age = unproposed.map(|batch| now - batch.started_at.max(self.earliest_start));
+        let [waiting_age, completed_age, proposal_age] =
+            [waiting_age, self.completed_age.take(), proposal_age]
+                .map(|age| age.unwrap_or_default().saturating_sub(deadlines.excused_time));
+        let is_waiting_batch_judged = waiting_age > deadlines.finality + ECHO_TIMEOUT;
+        let finality_age =
+            if is_waiting_batch_judged { waiting_age.max(completed_age) } else { completed_age };
         InclusionReport {
-            delay: match finality_age > deadlines.finality + deadlines.echo_time {
-                true => Delay::BeyondRetry,
-                false if now < self.overdue_until => Delay::Overdue,
-                false => Delay::WithinDeadline,
-            },
+            overdue_time: finality_age.saturating_sub(deadlines.finality),
             finality_age,
-            proposal_age: unproposed
-                .map_or(Duration::ZERO, |batch| now - batch.started_at.max(self.earliest_start)),
+            proposal_age,
             is_large_message_omitted: self.entitlement.is_large_message_omitted(now, observation),
             is_contended: self.entitlement.is_contended(),
             lane_wait: match unproposed {

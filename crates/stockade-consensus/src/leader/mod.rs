@@ -41,7 +41,7 @@ use self::{
     failure_detector::{FailureDetector, get_last_heard_time, get_silence_timeout, is_view_blocked},
     inclusion::{Deadlines, InclusionMonitor, InclusionReport, Timers},
     next_view::{LeaderHistory, find_handover_view, select_next_view},
-    timeliness::{Delay, LatenessMeter},
+    timeliness::LatenessMeter,
     view_timeout::{Expiry, ViewTimeout},
 };
 use crate::{Context, tuning::*};
@@ -51,6 +51,8 @@ use crate::{Context, tuning::*};
 struct ViewState {
     detector: FailureDetector,
     meter: LatenessMeter,
+    /// Since when the replica has seen a fault that makes it late.
+    fault_since: Option<Instant>,
     expiry: Expiry,
     suspicion: Suspicion,
     timeliness: Timeliness,
@@ -62,6 +64,7 @@ impl ViewState {
         Self {
             detector: FailureDetector::start_view(now),
             meter: LatenessMeter::default(),
+            fault_since: None,
             expiry: Expiry::None,
             suspicion: Suspicion::default(),
             timeliness: Timeliness::Timely,
@@ -182,14 +185,14 @@ impl LeaderMonitor {
             self.view.detector.restart_timers(now);
             None
         };
-        let fault_delay = own_cause
-            .filter(|_| timers == Timers::Running)
-            .map(|cause| to_delay(now, cause, replica, &report))
-            .unwrap_or_default();
-        match timers {
-            Timers::Interrupted => self.view.meter.record_outage(),
-            _ => self.view.meter.record_delay(now, report.delay.max(fault_delay)),
-        }
+        let has_fault = timers == Timers::Running
+            && own_cause.is_some_and(|cause| causes_lateness(now, cause, replica, &report));
+        self.view.fault_since = self.view.fault_since.or(Some(now)).filter(|_| has_fault);
+        // An outage of the replica's own links looks like a fault of the leader, until it shows as an outage.
+        let fault_time =
+            (now - self.view.fault_since.unwrap_or(now)).saturating_sub(context.timing.echoes.excused_time);
+        let overdue_time = report.overdue_time.max(fault_time * u32::from(fault_time > ECHO_TIMEOUT));
+        self.view.meter.record_overdue_time(now, overdue_time, context.timing.echoes.echo_time);
         let has_late_third = self.update_timeliness(context, view.view);
         // The grace period does not apply, since a quorum of suspicions can need that of the restarted member.
         let is_blocked = has_active_quorum(context) && replica.is_current && is_view_blocked(context, view);
@@ -233,11 +236,8 @@ impl LeaderMonitor {
     }
 
     fn select_timers(&self, context: &Context, replica: &ReplicaObservation) -> Timers {
-        let echoing = context.peers.select_members(|peer| peer.is_echoing(context.now.instant));
         if !replica.has_been_ready || context.limited_members.contains(context.id) {
             Timers::Stopped
-        } else if echoing.len() + 1 < context.membership.thresholds.quorum {
-            Timers::Interrupted
         } else if !self.view.detector.has_view_progress() {
             Timers::ViewStart
         } else {
@@ -299,7 +299,7 @@ impl LeaderMonitor {
         let proposal_timeout = self.timeouts.scale_timeout(context, deadlines.proposal + slack, max_backoff);
         let omission_timeout = match report.is_contended {
             true => progress_timeout + get_round_duration(context, view),
-            false => deadlines.proposal - PROPOSAL_MARGIN + DEADLINE_MARGIN + slack,
+            false => deadlines.proposal - PROPOSAL_MARGIN + ARRIVAL_MARGIN + slack,
         };
         // Only a proposal shows an omission, so a pause of the leader is none.
         let is_relay_omitted = (replica.relayed_at.zip(view.proposed_at))
@@ -339,27 +339,31 @@ impl LeaderMonitor {
     }
 }
 
-/// Returns how a fault of the leader counts toward the lateness of the replica that sees it.
-fn to_delay(now: Instant, cause: Cause, replica: &ReplicaObservation, report: &InclusionReport) -> Delay {
-    // A relay that was lost is repeated within this time.
-    let is_relay_recent =
-        replica.relayed_at.is_some_and(|relayed_at| now - relayed_at < 2 * PROGRESS_TIMEOUT);
+/// Returns whether a fault of the leader counts toward the lateness of the replica that sees it.
+fn causes_lateness(
+    now: Instant,
+    cause: Cause,
+    replica: &ReplicaObservation,
+    report: &InclusionReport,
+) -> bool {
     match cause {
-        Cause::Silent => Delay::BeyondRetry,
-        Cause::OmittedLane if report.is_large_message_omitted => Delay::BeyondRetry,
-        Cause::OmittedLane if is_relay_recent => Delay::WithinDeadline,
-        Cause::OmittedLane
+        // A relay that was lost is repeated within this time.
+        Cause::OmittedLane => {
+            report.is_large_message_omitted
+                || replica.relayed_at.is_some_and(|relayed_at| now - relayed_at >= 2 * PROGRESS_TIMEOUT)
+        }
+        Cause::Silent
         | Cause::InvalidBlock
         | Cause::NoProgress
         | Cause::UnclosedEpoch
-        | Cause::StaleTimestamp => Delay::Overdue,
+        | Cause::StaleTimestamp => true,
         // These harm no client, or the timers of the batches count them.
         Cause::AlmostSilent
         | Cause::Ineligible
         | Cause::Draining
         | Cause::UnproposedBatch
         | Cause::Abstention
-        | Cause::LateMembers => Delay::WithinDeadline,
+        | Cause::LateMembers => false,
     }
 }
 

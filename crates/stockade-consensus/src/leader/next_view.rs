@@ -150,14 +150,14 @@ fn select_undrained_voters(context: &Context) -> MemberSet {
     voters.with(context.id).iter().filter(|&member| !context.is_member_draining(member)).collect()
 }
 
-/// Returns the members that state a longer round trip to their quorum than a new leader should have. The reference is the
+/// Returns the members that state a longer mean round trip than a new leader should have. The reference is the
 /// median, which colluders cannot move beyond an honest member's value.
 fn select_distant_members(context: &Context) -> MemberSet {
     let members = select_available_members(context);
     let get_round_trip = |member: ReplicaId| {
         let position =
             if member == context.id { context.timing.to_position() } else { context.peers[member].position };
-        Duration::from_millis(position.quorum_round_trip_ms.into())
+        Duration::from_millis(position.mean_round_trip_ms.into())
     };
     let median = select_largest(members.iter().map(get_round_trip), members.len().div_ceil(2));
     let limit = median.unwrap_or_default().mul_f64(MAX_LEADER_DISTANCE_RATIO) + ARRIVAL_MARGIN;

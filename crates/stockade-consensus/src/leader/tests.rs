@@ -9,8 +9,8 @@ use crate::{Allocation, GroupClock, Peers};
 
 const STEP_MS: u64 = 10;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
-/// Two round trips, the block interval and the margin.
-const DEADLINE_MS: u64 = 255;
+/// Two round trips and the block interval.
+const DEADLINE_MS: u64 = 240;
 const LIMIT_BYTES_PER_S: u64 = 4_500_000;
 const GUARANTEED_BYTES_PER_S: u64 = 300_000;
 
@@ -92,7 +92,7 @@ impl Member {
         };
         group.peers.members = group.membership.members.without(ReplicaId::from_index(1));
         group.timing.round_trip = ROUND_TRIP;
-        group.timing.echoes.update_times(now, &group.peers, 5, ROUND_TRIP, false);
+        group.timing.echoes.update_times(now, &mut group.peers, 5, 0, ROUND_TRIP, false);
         let view = ViewObservation {
             paced_interval: Duration::from_millis(40),
             limit_bytes_per_s: LIMIT_BYTES_PER_S,
@@ -140,6 +140,7 @@ impl Member {
             self.view.main_bytes += service.other_bytes_per_s * STEP_MS / 1_000;
             self.view.proposed_at = Some(now);
             self.monitor.record_progress(now);
+            self.group.timing.echoes.update_times(now, &mut self.group.peers, 5, 0, ROUND_TRIP, false);
             self.monitor.watch_leader(&self.group.to_context(), &self.view, &self.replica);
         }
     }
@@ -169,12 +170,15 @@ impl Member {
 }
 
 #[test]
-fn member_is_late_only_beyond_the_deadline() {
-    for (finality_ms, expected) in
-        [(DEADLINE_MS - 5, Timeliness::Timely), (DEADLINE_MS + 5, Timeliness::Avoided)]
-    {
+fn member_is_late_once_the_excess_over_the_deadline_adds_up_to_the_limit() {
+    for (finality_ms, duration_ms, expected) in [
+        (DEADLINE_MS, 60_000, Timeliness::Timely),
+        (DEADLINE_MS + 10, 1_500, Timeliness::Timely),
+        (DEADLINE_MS + 10, 2_100, Timeliness::Avoided),
+        (DEADLINE_MS + 40, 900, Timeliness::Avoided),
+    ] {
         let mut member = Member::start();
-        member.run_for(1_000, with_finality(finality_ms));
+        member.run_for(duration_ms, with_finality(finality_ms));
         assert_eq!(
             (member.get_timeliness(), member.get_cause()),
             (expected, None),
@@ -187,7 +191,7 @@ fn member_is_late_only_beyond_the_deadline() {
 fn short_delays_add_up_unless_they_are_rare() {
     for (period_ms, is_late) in [(2_000, true), (60_000, false)] {
         let mut member = Member::start();
-        for _ in 0..8 {
+        for _ in 0..12 {
             member.run_for(120, with_finality(320));
             member.run_for(period_ms, TIMELY);
         }
@@ -444,7 +448,7 @@ fn vote_time_leaves_out_withholders_unless_the_leader_may_have_starved_them() {
         }
         let mut echoes = crate::EchoTimes::default();
         echoes.record_proposal(Instant(group.now.0 - 300_000), 9, ReplicaId::from_index(0));
-        echoes.update_times(group.now, &group.peers, 5, round_trip, is_starved);
+        echoes.update_times(group.now, &mut group.peers, 5, 9, round_trip, is_starved);
         assert_eq!((echoes.echo_time, echoes.vote_time), (round_trip, Duration::from_millis(expected_ms)));
     }
 }

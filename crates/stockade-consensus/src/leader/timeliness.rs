@@ -39,111 +39,72 @@ impl Timeliness {
     }
 }
 
-/// How late the replica is served at one moment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Delay {
-    #[default]
-    WithinDeadline,
-    Overdue,
-    /// Overdue by more than a round trip, so that a client is faster through another member.
-    BeyondRetry,
-}
-
-/// The time in which a condition has held, less what is forgiven.
-#[derive(Clone, Copy, Debug, Default)]
-struct LeakySum {
-    time: Duration,
-    /// When it last exceeded [`LATENESS_LIMIT`].
+/// The lateness within one view.
+#[derive(Debug, Default)]
+pub(super) struct LatenessMeter {
+    /// The time in which the replica was served late, less what is forgiven.
+    late_time: Duration,
+    /// The end of the time that `late_time` covers.
+    counted_until: Instant,
+    updated_at: Instant,
+    /// When `late_time` last exceeded [`LATENESS_LIMIT`], and when a retry at another member would then have been faster.
     exceeded_at: Option<Instant>,
-}
-
-impl LeakySum {
-    fn add_time(&mut self, now: Instant, forgiven: Duration, added: Duration) {
-        self.time = self.time.min(LATENESS_LIMIT).saturating_sub(forgiven) + added;
-        if self.time > LATENESS_LIMIT {
-            self.exceeded_at = Some(now);
-        }
-    }
-
-    fn is_exceeded_within(&self, now: Instant, duration: Duration) -> bool {
-        self.exceeded_at.is_some_and(|exceeded_at| now - exceeded_at < duration)
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Sums {
-    overdue: LeakySum,
-    beyond_retry: LeakySum,
+    beyond_retry_at: Option<Instant>,
     /// How often the delays have returned after clients stopped avoiding the replica, since it became late.
     repetition_count: u32,
     /// When clients last had no reason to avoid the replica.
     usable_at: Instant,
-    updated_at: Instant,
 }
 
-impl Sums {
+fn is_within(now: Instant, time: Option<Instant>, duration: Duration) -> bool {
+    time.is_some_and(|time| now - time < duration)
+}
+
+impl LatenessMeter {
+    /// Records that the replica has been overdue for `overdue_time`, which may be zero.
+    pub fn record_overdue_time(&mut self, now: Instant, overdue_time: Duration, round_trip: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let forgiven_time = LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(LATENESS_MEMORY));
+        let (was_late, had_recent_delays) = (self.is_late(now), self.has_recent_delays(now));
+        self.late_time = self.late_time.min(LATENESS_LIMIT).saturating_sub(forgiven_time);
+        if !overdue_time.is_zero() {
+            self.late_time += overdue_time.min(now - std::mem::replace(&mut self.counted_until, now));
+        }
+        if self.late_time > LATENESS_LIMIT {
+            self.exceeded_at = Some(now);
+            self.beyond_retry_at = (overdue_time > round_trip).then_some(now).or(self.beyond_retry_at);
+        }
+        if !self.has_recent_delays(now) {
+            self.usable_at = now;
+        } else if !had_recent_delays {
+            self.repetition_count = if was_late { self.repetition_count + 1 } else { 0 };
+        }
+    }
+
     /// A single network fault diverts clients only briefly. The duration quadruples with each repetition, because a
     /// leader can serve a member in time exactly while it has no clients.
     fn has_recent_delays(&self, now: Instant) -> bool {
         let duration = (2 * REFUSAL_DURATION).saturating_mul(4u32.saturating_pow(self.repetition_count));
-        self.overdue.is_exceeded_within(now, duration.min(LATE_DURATION))
-    }
-}
-
-/// The lateness within one view.
-#[derive(Debug, Default)]
-pub(super) struct LatenessMeter {
-    sums: Sums,
-    /// Earlier values. The first is older than [`ECHO_TIMEOUT`].
-    checkpoints: [Sums; 2],
-}
-
-impl LatenessMeter {
-    /// Records that `delay` has applied since the last call.
-    pub fn record_delay(&mut self, now: Instant, delay: Delay) {
-        let sums = &mut self.sums;
-        let elapsed = now - std::mem::replace(&mut sums.updated_at, now);
-        let get_time =
-            |least_delay| if delay >= least_delay { elapsed.min(MAX_METER_STEP) } else { Duration::ZERO };
-        let get_forgiven_time = |memory| LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(memory));
-        let (was_late, had_recent_delays) =
-            (sums.overdue.is_exceeded_within(now, LATE_DURATION), sums.has_recent_delays(now));
-        sums.overdue.add_time(now, get_forgiven_time(LATENESS_MEMORY), get_time(Delay::Overdue));
-        sums.beyond_retry.add_time(now, get_forgiven_time(REFUSAL_DURATION), get_time(Delay::BeyondRetry));
-        if !sums.has_recent_delays(now) {
-            sums.usable_at = now;
-        } else if !had_recent_delays {
-            sums.repetition_count = if was_late { sums.repetition_count + 1 } else { 0 };
-        }
-        if now - self.checkpoints[1].updated_at > ECHO_TIMEOUT {
-            self.checkpoints = [self.checkpoints[1], *sums];
-        }
-    }
-
-    /// Forgets the delays since the start of an outage of the replica's own links, which shows only after [`ECHO_TIMEOUT`].
-    pub fn record_outage(&mut self) {
-        self.sums = self.checkpoints[0];
-        self.checkpoints[1] = self.checkpoints[0];
+        is_within(now, self.exceeded_at, duration.min(LATE_DURATION))
     }
 
     /// Returns whether the replica has itself seen delays, if other members are late.
     pub fn confirms_lateness(&self, now: Instant) -> bool {
-        self.is_late(now) || self.sums.overdue.time > LATENESS_LIMIT / 4
+        self.is_late(now) || self.late_time > LATENESS_LIMIT / 4
     }
 
     pub fn is_late(&self, now: Instant) -> bool {
-        self.sums.overdue.is_exceeded_within(now, LATE_DURATION)
+        is_within(now, self.exceeded_at, LATE_DURATION)
     }
 
-    /// Clients are told only after `notice_delay`, since they avoid a member for long after the view has ended.
-    /// `has_timely_peers` means that `f + 1` other members state that they are not late. With a quorum, silent colluders
-    /// could keep clients at the victims.
+    /// Clients are told only after `notice_delay`, within which the view may end. `has_timely_peers` means that `f + 1`
+    /// other members state that they are not late. With a quorum, silent colluders could keep clients at the victims.
     pub fn get_timeliness(&self, now: Instant, has_timely_peers: bool, notice_delay: Duration) -> Timeliness {
         if !self.is_late(now) {
             Timeliness::Timely
-        } else if !has_timely_peers || now - self.sums.usable_at < notice_delay {
+        } else if !has_timely_peers || now - self.usable_at < notice_delay {
             Timeliness::Late
-        } else if self.sums.beyond_retry.is_exceeded_within(now, REFUSAL_DURATION) {
+        } else if is_within(now, self.beyond_retry_at, REFUSAL_DURATION) {
             Timeliness::Refusing
         } else {
             Timeliness::Avoided

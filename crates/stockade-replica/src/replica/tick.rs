@@ -20,7 +20,14 @@ impl Replica {
         let (quorum, round_trip) = (group.membership.thresholds.quorum, group.timing.round_trip);
         // A leader decodes no bodies.
         let is_starved = self.orderer.is_starved() && self.orderer.get_leader(&group.membership) != group.id;
-        group.timing.echoes.update_times(now.instant, &group.peers, quorum, round_trip, is_starved);
+        group.timing.echoes.update_times(
+            now.instant,
+            &mut group.peers,
+            quorum,
+            self.orderer.get_final_height(),
+            round_trip,
+            is_starved,
+        );
         group.clock.record_block_time(now, self.orderer.get_base_timestamp_ms());
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_catch_up_context(&self.orderer));

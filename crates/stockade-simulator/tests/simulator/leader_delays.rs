@@ -161,6 +161,35 @@ fn keeps_a_leader_whose_certificates_wait_for_a_slow_voter() -> TestResult {
     Ok(())
 }
 
+/// Hosts 5 and 6 do not vote, and state that they are late and short of CPU. So each certificate needs host 3, which
+/// pauses, or whose frames are held on its path, and one late member would replace the leader.
+#[test]
+fn keeps_a_leader_whose_needed_follower_stalls_repeatedly_beside_liars() -> TestResult {
+    for (stall_ms, is_path_stalled) in [(150, false), (450, false), (150, true)] {
+        let mut config = create_wide_area_config(7);
+        let lie = create_status_editor(|_, status| {
+            status.votes.clear();
+            (status.position.is_late, status.position.requested_pace_ms) = (true, 20);
+        });
+        config.adversaries.extend([5, 6].map(|host| (host, lie.clone())));
+        let (stall, period) = (Duration::from_millis(stall_ms), Duration::from_millis(4_010));
+        let get_delay = move |now: Instant, _: &Frame| {
+            stall.saturating_sub(Duration::from_micros(now.0 % period.as_micros() as u64))
+        };
+        config.adversaries.extend(is_path_stalled.then(|| (3, create_delayer(get_delay))));
+        let mut simulation = start_loaded_group(config)?;
+        for _ in 0..8 {
+            if !is_path_stalled {
+                simulation.apply_fault(Fault::Pause(3))?;
+                simulation.schedule_fault(stall, Fault::Resume(3));
+            }
+            simulation.run_for(period)?;
+        }
+        assert_eq!(get_view(&simulation), 0, "stall_ms={stall_ms}, is_path_stalled={is_path_stalled}");
+    }
+    Ok(())
+}
+
 /// Returns the view after 30 s in which the slices of one block per `period_s` are 160 ms late.
 fn get_view_after_periodic_delays(period_s: u64) -> Result<u64, Violation> {
     let mut config = create_wide_area_config(4);

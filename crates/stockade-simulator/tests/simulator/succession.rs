@@ -59,6 +59,23 @@ fn skips_a_successor_that_is_distant_or_does_not_vote() -> TestResult {
     Ok(())
 }
 
+/// Hosts 2 and 3 are 200 ms from the others. Without hosts 0 and 6 every quorum needs them, so all members are equally
+/// far from a quorum.
+#[test]
+fn skips_a_successor_that_is_distant_from_most_members() -> TestResult {
+    let mut simulation = Simulation::start(create_idle_config(7))?;
+    for (distant, near) in [2, 3].into_iter().flat_map(|distant| [0, 1, 4, 5, 6].map(|near| (distant, near)))
+    {
+        simulation.set_round_trip(distant, near, Duration::from_millis(200));
+    }
+    simulation.apply_fault(Fault::Destroy(6))?;
+    simulation.run_for(Duration::from_secs(4))?;
+    simulation.apply_fault(Fault::Destroy(0))?;
+    simulation.run_until(TIMEOUT, |simulation| get_leader(simulation) != 0)?;
+    assert!([1, 4, 5].contains(&get_leader(&simulation)), "leader={}", get_leader(&simulation));
+    Ok(())
+}
+
 #[test]
 fn skips_the_last_f_replaced_leaders() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;

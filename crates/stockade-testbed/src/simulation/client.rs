@@ -19,7 +19,8 @@ use crate::scenario::SimulatedClients;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const HEDGE_MARGIN: Duration = Duration::from_millis(30);
-/// An entry replica whose reply says that it is late gets no message for this long, unless all others are unusable.
+/// An entry replica whose reply says that it is late gets no message for this long, unless the view ends or all others are
+/// unusable.
 const AVOIDANCE: Duration = Duration::from_secs(30);
 const STALL_BACKOFF: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(128);
 const BACKOFF_HALF_LIFE_S: u64 = 16;
@@ -44,6 +45,7 @@ struct Entry {
     estimate: Option<(Duration, Duration)>,
     /// It gets new messages only as a last resort until this time.
     distrusted_until: Instant,
+    late_until: Instant,
     busy_until: Instant,
     stalled_until: Instant,
     stall_backoff: Duration,
@@ -80,6 +82,8 @@ pub(super) struct ClientModel {
     message_count: usize,
     hedge_balance: f64,
     newest_saved_sent_at: Instant,
+    /// The highest epoch and view of a host that has sent a receipt.
+    newest_view: (u64, u64),
     deliveries: Vec<Delivery>,
 }
 
@@ -102,6 +106,10 @@ impl Entry {
         self.estimate = Some(self.estimate.map_or((latency, latency / 4), |(mean, deviation)| {
             ((7 * mean + latency) / 8, (7 * deviation + mean.abs_diff(latency)) / 8)
         }));
+    }
+
+    fn is_trusted(&self, now: Instant) -> bool {
+        now >= self.distrusted_until.max(self.late_until)
     }
 
     fn distrust_until(&mut self, time: Instant) {
@@ -136,6 +144,7 @@ impl ClientModel {
             message_count: 0,
             hedge_balance: INITIAL_HEDGE_BALANCE,
             newest_saved_sent_at: Instant(0),
+            newest_view: (0, 0),
             deliveries: Vec::new(),
         }
     }
@@ -155,9 +164,16 @@ impl ClientModel {
         let mut checked_hosts = BTreeSet::new();
         for reply in simulation.take_replies() {
             if checked_hosts.insert(reply.host)
-                && simulation.get_status(reply.host).is_some_and(|status| status.timeliness.is_avoided())
+                && let Some(status) = simulation.get_status(reply.host)
             {
-                self.get_entry(reply.host).probe_from(reply.received_at + AVOIDANCE);
+                if reply.refusal.is_none() && (status.epoch, status.view) > self.newest_view {
+                    self.newest_view = (status.epoch, status.view);
+                    self.entries.values_mut().for_each(|entry| entry.late_until = Instant(0));
+                }
+                if status.timeliness.is_avoided() {
+                    self.get_entry(reply.host).late_until = reply.received_at + AVOIDANCE;
+                    self.get_entry(reply.host).probe_from(reply.received_at);
+                }
             }
             self.handle_reply(simulation, reply);
         }
@@ -211,7 +227,7 @@ impl ClientModel {
                 && !pending.refusers.contains(&host)
                 && pending.outstanding.iter().all(|attempt| attempt.0 != host)
         };
-        let is_trusted = |host: HostId| is_usable(host) && now >= self.entries[&host].distrusted_until;
+        let is_trusted = |host: HostId| is_usable(host) && self.entries[&host].is_trusted(now);
         let list_hosts = || self.entries.keys().copied();
         let get_mean = |host: HostId| Some(self.entries[&host].estimate?.0);
         (Some(pending.entry).filter(|&host| is_trusted(host)))
@@ -243,7 +259,7 @@ impl ClientModel {
             }
         };
         let entry = self.get_entry(host);
-        if entry.probed_from.is_some() && now >= entry.distrusted_until {
+        if entry.probed_from.is_some() && entry.is_trusted(now) {
             entry.distrust_until(now + 2 * delay);
         }
         let excess_count = if self.mode == SimulatedClients::Pinned {
@@ -263,7 +279,8 @@ impl ClientModel {
             if pending.is_small() {
                 self.get_entry(host).record_latency(now - sent_at);
             }
-            self.get_entry(host).probed_from.take_if(|time| sent_at >= *time);
+            let entry = self.get_entry(host);
+            entry.probed_from.take_if(|time| sent_at >= entry.late_until.max(*time));
             self.newest_saved_sent_at = self.newest_saved_sent_at.max(sent_at);
             for &suspect in pending.suspects.iter().filter(|&&suspect| suspect != host) {
                 if self.can_distrust(now, suspect) {
@@ -286,8 +303,8 @@ impl ClientModel {
 
     /// If most entry replicas look stalled, the cause is the group's.
     fn can_distrust(&self, now: Instant, host: HostId) -> bool {
-        let distrusted_count = self.entries.values().filter(|entry| now < entry.distrusted_until).count();
-        now < self.entries[&host].distrusted_until || distrusted_count < self.entries.len() * 3 / 4
+        let distrusted_count = self.entries.values().filter(|entry| !entry.is_trusted(now)).count();
+        !self.entries[&host].is_trusted(now) || distrusted_count < self.entries.len() * 3 / 4
     }
 
     fn handle_timeout(&mut self, simulation: &mut Simulation, tag: usize, mut pending: Pending) {

@@ -54,7 +54,6 @@ fn leader_that_holds_all_batches_causes_no_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "the leader exceeds the target")]
 fn leader_that_drops_some_proposals_stays_within_the_target() {
     check_hostile_leader(
         14,
@@ -69,7 +68,6 @@ fn leader_that_delays_blocks_by_80_ms_stays_within_the_target() {
 }
 
 #[test]
-#[should_panic(expected = "the leader exceeds the target")]
 fn leader_that_is_distant_from_f_members_stays_within_the_target() {
     check_hostile_leader(
         10,

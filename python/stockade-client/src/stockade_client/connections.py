@@ -307,6 +307,7 @@ class Connections:
                 return summaries, block_proof[:certificate_offset] + known_encoding, certificate.epoch
             self.group.verify_certificate(certificate)
             self.has_connected = True
+            self.lateness.record_view(certificate.epoch, certificate.view)
             self._certificates[key] = block_proof[certificate_offset:]
             if len(self._certificates) > MAX_CACHED_CERTIFICATES:
                 del self._certificates[next(iter(self._certificates))]

@@ -20,6 +20,7 @@ class LateMembers:
         self._lock = threading.Lock()
         # An entry stays after its end, until the member has replied timely.
         self._end_times: dict[int, float] = {}
+        self._newest_view = (0, 0)
 
     def list_late_replicas(self, epoch: Epoch) -> set[int]:
         if not self._end_times:
@@ -33,6 +34,12 @@ class LateMembers:
         with self._lock:
             if replica in self._end_times:
                 self._end_times[replica] = max(self._end_times[replica], time.monotonic() + PROBE_TIMEOUT_S)
+
+    def record_view(self, epoch: int, view: int) -> None:
+        """Record a verified certificate. A member is late only under one leader, so a new view ends all lateness."""
+        with self._lock:
+            if (epoch, view) > self._newest_view:
+                self._newest_view, self._end_times = (epoch, view), {}
 
     def record_reply(self, replica: int, is_late: bool) -> None:
         with self._lock:

@@ -144,8 +144,8 @@ class ChunkSubmission:
         connections.lateness.record_attempt(replica)
         try:
             response = connections.call_method(replica, "Submit", request, pb.SubmitResponse, timeout_s)
-            connections.lateness.record_reply(replica, response.is_late)
             self._results[0] = connections.verify_receipt(replica, response.receipt, message)
+            connections.lateness.record_reply(replica, response.is_late)
             self._pending.clear()
         except REPLICA_ERRORS as cause:
             error = convert_error(cause)
@@ -246,11 +246,11 @@ class ChunkSubmission:
         try:
             if isinstance(response, ReplicaError):
                 raise response
-            self._connections.lateness.record_reply(stream.replica, response.is_late)
             if is_newest and self._upload_bytes > LARGE_UPLOAD_BYTES:
                 self._record_upload_progress(stream, response)
             for saved in response.saved:
                 self._handle_saved(stream, saved)
+            self._connections.lateness.record_reply(stream.replica, response.is_late)
             for refusal in response.refusals:
                 error = ReplicaError(ERROR_CODE_NAMES.get(refusal.code, "unspecified"), refusal.message)
                 self._record_failure(stream.replica, error, refusal.retry_after_ms / 1000 or RETRY_DELAY_S)
