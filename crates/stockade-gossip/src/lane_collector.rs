@@ -8,20 +8,18 @@
 //! holds more than `f` bulk windows, so the large messages of correct owners complete in the order of their arrival.
 //!
 //! Memory: [`LaneCollector::get_max_bytes`], at the leader and at a member that may be about to lead. The own batches
-//! are shared with their sender. Within a step, up to `MAX_QUEUED_BATCHES` more wait to be hashed.
+//! are shared with their sender. Within a step, up to one more per possible member waits to be hashed.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
     BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, BatchError, BatchHeader, LaneId, LaneTip,
-    MAX_BATCH_BODY_BYTES, Membership, Message, Reason, ReplicaId, is_bug_planted, map_in_parallel,
+    MAX_BATCH_BODY_BYTES, MAX_MEMBERS, Membership, Message, Reason, ReplicaId, is_bug_planted,
+    map_in_parallel,
 };
 
 use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT};
-
-/// Bounds the batches that are hashed together.
-const MAX_QUEUED_BATCHES: usize = 128;
 
 fn get_memory_bytes(batch: &Batch) -> u64 {
     BATCH_CHARGE_BYTES + (batch.encoding.len() + batch.messages.capacity() * size_of::<Message>()) as u64
@@ -112,7 +110,7 @@ impl LaneCollector {
     /// Keeps a batch from its owner's link for [`Self::collect_queued_batches`]. Returns whether that call is due at once.
     pub fn queue_batch(&mut self, owner: ReplicaId, encoding: Bytes) -> bool {
         self.queue.push((owner, encoding));
-        self.queue.len() >= MAX_QUEUED_BATCHES
+        self.queue.len() >= MAX_MEMBERS
     }
 
     /// Like [`Self::collect_batch`] for each queued batch, but hashes those that extend a chain in parallel. Returns the offences.

@@ -13,10 +13,11 @@ const MIN_PARALLEL_BYTES: usize = 1 << 20;
 /// With this many, the caller included, the event loop's serial work takes longer than the parallel work.
 const MAX_THREADS: usize = 4;
 
+/// The first caller is one of its threads, so it takes back the jobs of workers that wake too late, and does not wait for them.
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let thread_count = std::thread::available_parallelism().ok()?.get().min(MAX_THREADS) - 1;
+    let thread_count = std::thread::available_parallelism().ok()?.get().min(MAX_THREADS);
     let builder = ThreadPoolBuilder::new().num_threads(thread_count).thread_name(|_| "body-worker".into());
-    (thread_count > 0).then(|| builder.build().ok())?
+    (thread_count > 1).then(|| builder.use_current_thread().build().ok())?
 });
 
 /// Returns the converted `items` in order. `total_bytes` is the size of the data that the conversions read.
@@ -37,7 +38,7 @@ pub fn map_in_parallel<T: Send, U: Send>(
     let take_task = || tasks.lock().unwrap_or_else(PoisonError::into_inner).next();
     let run_tasks = || std::iter::from_fn(take_task).for_each(|(item, result)| *result = Some(convert(item)));
     pool.in_place_scope(|scope| {
-        (0..pool.current_num_threads()).for_each(|_| scope.spawn(|_| run_tasks()));
+        (1..pool.current_num_threads()).for_each(|_| scope.spawn(|_| run_tasks()));
         run_tasks();
     });
     drop(tasks);
@@ -59,7 +60,7 @@ mod tests {
 
     #[test]
     fn large_work_runs_on_every_thread_at_once_and_keeps_the_order() {
-        let thread_count = POOL.as_ref().map_or(0, ThreadPool::current_num_threads) + 1;
+        let thread_count = POOL.as_ref().map_or(1, ThreadPool::current_num_threads);
         let barrier = std::sync::Barrier::new(thread_count);
         let results = map_in_parallel(0..1_000, MIN_PARALLEL_BYTES, |index| {
             if index < thread_count {

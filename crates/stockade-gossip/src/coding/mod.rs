@@ -233,7 +233,7 @@ pub(crate) fn decode_body_into(symbols: &[&Symbol], buffer: &mut Bytes) -> Optio
     let source_bytes = layout.get_source_bytes();
     let mut output = (std::mem::take(buffer).try_into_mut().ok())
         .filter(|output| (source_bytes..2 * source_bytes).contains(&output.len()))
-        .unwrap_or_else(|| BytesMut::zeroed(source_bytes + source_bytes / 4));
+        .unwrap_or_else(|| BytesMut::zeroed(source_bytes));
     let body = &mut output[..source_bytes];
     let known = parts.iter().enumerate().filter_map(|(index, part)| Some((index, (*part)?)));
     let unknown =
