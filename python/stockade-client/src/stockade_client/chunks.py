@@ -1,7 +1,7 @@
 """Groups the input of `submit_messages` into chunks.
 
 Invariant: a message waits at most MAX_CHUNK_DELAY_S for further input, so a slow input cannot let it expire unsent.
-Memory: the window, and one more chunk. A chunk ends with the message that reaches MAX_CHUNK_BYTES.
+Memory: the window, and one more chunk. A chunk ends with the message that reaches its `limit_bytes`.
 """
 
 import os
@@ -17,7 +17,7 @@ from .workers import start_job
 
 NONCE_BYTES = 16
 MAX_CHUNK_MESSAGES = 1024
-MAX_CHUNK_BYTES = 256 * 1024
+MIN_CHUNK_LIMIT_BYTES = 256 * 1024
 MAX_CHUNK_DELAY_S = 0.1
 MAX_CHUNKS_IN_FLIGHT = 16
 MAX_BYTES_IN_FLIGHT = 8 * 1024 * 1024
@@ -28,8 +28,8 @@ Results = list[Receipt | StockadeError]
 class Chunk:
     """The caller's thread appends messages, and another thread submits them once the chunk is closed."""
 
-    def __init__(self, first_item: Message | bytes, expires_at_ms: int) -> None:
-        self.byte_count = 0
+    def __init__(self, first_item: Message | bytes, expires_at_ms: int, limit_bytes: int) -> None:
+        self.byte_count, self._limit_bytes = 0, limit_bytes
         # From the start of the submission to its last result.
         self.duration_s = 0.0
         self.results: Future[Results] = Future()
@@ -49,7 +49,7 @@ class Chunk:
                 item = Message(item, self._nonces[offset : offset + NONCE_BYTES], self._expires_at_ms)
             self._messages.append(item)
             self.byte_count += len(item.payload)
-            if len(self._messages) == MAX_CHUNK_MESSAGES or self.byte_count >= MAX_CHUNK_BYTES:
+            if len(self._messages) == MAX_CHUNK_MESSAGES or self.byte_count >= self._limit_bytes:
                 self.closed.set()
             return True
 
@@ -80,13 +80,20 @@ class ChunkWindow:
 
     def __init__(self, hedge_delay_s: float) -> None:
         self._hedge_delay_s = hedge_delay_s
-        self._limit_bytes = 2 * MAX_CHUNK_BYTES
+        self._limit_bytes = 2 * MIN_CHUNK_LIMIT_BYTES
 
     def record_chunk(self, chunk: Chunk) -> None:
         if chunk.duration_s < self._hedge_delay_s:
             self._limit_bytes = min(self._limit_bytes + chunk.byte_count, MAX_BYTES_IN_FLIGHT)
         else:
-            self._limit_bytes = max(self._limit_bytes // 2, MAX_CHUNK_BYTES)
+            self._limit_bytes = max(self._limit_bytes // 2, MIN_CHUNK_LIMIT_BYTES)
+
+    def get_chunk_limit_bytes(self) -> int:
+        """A chunk's stream and threads cost as much CPU as 1 MiB of payload, so chunks grow with the window.
+
+        Up to 1 MiB, a chunk and a last message of that size fit one request.
+        """
+        return max(self._limit_bytes // 8, MIN_CHUNK_LIMIT_BYTES)
 
     def is_full(self, chunks: Iterable[Chunk]) -> bool:
         """A chunk that is still being filled is not in flight."""

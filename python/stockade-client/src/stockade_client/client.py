@@ -152,7 +152,7 @@ class Client:
         for item in read_input():
             try:
                 if not (in_flight and in_flight[-1].append_item(item)):
-                    in_flight.append(Chunk(item, self._compute_expiry()))
+                    in_flight.append(Chunk(item, self._compute_expiry(), window.get_chunk_limit_bytes()))
                     in_flight[-1].start_submission(partial(submit_chunk, next(rotations)))
                 elif not in_flight[-1].closed.is_set():
                     continue
