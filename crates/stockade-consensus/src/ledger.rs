@@ -305,7 +305,7 @@ impl Ledger {
                 }
             }
         }
-        let tree = MerkleTree::from_leaves(locations.iter().map(|message| message.id).collect());
+        let tree = MerkleTree::from_leaves_in_parallel(locations.iter().map(|message| message.id).collect());
         let summary = DeliverySummary {
             previous: parent.summary,
             height: header.height,

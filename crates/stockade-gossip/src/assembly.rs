@@ -7,7 +7,7 @@
 //! - A symbol is hashed at most once, and a corrupt slice takes no more symbols. Nothing here is blamable, since a
 //!   hostile source can cause it at any relay.
 //!
-//! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most one second's bodies; twice the newest body.
+//! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most one second's bodies; four times the newest body.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

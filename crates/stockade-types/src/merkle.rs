@@ -3,9 +3,13 @@
 //! Leaves are the ids themselves, whose hash domain differs from the domain of inner nodes. A node without a
 //! sibling is promoted unchanged. The root of an empty tree is zero.
 
-use crate::{Digest, bulk_hash::hash_inputs};
+use crate::{Digest, bulk_hash::hash_inputs, map_in_parallel};
 
 const NODE_DOMAIN: &str = "stockade/node";
+/// The subtrees of this height are built independently.
+const SUBTREE_HEIGHT: usize = 10;
+/// SHA-256 reads two blocks for a node.
+const NODE_INPUT_BYTES: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MerkleTree {
@@ -23,16 +27,43 @@ pub(crate) fn hash_pairs<'a>(pairs: impl Iterator<Item = [&'a Digest; 2]>) -> Ve
     hash_inputs(NODE_DOMAIN, &[], &inputs)
 }
 
+/// Returns the levels above `nodes`, up to one with a single node.
+fn build_levels(nodes: &[Digest]) -> Vec<Vec<Digest>> {
+    let mut levels: Vec<Vec<Digest>> = Vec::new();
+    while let level @ [_, _, ..] = levels.last().map_or(nodes, Vec::as_slice) {
+        let (pairs, unpaired) = level.as_chunks();
+        let mut parents = hash_pairs(pairs.iter().map(<[Digest; 2]>::each_ref));
+        parents.reserve_exact(unpaired.len());
+        parents.extend_from_slice(unpaired);
+        levels.push(parents);
+    }
+    levels
+}
+
 impl MerkleTree {
     pub fn from_leaves(leaves: Vec<Digest>) -> Self {
-        let mut levels = vec![leaves];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let (pairs, unpaired) = level.as_chunks();
-            let mut parents = hash_pairs(pairs.iter().map(<[Digest; 2]>::each_ref));
-            parents.reserve_exact(unpaired.len());
-            parents.extend_from_slice(unpaired);
-            levels.push(parents);
+        Self::from_lower_levels(vec![leaves])
+    }
+
+    /// Like [`Self::from_leaves`], on the event loop's workers. See [`map_in_parallel`].
+    pub fn from_leaves_in_parallel(leaves: Vec<Digest>) -> Self {
+        let chunks = leaves.chunks(1 << SUBTREE_HEIGHT);
+        if chunks.len() < 2 {
+            return Self::from_leaves(leaves);
         }
+        let subtrees = map_in_parallel(chunks, leaves.len() * NODE_INPUT_BYTES, build_levels);
+        let last_leaf = vec![leaves[leaves.len() - 1]];
+        // The root of the last subtree is promoted, if that subtree is lower.
+        let join_level = |depth: usize| {
+            let parts =
+                subtrees.iter().map(|levels| &levels.get(depth).or(levels.last()).unwrap_or(&last_leaf)[..]);
+            parts.collect::<Vec<_>>().concat()
+        };
+        Self::from_lower_levels(std::iter::once(leaves).chain((0..SUBTREE_HEIGHT).map(join_level)).collect())
+    }
+
+    fn from_lower_levels(mut levels: Vec<Vec<Digest>>) -> Self {
+        levels.extend(build_levels(&levels[levels.len() - 1]));
         Self { levels }
     }
 
@@ -66,4 +97,27 @@ pub fn compute_root_from_path(
         (node_index, level_width) = (node_index / 2, level_width.div_ceil(2));
     }
     (leaf_index < leaf_count && siblings.next().is_none()).then_some(node)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joined_subtrees_equal_a_tree_that_is_built_level_by_level() {
+        for leaf_count in [1_024, 1_025, 1_026, 1_537, 2_048, 2_049, 9_000, 9_217_u32] {
+            let leaves: Vec<_> = (0..leaf_count).map(|index| Digest::of_value("test", &index)).collect();
+            let tree = MerkleTree::from_leaves_in_parallel(leaves.clone());
+            assert!(tree == MerkleTree::from_leaves(leaves.clone()), "leaf_count={leaf_count}");
+            for index in [0, leaves.len() - 1] {
+                let root = compute_root_from_path(
+                    leaves[index],
+                    index as u64,
+                    leaf_count.into(),
+                    &tree.get_path(index),
+                );
+                assert_eq!(root, Some(tree.get_root()), "leaf_count={leaf_count}, index={index}");
+            }
+        }
+    }
 }

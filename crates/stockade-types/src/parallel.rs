@@ -21,6 +21,8 @@ static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 });
 
 /// Returns the converted `items` in order. `total_bytes` is the size of the data that the conversions read.
+///
+/// In a replica only the event loop may call it, since the loop would also run the tasks of other callers.
 pub fn map_in_parallel<T: Send, U: Send>(
     items: impl IntoIterator<Item = T>,
     total_bytes: usize,

@@ -231,9 +231,10 @@ pub(crate) fn decode_body_into(symbols: &[&Symbol], buffer: &mut Bytes) -> Optio
         parts[usize::from(symbol.index)] = Some(symbol.get_data());
     }
     let source_bytes = layout.get_source_bytes();
+    let buffer_bytes = source_bytes.next_power_of_two();
     let mut output = (std::mem::take(buffer).try_into_mut().ok())
-        .filter(|output| (source_bytes..2 * source_bytes).contains(&output.len()))
-        .unwrap_or_else(|| BytesMut::zeroed(source_bytes));
+        .filter(|output| (source_bytes..=2 * buffer_bytes).contains(&output.len()))
+        .unwrap_or_else(|| BytesMut::zeroed(buffer_bytes));
     let body = &mut output[..source_bytes];
     let known = parts.iter().enumerate().filter_map(|(index, part)| Some((index, (*part)?)));
     let unknown =
@@ -297,7 +298,7 @@ mod tests {
             assert!(coded.symbols == expected.symbols, "body_bytes={body_bytes}");
             let symbols: Vec<_> = coded.symbols[coded.symbols[0].layout.slice_length..].iter().collect();
             assert!(decode_body_into(&symbols, &mut buffer).unwrap() == body, "body_bytes={body_bytes}");
-            assert!(buffer.len() < 2 * symbols[0].layout.get_source_bytes(), "body_bytes={body_bytes}");
+            assert!(buffer.len() < 4 * symbols[0].layout.get_source_bytes(), "body_bytes={body_bytes}");
         }
     }
 
