@@ -183,6 +183,60 @@ fn follower_that_is_killed_or_paused_under_load_never_denies_a_saved_message() {
 }
 
 #[test]
+fn subscription_leaves_a_paused_or_killed_follower_without_a_gap_or_a_repeat() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    [FOLLOWER, SECOND_FOLLOWER].into_iter().for_each(|id| group.start_follower(id, ""));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let followers = [FOLLOWER, SECOND_FOLLOWER].map(|id| group.get_address(id)).into();
+    let client = Client::new(group.read_epochs(), ClientConfig { followers, ..Default::default() });
+    let mut subscription = client.subscribe(0);
+    let mut check_next_message = |group: &Group, payload: &str| {
+        group.save_message(0, &create_request(payload.as_bytes()));
+        let page = runtime.block_on(tokio::time::timeout(TIMEOUT, subscription.receive_messages()));
+        let page = page.unwrap().unwrap();
+        assert_eq!(Vec::from_iter(page.iter().map(|entry| entry.message.get_payload())), [payload]);
+    };
+    check_next_message(&group, "both run");
+    group.signal_replica(FOLLOWER, Signal::SIGSTOP);
+    check_next_message(&group, "one is paused");
+    group.stop_replica(SECOND_FOLLOWER, Signal::SIGKILL);
+    check_next_message(&group, "the other is killed");
+    group.signal_replica(FOLLOWER, Signal::SIGCONT);
+    check_next_message(&group, "one has resumed");
+}
+
+#[test]
+fn follower_with_a_full_disk_denies_no_message_and_continues_with_more_space() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let settings = format!("max_disk_bytes = {}", 32 << 20);
+    fs::write(group.get_path().join("settings.toml"), settings).unwrap();
+    group.start_follower(FOLLOWER, "--config settings.toml");
+    wait_until("the follower's disk is full", || {
+        group.save_message(0, &create_request(&vec![7; 2 << 20]));
+        group.get(FOLLOWER, "/readyz").1["error"]["cause"] == "disk_full"
+    });
+    let reply = group.save_message(0, &create_request(b"not stored"));
+    assert_eq!(group.get(FOLLOWER, &format_lookup(&reply)).0, 503);
+    assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
+    group.start_follower(FOLLOWER, "");
+    group.check_follower_log(FOLLOWER, reply["index"].as_u64().unwrap() as usize + 1);
+}
+
+#[test]
+fn new_follower_starts_from_a_snapshot_after_key_rotations() {
+    let mut group = Group::start(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    fs::copy(group.get_path().join("group.toml"), group.get_path().join("follower-8.toml")).unwrap();
+    wait_until("every member has pruned", || {
+        post_large_message(&group);
+        (0..REPLICA_COUNT).all(|replica| fetch_status_number(&group, replica, "first_height") > 1)
+    });
+    (0..3).for_each(|replica| replace_key(&mut group, replica));
+    group.start_follower(FOLLOWER, "");
+    wait_until_served(&group, FOLLOWER, &group.save_message(3, &create_request(b"after the rotations")));
+}
+
+#[test]
 fn follower_without_a_quorum_refuses_reads_and_says_why() {
     let mut group = Group::start("");
     group.start_follower(FOLLOWER, "");
