@@ -363,8 +363,8 @@ fn follower_continues_after_a_recovery_unless_that_has_abandoned_its_blocks() {
     back_up_replica(&group, 0, "old");
     let lost = group.save_message(0, &create_request(b"lost"));
     // The recovered log stays shorter during the test, so only its epochs show that these blocks are abandoned.
-    let last = (0..200).map(|_| group.save_message(0, &create_request(b"also lost"))).last().unwrap();
-    wait_until_served(&group, SECOND_FOLLOWER, &last);
+    let replies = Vec::from_iter((0..200).map(|_| group.save_message(0, &create_request(b"also lost"))));
+    wait_until_served(&group, SECOND_FOLLOWER, replies.last().unwrap());
     stop_all(&mut group);
     group.launch_follower(FOLLOWER, "");
     run_command(group.get_path(), &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
