@@ -243,12 +243,10 @@ pub enum HistoryRequest {
     /// The batches of `entry_count` consecutive cut entries, starting at entry `first_entry` of the block at
     /// `height` and continuing into later blocks.
     Batches { height: u64, first_entry: u16, entry_count: u16 },
-    /// The stored [`FinalBlock`] at `height`, for a replay that lacks one of its entries.
-    FinalBlock { height: u64 },
+    /// A part of the stored [`FinalBlock`] at `height`, for a replay that lacks one of its entries.
+    RecordPart { height: u64, part_index: u32 },
     /// A chunk of the snapshot with this manifest digest; without `chunk_index`, the manifest.
     SnapshotPart { digest: Digest, chunk_index: Option<u32> },
-    /// A part of a final block's record that is too large for a `FinalBlock` response.
-    RecordPart { height: u64, part_index: u32 },
 }
 
 /// Read access to final blocks. Each method returns `None` for data that is absent, pruned or damaged.

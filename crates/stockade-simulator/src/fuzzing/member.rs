@@ -360,7 +360,7 @@ impl HostileMember {
             Artifact::Block(BlockArtifact::Batches { height, digest, ranges }),
             Artifact::CatchUp(HistoryRequest::Headers { first_height: height }.into()),
             Artifact::CatchUp(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
-            Artifact::CatchUp(HistoryRequest::FinalBlock { height }.into()),
+            Artifact::CatchUp(HistoryRequest::RecordPart { height, part_index: first_entry.into() }.into()),
             Artifact::CatchUp(CatchUpRequest::EpochProof { epoch: draw_near(input, 1)? }),
             create_block_request(BlockContent::Listing { holder: self.get_identity().0 }),
             create_block_request(BlockContent::Items { first_item: draw_near(input, 0)? as u32 }),

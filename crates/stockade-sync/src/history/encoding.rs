@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `Headers` | Borsh `(Vec<BlockHeader>, BlockProof)`, with one summary per header |
 //! | `Batches` | for each entry: Borsh `(height: u64, entry_index: u16, batches: Vec<Vec<u8>>)`; or [`DAMAGED_ENTRY_BODY`] |
-//! | `FinalBlock` | Borsh `FinalBlock`; for a record of several parts, one with empty lists and then the record's digest |
 //! | `RecordPart` | One part; see [`super::record_parts`] |
 //! | `Blocks` | See [`super::reconciler::wire`] |
 //!

@@ -121,13 +121,10 @@ impl HistoryFetcher {
                 self.chunks.record_damage(position, peer, (height, first_entry));
                 Some(Outcome::Missing)
             }
-            (HistoryRequest::FinalBlock { height }, Some((job_height, job))) if height == *job_height => {
-                Some(job.accept_record(position.epochs, peer, height, body))
-            }
             (HistoryRequest::RecordPart { height, part_index }, Some((job_height, job)))
                 if height == *job_height =>
             {
-                Some(job.accept_part(part_index, body))
+                Some(job.accept_part(position.epochs, peer, part_index, body))
             }
             _ => None,
         }
@@ -157,9 +154,7 @@ impl HistoryFetcher {
             HistoryRequest::Batches { height, first_entry, entry_count } => {
                 self.chunks.handle_response(position, (height, first_entry), entry_count, body)
             }
-            HistoryRequest::FinalBlock { .. }
-            | HistoryRequest::RecordPart { .. }
-            | HistoryRequest::SnapshotPart { .. } => Outcome::Missing,
+            HistoryRequest::RecordPart { .. } | HistoryRequest::SnapshotPart { .. } => Outcome::Missing,
         }
     }
 

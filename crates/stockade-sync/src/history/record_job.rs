@@ -7,44 +7,21 @@
 use std::collections::BTreeMap;
 
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{
-    Digest, Epoch, EpochChain, FinalBlock, HistoryRequest, MemberSet, MerkleTree, ReplicaId,
-};
+use stockade_types::{Digest, EpochChain, FinalBlock, HistoryRequest, MemberSet, ReplicaId};
 
 use super::{
     encoding::MAX_CHUNK_BYTES,
-    record_parts::{RecordAssembler, compute_record_digest, decode_final_block, decode_part},
+    record_parts::{RecordAssembler, compute_part_digest, decode_part, find_agreed_digest},
 };
 use crate::tuning::record_job::EXPECTED_RECORD_BYTES;
 
 #[derive(Debug, Default)]
 pub(super) struct RecordJob {
-    /// The digest of each member's record, without its certificate.
+    /// The digest of each member's first part, which covers its whole record.
     record_digests: BTreeMap<ReplicaId, Digest>,
-    /// Set while the parts of a record whose digest `f + 1` members returned are being fetched.
+    /// Set once `f + 1` members have returned the same first part.
     assembler: Option<RecordAssembler>,
-    /// The record that `f + 1` members returned.
     block: Option<FinalBlock>,
-}
-
-fn is_header_consistent(FinalBlock { header, summary, certificate, .. }: &FinalBlock, height: u64) -> bool {
-    (header.height, summary.height, summary.block) == (height, height, header.compute_digest())
-        && (header.next_epoch.is_none() || certificate.is_some())
-}
-
-/// Checks everything else in `block` that its summary determines.
-pub(super) fn is_consistent(block: &FinalBlock) -> bool {
-    let FinalBlock { header, summary, .. } = block;
-    let ids = block.messages.iter().map(|message| message.id).collect();
-    let last_tips = block.batches.chunk_by(|left, right| left.lane == right.lane).filter_map(<[_]>::last);
-    (summary.message_count as usize, summary.root)
-        == (block.messages.len(), MerkleTree::from_leaves(ids).get_root())
-        && last_tips.eq(&header.cut)
-        && header.next_epoch == block.next_epoch.as_ref().map(Epoch::compute_digest)
-}
-
-fn create_spec(fallback: MemberSet, expected_bytes: u64) -> FetchSpec {
-    FetchSpec { holders: MemberSet::EMPTY, fallback, urgency: Urgency::Background, expected_bytes }
 }
 
 impl RecordJob {
@@ -55,48 +32,34 @@ impl RecordJob {
 
     /// Returns the next request for a record that is not yet complete.
     pub fn get_record_need(&self, height: u64, peers: MemberSet) -> (HistoryRequest, FetchSpec) {
-        if let Some(assembler) = &self.assembler {
-            let request = HistoryRequest::RecordPart { height, part_index: assembler.get_part_count() };
-            return (request, create_spec(peers, MAX_CHUNK_BYTES));
-        }
-        let unasked = peers - self.record_digests.keys().copied().collect();
-        (HistoryRequest::FinalBlock { height }, create_spec(unasked, EXPECTED_RECORD_BYTES))
+        let (part_index, fallback, expected_bytes) = match &self.assembler {
+            Some(assembler) => (assembler.get_part_count(), peers, MAX_CHUNK_BYTES),
+            None => (0, peers - self.record_digests.keys().copied().collect(), EXPECTED_RECORD_BYTES),
+        };
+        let spec =
+            FetchSpec { holders: MemberSet::EMPTY, fallback, urgency: Urgency::Background, expected_bytes };
+        (HistoryRequest::RecordPart { height, part_index }, spec)
     }
 
-    pub fn accept_record(
+    /// Only a malformed part is blamable, since a correct member can have restored another record from a backup.
+    pub fn accept_part(
         &mut self,
         epochs: &EpochChain,
         peer: ReplicaId,
-        height: u64,
+        part_index: u32,
         body: &[u8],
     ) -> Outcome {
-        let response = decode_final_block(body).filter(|(block, stated_digest)| {
-            is_header_consistent(block, height) && (stated_digest.is_some() || is_consistent(block))
-        });
-        // Blamable: a correct member serves a record that it computed or verified, and whose checksum it has checked.
-        let Some((block, stated_digest)) = response else { return Outcome::Invalid };
-        let (digest, membership) =
-            (stated_digest.unwrap_or_else(|| compute_record_digest(&block)), epochs.get_newest());
-        self.record_digests.insert(peer, digest);
-        let agreeing = (self.record_digests.iter())
-            .filter(|&(&member, &other)| other == digest && membership.members.contains(member));
-        if self.block.is_none() && agreeing.count() >= membership.thresholds.one_honest {
-            match stated_digest {
-                Some(digest) => _ = self.assembler.get_or_insert_with(|| RecordAssembler::new(digest)),
-                None => self.block = Some(FinalBlock { certificate: None, ..block }),
-            }
+        if decode_part(body).is_err() {
+            return Outcome::Invalid;
         }
-        Outcome::Delivered
-    }
-
-    pub fn accept_part(&mut self, part_index: u32, body: &[u8]) -> Outcome {
-        let is_next = |assembler: &&mut RecordAssembler| {
-            self.block.is_none() && assembler.get_part_count() == part_index
-        };
-        let Some(assembler) = self.assembler.as_mut().filter(is_next) else { return Outcome::Missing };
-        let Ok(block) = assembler.append_part(body) else {
-            // A correct member can have restored another record from a backup. Only a malformed part is blamable.
-            return if decode_part(body).is_ok() { Outcome::Missing } else { Outcome::Invalid };
+        if self.assembler.is_none() && part_index == 0 {
+            self.record_digests.insert(peer, compute_part_digest(body));
+            let digests = self.record_digests.iter().map(|(&peer, &digest)| (peer, digest));
+            let Some(digest) = find_agreed_digest(digests, epochs) else { return Outcome::Delivered };
+            self.assembler = Some(RecordAssembler::new(digest));
+        }
+        let Some(Ok(block)) = self.assembler.as_mut().map(|assembler| assembler.append_part(body)) else {
+            return Outcome::Missing;
         };
         self.block = block;
         Outcome::Delivered

@@ -4,9 +4,13 @@
 //! record's encoding. The record's digest is that of its first part.
 //! Invariant: the encoding leaves out the certificate and the unconfirmed mark, in which correct members differ.
 
+use std::collections::BTreeMap;
+
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use stockade_types::{BlockHeader, DeliverySummary, Digest, FinalBlock, encode};
+use stockade_types::{
+    BlockHeader, DeliverySummary, Digest, EpochChain, FinalBlock, ReplicaId, encode, is_bug_planted,
+};
 
 use super::encoding::MAX_CHUNK_BYTES;
 
@@ -30,24 +34,18 @@ pub(super) fn compute_record_digest(block: &FinalBlock) -> Digest {
     compute_part_digest(&split_record(block)[0])
 }
 
-/// Returns the body of a `FinalBlock` response.
-pub(super) fn encode_final_block(block: &FinalBlock) -> Vec<u8> {
-    match &split_record(block)[..] {
-        [first_part, _, ..] => {
-            let (batches, messages, records) = Default::default();
-            encode(&(
-                FinalBlock { batches, messages, records, ..block.clone() },
-                compute_part_digest(first_part),
-            ))
-        }
-        _ => encode(block),
-    }
-}
-
-/// Returns the block of a `FinalBlock` response, and the record's digest if the block's lists are left out.
-pub(super) fn decode_final_block(mut body: &[u8]) -> Option<(FinalBlock, Option<Digest>)> {
-    let block = FinalBlock::deserialize(&mut body).ok()?;
-    Some((block, if body.is_empty() { None } else { Some(borsh::from_slice(body).ok()?) }))
+/// Returns the value that `f + 1` members of the newest epoch have stated.
+pub(super) fn find_agreed_digest(
+    statements: impl Iterator<Item = (ReplicaId, Digest)>,
+    epochs: &EpochChain,
+) -> Option<Digest> {
+    let (membership, mut counts) = (epochs.get_newest(), BTreeMap::new());
+    let mut digests =
+        statements.filter(|(peer, _)| membership.members.contains(*peer)).map(|(_, digest)| digest);
+    digests.find(|&digest| {
+        *counts.entry(digest).and_modify(|count| *count += 1).or_insert(1) >= membership.thresholds.one_honest
+            || is_bug_planted("one_holder_confirms_record")
+    })
 }
 
 #[derive(Debug)]

@@ -10,7 +10,7 @@ use super::encoding::{
     DAMAGED_ENTRY_BODY, EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES,
     MAX_HEADERS_PER_RESPONSE, append_entry,
 };
-use super::record_parts::{encode_final_block, split_record};
+use super::record_parts::split_record;
 use crate::CatchUpRequest;
 
 const RESPONSE_FRAME_TAG: u8 = 2;
@@ -25,9 +25,6 @@ pub fn build_history_response(
     max_frame_bytes: usize,
 ) -> Bytes {
     let mut frame = encode(&(RESPONSE_FRAME_TAG, request_id, true));
-    // The requester would count an unconfirmed record toward `f + 1`, or blame its sender.
-    let read_confirmed_record =
-        |height| reader.read_final_block(height).filter(|block| !block.is_unconfirmed());
     match request.into() {
         CatchUpRequest::History(HistoryRequest::Headers { first_height }) => {
             append_headers(&mut frame, reader, first_height, max_frame_bytes);
@@ -38,13 +35,10 @@ pub fn build_history_response(
         CatchUpRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
             frame.extend(reader.read_snapshot_part(digest, chunk_index).unwrap_or_default());
         }
-        CatchUpRequest::History(HistoryRequest::FinalBlock { height }) => {
-            frame.extend(
-                read_confirmed_record(height).map(|block| encode_final_block(&block)).unwrap_or_default(),
-            );
-        }
         CatchUpRequest::History(HistoryRequest::RecordPart { height, part_index }) => {
-            let parts = read_confirmed_record(height).map(|block| split_record(&block)).unwrap_or_default();
+            // The requester would count an unconfirmed record toward `f + 1`.
+            let block = reader.read_final_block(height).filter(|block| !block.is_unconfirmed());
+            let parts = block.map(|block| split_record(&block)).unwrap_or_default();
             frame.extend_from_slice(parts.get(part_index as usize).map_or(&[], |part| part));
         }
         CatchUpRequest::Blocks(request) => frame.extend(request.read_response(reader)),
@@ -113,7 +107,8 @@ fn append_entries(
             let batch_indexes = block.batches.partition_point(|batch| batch.lane < tip.lane)
                 ..block.batches.partition_point(|batch| batch.lane <= tip.lane);
             let Some(batches) = reader.read_batches(height, batch_indexes) else {
-                if frame.len() == RESPONSE_PREFIX_BYTES {
+                // A block that was pruned between these reads is not damaged.
+                if frame.len() == RESPONSE_PREFIX_BYTES && reader.read_final_block(height).is_some() {
                     frame.extend_from_slice(DAMAGED_ENTRY_BODY);
                 }
                 return;

@@ -7,14 +7,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_types::{
-    BATCH_CHARGE_BYTES, Batch, BlockHeader, DeliveredMessage, Digest, EpochChain, FinalBlock, LaneTip,
-    assemble_message, is_bug_planted,
+    BATCH_CHARGE_BYTES, Batch, BlockHeader, DeliveredMessage, Digest, Epoch, EpochChain, FinalBlock, LaneTip,
+    MerkleTree, assemble_message, is_bug_planted,
 };
 
-use crate::history::{
-    record_job::is_consistent,
-    record_parts::{compute_part_digest, split_record},
-};
+use crate::history::record_parts::{compute_part_digest, split_record};
 use crate::tuning::reconciler::MIN_BLOCK_CHARGE_BYTES;
 
 #[derive(Clone, Debug)]
@@ -37,6 +34,17 @@ pub(super) enum LaneStarts {
     /// The preceding header is unknown, or the sizes disagree with it. Those of a forked lane can, in a true record too.
     Unproven,
     Contradicted,
+}
+
+/// Checks the lists of `block` against its header and its summary.
+fn is_consistent(block: &FinalBlock) -> bool {
+    let FinalBlock { header, summary, .. } = block;
+    let ids = block.messages.iter().map(|message| message.id).collect();
+    let last_tips = block.batches.chunk_by(|left, right| left.lane == right.lane).filter_map(<[_]>::last);
+    (summary.message_count as usize, summary.root)
+        == (block.messages.len(), MerkleTree::from_leaves(ids).get_root())
+        && last_tips.eq(&header.cut)
+        && header.next_epoch == block.next_epoch.as_ref().map(Epoch::compute_digest)
 }
 
 impl BlockCopy {

@@ -21,7 +21,10 @@ use super::{
     job::{ItemNeed, Job, Offers},
     wire::{BLOCKS_PER_CERTIFICATE, Listing, Purpose},
 };
-use crate::{history::MAX_HEADERS_PER_RESPONSE, tuning::reconciler::CONFIRMATION_TIMEOUT};
+use crate::{
+    history::{MAX_HEADERS_PER_RESPONSE, record_parts::find_agreed_digest},
+    tuning::reconciler::CONFIRMATION_TIMEOUT,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum JobState {
@@ -45,20 +48,6 @@ pub(super) struct Window {
     certified_runs: BTreeSet<u64>,
     /// When the first listing with a record arrived.
     offered_at: Option<Instant>,
-}
-
-/// Returns the value that `f + 1` members of the newest epoch have stated.
-fn find_agreed_digest(
-    statements: impl Iterator<Item = (ReplicaId, Digest)>,
-    epochs: &EpochChain,
-) -> Option<Digest> {
-    let (membership, mut counts) = (epochs.get_newest(), BTreeMap::new());
-    let mut digests =
-        statements.filter(|(peer, _)| membership.members.contains(*peer)).map(|(_, digest)| digest);
-    digests.find(|&digest| {
-        *counts.entry(digest).and_modify(|count| *count += 1).or_insert(1) >= membership.thresholds.one_honest
-            || is_bug_planted("one_holder_confirms_record")
-    })
 }
 
 fn find_closing_certificate(epochs: &EpochChain, height: u64) -> Option<&Certificate> {

@@ -197,6 +197,10 @@ fn holder_does_not_state_damage_of_a_block_that_it_prunes_during_the_read() {
     let request = BlockRequest { purpose: Purpose::Backfill, first_height: 1, last_height: 1, content };
     let blocks: Vec<BlockItems> = borsh::from_slice(&request.read_response(&disk)).unwrap();
     assert_eq!((blocks[0].record_digest, blocks[0].items.len()), (None, 0));
+    disk.0.replace(MemoryDisk::new(&create_short_history(1), 1..=1));
+    disk.0.borrow_mut().damage_batch(1, 0);
+    let request = HistoryRequest::Batches { height: 1, first_entry: 0, entry_count: 1 };
+    assert_eq!(serve_body(&disk, request.into()), None);
 }
 
 #[test]
@@ -549,7 +553,6 @@ fn fetches_a_range_far_below_a_gap_with_the_proof_of_its_last_blocks() {
 fn serves_an_unconfirmed_record_only_to_the_reconciler() {
     let mut disk = MemoryDisk::new(&create_short_history(1), 1..=1);
     let requests = [
-        HistoryRequest::FinalBlock { height: 1 }.into(),
         HistoryRequest::RecordPart { height: 1, part_index: 0 }.into(),
         HistoryRequest::Batches { height: 1, first_entry: 0, entry_count: 1 }.into(),
     ];
@@ -561,10 +564,7 @@ fn serves_an_unconfirmed_record_only_to_the_reconciler() {
         content,
     });
     for is_confirmed in [true, false] {
-        assert_eq!(
-            requests.map(|request| serve_body(&disk, request).is_some()),
-            [is_confirmed, is_confirmed, true]
-        );
+        assert_eq!(requests.map(|request| serve_body(&disk, request).is_some()), [is_confirmed, true]);
         let listing = Listing::decode(&serve_body(&disk, listing_request).unwrap()).unwrap();
         assert_eq!(listing.records[&1].is_confirmed, is_confirmed);
         disk.edit_block(1, |block, _| *block = block.to_unconfirmed());

@@ -208,8 +208,10 @@ fn serving_is_bounded_for_any_request() {
     for height in [0, 1, 20, 21, 3020, 3021, u64::MAX] {
         let batches_requests = [(0, u16::MAX), (0, 0), (2, u16::MAX), (u16::MAX, u16::MAX)]
             .map(|(first_entry, entry_count)| HistoryRequest::Batches { height, first_entry, entry_count });
-        let other_requests =
-            [HistoryRequest::Headers { first_height: height }, HistoryRequest::FinalBlock { height }];
+        let other_requests = [
+            HistoryRequest::Headers { first_height: height },
+            HistoryRequest::RecordPart { height, part_index: 0 },
+        ];
         for request in batches_requests.into_iter().chain(other_requests) {
             for max_frame_bytes in [10, 5000, MAX_FRAME_BYTES] {
                 history.read_count.set(0);
@@ -218,8 +220,10 @@ fn serving_is_bounded_for_any_request() {
             }
         }
     }
-    let body = history.serve_request(HistoryRequest::FinalBlock { height: 3 }, MAX_FRAME_BYTES).unwrap();
-    assert_eq!(borsh::from_slice::<FinalBlock>(&body).unwrap(), *history.blocks[2].0);
+    let request = HistoryRequest::RecordPart { height: 3, part_index: 0 };
+    let body = history.serve_request(request, MAX_FRAME_BYTES).unwrap();
+    let expected = FinalBlock { certificate: None, ..FinalBlock::clone(&history.blocks[2].0) };
+    assert_eq!(body, encode(&(None::<Digest>, encode(&expected))));
 }
 
 /// The frame limit follows `lane_window_bytes` of the delivered epochs, and a later epoch may have raised it.
