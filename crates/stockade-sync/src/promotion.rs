@@ -1,4 +1,4 @@
-//! Decides whether a learner without retention may replace the departing members, whose blocks may be the only copies.
+//! Decides whether a learner without retention may replace the departing members, whose blocks and results may be the only copies.
 //!
 //! Invariant: it is promoted only after its scrub, and once no departing member claims or can supply an item that it lacks.
 //! No timeout distinguishes a paused member from a lost one, so only the operator ends the wait for a silent member.
@@ -16,6 +16,8 @@ pub(crate) struct Promotion {
     pub lost_members: MemberSet,
     /// A stored block counts only if it is intact, which the scrub determines.
     pub is_scrub_pending: bool,
+    /// See [`crate::ServiceInput::AwaitedResultHeight`].
+    pub awaited_result_height: Option<u64>,
 }
 
 impl Promotion {
@@ -25,8 +27,9 @@ impl Promotion {
             return None;
         }
         let scrub = self.is_scrub_pending.then_some(CatchUpBlocker::Scrub);
+        let results = self.awaited_result_height.map(CatchUpBlocker::Results);
         let missing_ranges = reconciler.get_missing_ranges();
-        let Some(missing_height) = missing_ranges.get_first_height() else { return scrub };
+        let Some(missing_height) = missing_ranges.get_first_height() else { return scrub.or(results) };
         let unlinked_member = (awaited_members - peers.get_stating_peers()).iter().next();
         let may_supply = awaited_members.iter().any(|member| {
             // A read that has failed without being listed as damage can succeed later.
@@ -41,5 +44,6 @@ impl Promotion {
             .or(scrub)
             .or_else(|| awaited_members.iter().find_map(find_unverifiable_block))
             .or(may_supply.then_some(CatchUpBlocker::Repair(missing_height)))
+            .or(results)
     }
 }

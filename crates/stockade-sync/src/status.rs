@@ -36,6 +36,11 @@ pub enum CatchUpBlocker {
     )]
     Repair(u64),
     #[error(
+        "the learner waits for its service and for the results up to height {0}, since its promotion may remove their \
+         only other copy"
+    )]
+    Results(u64),
+    #[error(
         "replica {member}, which the learner's promotion removes, offers the block at height {height}, but the learner \
          cannot verify it; its certificate may rest on retired keys. Stop the learner and run `stockade backup restore` \
          with a backup of replica {member}, or keep that member's disk, and restart the learner with \

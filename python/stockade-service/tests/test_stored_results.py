@@ -243,3 +243,44 @@ def test_disk_is_not_discarded_while_fewer_than_f_plus_1_other_members_have_its_
         process = drain_disk(2, timeout_s=30)
         assert process.returncode == 0, process.stderr
         assert group.read_results(0) == ["1", "pruned", "1", "1"]
+
+
+def test_recovery_from_one_disk_proves_the_result_that_preceded_the_disaster(group):
+    for index in range(2):
+        assert group.read_result(1, group.save_message()) == str(index + 1)
+    group.kill_processes()
+    backup = group.directory / "backup"
+    run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    group.recover_from_backup(backup)
+    assert group.read_results(1) == ["2"] * 4
+
+
+def test_learner_has_the_results_before_it_replaces_a_member():
+    with Group("--set", "service.socket_path=service.sock", "--set", "snapshots.interval_blocks=16") as group:
+        group.start_members()
+
+        def get_status(replica):
+            return group.call_api(replica, "/v1/status")[1] or {}
+
+        assert group.read_results(group.save_message()) == ["1"] * 4
+        height = get_status(0)["height"]
+        wait_until("a snapshot has the message", lambda: (get_status(0)["certified_snapshot_height"] or 0) > height)
+        # The API of learner 4 has the port after those of the members, which is the UDP port of replica 0.
+        key_path, port = group.directory / "learner.key", group.base_port + 4
+        public_key = json.loads(run_command("keygen", "--json", "--output-file", key_path))["public_key"]
+        changes = ["--add-learner", f"4,{public_key},127.0.0.1:{group.base_port},127.0.0.1:{port}", "--remove", 3]
+        proposal = run_command("member", "propose", "--json", "--config", group.get_config_path(0), *changes)
+        for replica in (1, 2):
+            run_command("member", "approve", "--config", group.get_config_path(replica), json.loads(proposal)["id"])
+        options = ["--key-file", key_path, "--output-directory", group.get_path(4, ""), "--group", group.group_file]
+        run_command("replica", "init", "--learner", *options, "--settings-from", group.get_config_path(0))
+
+        group.start_replica(4)
+        wait_until("the learner waits for results", lambda: "the results" in (get_status(4).get("sync_error") or ""))
+        assert get_status(0)["epoch"] == 0
+        group.start_service(4)
+        wait_until("the learner is promoted", lambda: get_status(0)["epoch"] == 1)
+        for replica in REPLICAS:
+            group.kill_process("replica", replica)
+        status, reply = group.call_api(4, "/v1/results/0?allow_stale=true")
+        assert (status, reply.get("result")) == (200, "MQ=="), reply

@@ -166,8 +166,12 @@ impl Attachment {
         self.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);
         self.store_findings();
         self.results.set_expired_height(status.expired_height);
+        let awaited_result_height = self.results.check_awaited_height();
+        let unapplied_height = outage.as_ref().map(|_| self.progress.get_delivered_height());
+        let input = ServiceInput::AwaitedResultHeight(unapplied_height.or(awaited_result_height));
+        protocol.handle_input(now, Input::Service(input));
         ServiceStatus {
-            awaited_result_height: self.results.check_awaited_height(),
+            awaited_result_height,
             held_results: Some(self.results.get_held_results()),
             is_service_current: Some(outage.is_none()),
             service_state: Some(state),

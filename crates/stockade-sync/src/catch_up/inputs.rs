@@ -160,6 +160,7 @@ impl CatchUp {
                 self.driver.first_service_height = Some(height);
                 self.reconciler.set_service_height(height);
             }
+            ServiceInput::AwaitedResultHeight(height) => self.promotion.awaited_result_height = height,
             ServiceInput::NeedSnapshot(height) => self.downloader.service_height = height,
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(context.peers),

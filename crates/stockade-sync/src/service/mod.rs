@@ -74,6 +74,8 @@ pub enum ServiceInput {
     /// The height after the service's state, or after the newest certified snapshot on the disk that has a later one.
     /// It is 1 if the certified snapshots have no service state. The blocks from this height on are fetched, and are not pruned.
     FirstNeededHeight(u64),
+    /// The service has yet to apply the blocks up to this height, or the driver to fetch their results.
+    AwaitedResultHeight(Option<u64>),
     /// The service cannot continue without a snapshot of at least this height, which the disk lacks. `None` retracts
     /// the request, and so does the end of a download.
     NeedSnapshot(Option<u64>),
