@@ -179,7 +179,10 @@ impl ResultProver {
     pub fn find_first_unconfirmed_height(&self, height: u64) -> io::Result<Option<u64>> {
         let top_height = height.min(self.store.find_highest_height()?);
         let (mut last_height, mut first_height) = (top_height, None);
-        while last_height >= self.store.get_pruned_height().max(1) {
+        // Pruning keeps a segment that is only partly expired.
+        let lowest_height =
+            self.store.get_pruned_height().min(self.store.appended.get_first_height().unwrap_or(u64::MAX));
+        while last_height >= lowest_height.max(1) {
             let window = *get_window(last_height).start()..=last_height;
             let (block_count, heights) = self.classify_blocks(window.clone(), SignerGoal::Quorum)?;
             if block_count > 0 && heights.is_empty() && last_height < top_height {

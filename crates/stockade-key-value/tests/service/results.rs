@@ -1,17 +1,9 @@
 //! Stored results, under changed rules, lost responses, restores and pruning.
 
-use std::{
-    fs,
-    ops::Range,
-    os::unix::fs::MetadataExt,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{fs, ops::Range, os::unix::fs::MetadataExt};
 
 use serde_json::Value;
-use stockade_node::MAX_RESULT_BYTES;
+use stockade_node::{MAX_RESULT_BYTES, NodeConfig};
 use stockade_replica::{Output, ServiceOutput};
 
 use crate::{
@@ -156,19 +148,19 @@ fn mismatch_after_a_reset_names_the_first_wrong_result_below_the_restored_snapsh
     );
 }
 
-/// The states are equal, so all four members sign a snapshot before they compare their results.
-#[test]
-fn reset_after_an_even_split_compares_the_results_below_a_snapshot_that_a_quorum_signed() {
-    let mut counters = CounterGroup::create(|config| config.snapshots.interval_blocks = Some(32));
-    let is_divergence_hidden = Arc::new(AtomicBool::new(true));
+/// The states are equal, so all four members sign snapshots before they compare their results. Returns the height of the first
+/// wrong result, and the error of a wrong service after its reset. `add_blocks` gets the index of that result.
+fn reset_after_an_even_split(
+    configure: fn(&mut NodeConfig),
+    add_blocks: fn(&CounterGroup, u64),
+) -> (u64, String) {
+    let mut counters = CounterGroup::create(configure);
     for replica in 0..4 {
-        let is_divergence_hidden = is_divergence_hidden.clone();
-        let hide_divergence = move |output| match output {
-            Output::Service(ServiceOutput::Status(mut status)) if is_divergence_hidden.load(Relaxed) => {
+        let hide_divergence = |mut output| {
+            if let Output::Service(ServiceOutput::Status(status)) = &mut output {
                 status.diverged_height = None;
-                Some(Output::Service(ServiceOutput::Status(status)))
             }
-            output => Some(output),
+            Some(output)
         };
         let service = counters.services[replica].clone();
         counters.nodes[replica] = Some(counters.group.start_filtered_node(replica, service, hide_divergence));
@@ -176,21 +168,41 @@ fn reset_after_an_even_split_compares_the_results_below_a_snapshot_that_a_quorum
     counters.save_with_result(0..4);
     counters.wait_for_snapshots_above_results(0..4);
     counters.services[2..].iter().for_each(|service| service.lock_state().offset = 9);
-    let wrong_height = counters.group.save_message(2, "add")["height"].as_u64().unwrap();
-    counters.wait_for_snapshots_above_results(0..4);
+    let wrong = counters.group.save_message(2, "add");
+    add_blocks(&counters, wrong["index"].as_u64().unwrap());
+    counters.services[2].lock_state().refuses_snapshots = true;
     counters.save_with_result(0..4);
-    is_divergence_hidden.store(false, Relaxed);
     counters.start_node(2);
     counters.wait_for_error(2, CONTRADICTION);
     counters.reset_service(2, 0);
     counters.wait_for_error(2, MISMATCH);
-    let error = counters.group.get_status(2)["service_error"].to_string();
+    (wrong["height"].as_u64().unwrap(), counters.group.get_status(2)["service_error"].to_string())
+}
+
+#[test]
+fn reset_after_an_even_split_compares_the_results_below_a_snapshot_that_a_quorum_signed() {
+    let (wrong_height, error) = reset_after_an_even_split(
+        |config| config.snapshots.interval_blocks = Some(32),
+        |counters, _| counters.wait_for_snapshots_above_results(0..4),
+    );
     assert!(
         error.contains(&format!("at height {wrong_height} differ")),
         "wrong_height={wrong_height}: {error}"
     );
+    assert!(!error.contains("withdraw from height"), "{error}");
+}
+
+#[test]
+fn mismatch_names_the_first_result_without_a_quorum_if_the_log_is_pruned() {
+    let (wrong_height, error) = reset_after_an_even_split(enable_retention, |counters, index| {
+        counters.group.write_until_pruned(2..3, index)
+    });
+    let named_height = error
+        .split("withdraw from height ")
+        .nth(1)
+        .and_then(|rest| rest.split(':').next()?.parse::<u64>().ok());
     assert!(
-        error.contains(&format!("--from-height {wrong_height}`")),
+        named_height.is_some_and(|height| height <= wrong_height),
         "wrong_height={wrong_height}: {error}"
     );
 }

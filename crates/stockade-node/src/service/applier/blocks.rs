@@ -58,13 +58,13 @@ fn build_service_block(
 }
 
 pub(super) fn describe_mismatch(height: u64, unconfirmed_height: Option<u64>) -> Outage {
-    let first_height = unconfirmed_height.unwrap_or(height);
-    let reason = unconfirmed_height
-        .map_or("", |_| ", from which on they were not compared, and no quorum has signed them");
+    let earlier_results = unconfirmed_height.map_or(String::new(), |first_height| {
+        format!(", and withdraw from height {first_height}: a snapshot skipped those results, and no quorum has signed them")
+    });
     let message = format!(
         "the service has diverged: its results for the block at height {height} differ from the stored ones, which \
          clients may have seen; go back to the rules that wrote them, and only then reset its state. If the stored \
-         ones came from wrong rules, run `stockade replica withdraw-results --from-height {first_height}`{reason}"
+         ones came from wrong rules, see `stockade replica withdraw-results --help`{earlier_results}"
     );
     Outage::new(ServiceState::Diverged, message)
 }
