@@ -152,3 +152,48 @@ async fn store_snapshot(
     upstream.notifier.send_storage_input(StorageInput::SnapshotStored { id, size_bytes, certification });
     Ok((manifest, state))
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{Digest, testing::TestGroup};
+
+    use super::*;
+
+    /// Each offer is a byte of its digest, and its signatures as pairs of a claimed signer and a key.
+    fn count_certified(offers: &[(u8, &[(usize, usize)])]) -> usize {
+        let group = TestGroup::new(4);
+        let offers = offers.iter().enumerate().map(|(source, &(byte, signers))| {
+            let id = SnapshotId { height: 100, digest: Digest([byte; 32]) };
+            let signatures = signers.iter().map(|&(signer, key)| {
+                (
+                    ReplicaId::from_index(signer),
+                    group.keys[key].sign_statement(group.membership.signing_id, &id),
+                )
+            });
+            (ReplicaId::from_index(source), vec![SnapshotOffer { id, signatures: signatures.collect() }])
+        });
+        select_certified(offers.collect(), &group.membership).len()
+    }
+
+    #[test]
+    fn snapshot_needs_f_plus_one_distinct_valid_signatures_and_no_rival() {
+        assert_eq!(count_certified(&[(1, &[(0, 0)]), (1, &[(1, 1)])]), 1);
+        assert_eq!(count_certified(&[(1, &[(0, 0), (0, 0)]), (1, &[(0, 0)])]), 0, "a signer counted twice");
+        assert_eq!(count_certified(&[(1, &[(0, 0), (1, 0)])]), 0, "a forged signature counted");
+        assert_eq!(
+            count_certified(&[(1, &[(1, 0)]), (1, &[(0, 0), (1, 1)])]),
+            1,
+            "a forgery displaced a signature"
+        );
+        assert_eq!(
+            count_certified(&[(2, &[(3, 3)]), (1, &[(0, 0), (1, 1)])]),
+            1,
+            "f members caused a dispute"
+        );
+        assert_eq!(
+            count_certified(&[(2, &[(2, 2), (3, 3)]), (1, &[(0, 0), (1, 1)])]),
+            0,
+            "a dispute was ignored"
+        );
+    }
+}

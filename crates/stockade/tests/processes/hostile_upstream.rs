@@ -32,6 +32,7 @@ use crate::{
     disaster::{PLAN_OPTIONS, back_up_replica, complete_recovery, delete_data, stop_all},
     followers::FOLLOWER,
     harness::*,
+    recovery::damage_pattern,
     retired_keys::replace_key,
 };
 
@@ -45,6 +46,8 @@ struct MockUpstream {
     member_address: String,
     falsification: Arc<Mutex<Falsification>>,
     page_count: Arc<AtomicUsize>,
+    /// Requests for blocks below the follower's head.
+    repair_request_count: Arc<AtomicUsize>,
     /// The responses to requests for certificates and for results.
     result_responses: Arc<Mutex<[Vec<u8>; 2]>>,
     certificate_request_count: Arc<AtomicUsize>,
@@ -58,6 +61,8 @@ impl Replication for MockUpstream {
         &self,
         request: Request<proto::BlocksRequest>,
     ) -> Result<Response<Self::SubscribeBlocksStream>, Status> {
+        self.repair_request_count
+            .fetch_add((request.get_ref().last_height < u64::MAX).into(), Ordering::Relaxed);
         let channel =
             tonic::transport::Endpoint::from_shared(self.member_address.clone()).unwrap().connect_lazy();
         let pages =
@@ -122,6 +127,7 @@ fn start_group_with_mock(falsification: Falsification) -> (Group, MockUpstream, 
         member_address: format!("http://{}", group.get_address(0)),
         falsification: Arc::new(Mutex::new(falsification)),
         page_count: Arc::default(),
+        repair_request_count: Arc::default(),
         result_responses: Arc::default(),
         certificate_request_count: Arc::default(),
     };
@@ -237,6 +243,34 @@ fn follower_stores_nothing_that_its_upstream_has_falsified() {
         assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
         let arguments = "backup create --group group.toml --data-directory replica-8/data --output-directory replica-8/data/backup";
         assert_eq!(run_json_command(group.get_path(), arguments)["is_state_verified"], true);
+        delete_data(&group, FOLLOWER);
+    }
+}
+
+#[test]
+fn follower_repairs_a_damaged_block_with_nothing_that_its_upstream_has_falsified() {
+    let (mut group, mock, _runtime) = start_group_with_mock(change_payloads);
+    let payload = b"a payload that is damaged";
+    group.save_message(0, &create_request(payload));
+    let last = group.save_message(0, &create_request(b"a later payload"));
+    let expected = group.read_common_log(2);
+    for falsification in [change_payloads as Falsification, omit_messages, change_timestamps] {
+        *mock.falsification.lock().unwrap() = falsification;
+        group.start_follower(FOLLOWER, "");
+        wait_until_synced(&group, FOLLOWER, &last);
+        assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
+        assert!(damage_pattern(&group, FOLLOWER, payload) > 0);
+        group.launch_follower(FOLLOWER, &format!("--upstream {}", group.get_address(MOCK)));
+        wait_until("the follower has repaired the block", || {
+            let log = group.read_follower_log(FOLLOWER, "&allow_stale=true").unwrap_or_default();
+            assert!(expected.starts_with(&log), "the follower serves {log:?}");
+            log == expected
+        });
+        assert!(
+            mock.repair_request_count.swap(0, Ordering::Relaxed) > 0,
+            "the mock was not asked for the block"
+        );
+        assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
         delete_data(&group, FOLLOWER);
     }
 }
