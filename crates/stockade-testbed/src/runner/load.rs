@@ -126,6 +126,24 @@ impl LoadRecorder {
         }
     }
 
+    /// `started_s` is when the message's schedule really started.
+    fn sample_message(&mut self, started_s: f64, message: &MessageOutcome) {
+        if let Some(messages) = &mut self.timed_messages
+            && let (Some(entry), Ok(saved)) = (message.scheduled.entry, &message.outcome.result)
+            && is_index_sampled(saved.index)
+        {
+            let scheduled_s = started_s + message.scheduled.offset.as_secs_f64();
+            messages.push(TimedMessage {
+                entry,
+                responder: saved.replica,
+                height: saved.height,
+                scheduled_s,
+                submitted_s: scheduled_s + message.lateness.as_secs_f64(),
+                completed_s: scheduled_s + message.latency.as_secs_f64(),
+            });
+        }
+    }
+
     fn record_outcome(&mut self, scheduled_s: f64, message: &MessageOutcome) {
         let (outcome, entry) =
             (&message.outcome, message.scheduled.entry.expect("the schedule names each entry"));
@@ -157,19 +175,6 @@ impl LoadRecorder {
         match &outcome.result {
             Ok(saved) => {
                 self.record_message(saved);
-                if let Some(messages) = self.timed_messages.as_mut().filter(|_| is_index_sampled(saved.index))
-                {
-                    let (responder, height) = (saved.replica, saved.height);
-                    let submitted_s = scheduled_s + message.lateness.as_secs_f64();
-                    messages.push(TimedMessage {
-                        entry,
-                        responder,
-                        height,
-                        scheduled_s,
-                        submitted_s,
-                        completed_s,
-                    });
-                }
                 if self.progress_filter.accept_receipt(saved.height, scheduled_s, completed_s) {
                     self.measurements.receipt_times.record_receipt((completed_s * 1000.0) as u64);
                 }
@@ -283,9 +288,9 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
         let load = start_batched_load(&client, schedule, move |messages| {
             let mut recorder = lock(&group.load);
             for message in messages {
-                let scheduled_s =
-                    shared_started_s.get().unwrap_or(&origin_s) + message.scheduled.offset.as_secs_f64();
+                let scheduled_s = origin_s + message.scheduled.offset.as_secs_f64();
                 recorder.record_outcome(scheduled_s, message);
+                recorder.sample_message(*shared_started_s.get().unwrap_or(&origin_s), message);
                 if let Some(saved) =
                     message.outcome.result.as_ref().ok().filter(|_| rand::random_bool(read_share))
                 {
