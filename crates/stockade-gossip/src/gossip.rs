@@ -19,7 +19,7 @@ use crate::{
     ResponseError, Symbol, TokenBucket,
     assembly::Assembler,
     credit::{CreditKind, CreditOverrun},
-    links::{LaneAllowances, Links, get_charge},
+    links::{LaneAllowances, Links, get_charge, get_control_charge},
     tuning::*,
 };
 
@@ -227,7 +227,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     }
 
     /// Charges a frame to `peer`, and returns what the user must handle. `Err` names what `peer` is blamed for.
-    pub fn handle_frame<C: BorshDeserialize>(
+    pub fn handle_frame<C: BorshSerialize + BorshDeserialize>(
         &mut self,
         now: Instant,
         peer: ReplicaId,
@@ -318,7 +318,8 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         select_grants: fn(CreditHeader) -> CreditHeader,
     ) -> bool {
         let reserved_credit = if channel == Channel::Control { RESERVED_FRAME_CREDIT } else { 0 };
-        let has_credit = self.links.try_spend(peer, CreditKind::Frames, 1, reserved_credit);
+        let has_credit =
+            self.links.try_spend(peer, CreditKind::Frames, get_control_charge(body), reserved_credit);
         let Some(credit) = self.links.issue_header(now, peer) else { return false };
         if has_credit {
             let frame = Frame::<&C, A>::Control { credit: select_grants(credit), body }.encode();

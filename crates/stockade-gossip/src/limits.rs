@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_types::{MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
+use stockade_types::{MAX_BATCH_BODY_BYTES, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, Parameters, Thresholds};
 
 use crate::{Layout, LinkProfile, TokenBucket, credit::CREDIT_KIND_COUNT, tuning::*};
 
@@ -71,19 +71,20 @@ impl Limits {
             / CAPACITY_PER_RESPONSE_RATE;
         let max_faulty = thresholds.max_faulty.max(1) as u64;
         let [frame_window, request_window, batch_window, _] = INITIAL_CREDIT;
-        let leader_frames_per_s = BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s;
-        let frames = CreditLimit {
-            rate_per_s: BASE_FRAMES_PER_S,
-            burst: leader_frames_per_s / 2,
-            window: frame_window.max(leader_frames_per_s),
+        let create_frame_limit = |frames_per_block: u64| {
+            let rate_per_s = BASE_FRAMES_PER_S + frames_per_block * blocks_per_s;
+            CreditLimit { rate_per_s, burst: rate_per_s / 2, window: frame_window.max(rate_per_s) }
         };
+        let frames = CreditLimit { rate_per_s: BASE_FRAMES_PER_S, ..create_frame_limit(FRAMES_PER_BLOCK) };
+        // The tips' signatures are shorter than the tips.
+        let proposal_bytes = 2 * MAX_BODY_HEADER_BYTES as usize * thresholds.member_count / MAX_MEMBERS;
         let requests_per_s = MAX_REQUESTS_PER_S.div_ceil(max_faulty);
         let requests =
             CreditLimit { rate_per_s: requests_per_s, burst: MAX_REQUEST_BURST, window: request_window };
         let batches =
             CreditLimit { rate_per_s: BASE_BATCH_BYTES_PER_S, burst: batch_window, window: batch_window };
         let window = symbol_rate * MAX_CREDITED_ROUND_TRIP.as_millis() as u64 / 1_000 + largest_slice_bytes;
-        let symbols = CreditLimit { rate_per_s: window / SYMBOL_WINDOW_REFILL_S, burst: window, window };
+        let symbols = CreditLimit { rate_per_s: 0, burst: window, window };
         Self {
             max_body_bytes: (max_payload_bytes + BODY_OVERHEAD_BYTES).min(MAX_BODY_BYTES as u64),
             symbol_buffer_bytes: BUFFERED_SLICES * largest_slice_bytes,
@@ -93,7 +94,7 @@ impl Limits {
             small_symbols_per_s: SMALL_SYMBOLS_PER_BLOCK * blocks_per_s,
             credit: [frames, requests, batches, symbols],
             leader_credit: [
-                CreditLimit { rate_per_s: leader_frames_per_s, ..frames },
+                create_frame_limit(FRAMES_PER_BLOCK + (proposal_bytes / MAX_DATAGRAM_FRAME_BYTES) as u64),
                 requests,
                 batches,
                 CreditLimit { rate_per_s: symbol_rate, ..symbols },
@@ -105,7 +106,7 @@ impl Limits {
             },
             shared_responses: ResponseLimit {
                 bytes_per_s: response_rate / max_faulty,
-                burst_bytes: response_rate,
+                burst_bytes: response_rate / max_faulty,
             },
         }
     }

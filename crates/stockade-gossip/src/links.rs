@@ -2,10 +2,10 @@
 //!
 //! | Credit | Rate | Window |
 //! |---|---|---|
-//! | Control frames | A base rate, and 5/4 of the typical link's frames. The leader's link gets four per block instead | At least a second of the leader's rate |
+//! | Control frames, in packets | A base rate, and 5/4 of the typical link's packets. The leader's link gets a proposal and four per block instead | At least a second of the leader's rate |
 //! | Requests | A base rate, and 5/4 of the typical link's requests | Fixed |
-//! | Symbols | A base rate, and 5/4 of the typical link's bytes. The leader's link gets the capacity instead | Half a second at the capacity |
-//! | Batches | A base rate, and 5/4 of the lanes' allowance at a leader | Three batches, and a round trip of that allowance |
+//! | Symbols | 5/4 of the typical link's bytes, and a window per leader. The leader's link gets the capacity instead | Half a second at the capacity |
+//! | Batches | At a leader, a base rate and 5/4 of the lanes' allowance. Elsewhere the senders share one base rate | Three batches, and a round trip of that allowance |
 //!
 //! The *typical* link has the `f + 1`-th highest recent usage, so it uses no more than some correct member's link.
 //!
@@ -15,7 +15,10 @@
 
 use std::{cmp::Ordering, time::Duration};
 
-use stockade_types::{BULK_WINDOW_BYTES, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Thresholds};
+use borsh::BorshSerialize;
+use stockade_types::{
+    BULK_WINDOW_BYTES, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MemberSet, ReplicaId, Thresholds,
+};
 
 use crate::{
     CreditHeader, Frame, Limits, TokenBucket,
@@ -37,10 +40,15 @@ pub(crate) fn get_charge(encoding: &[u8]) -> u64 {
     (encoding.len() as u64).max(MIN_FRAME_CHARGE_BYTES)
 }
 
+/// Returns the frame credit that a control frame with `body` spends: about one per packet, which is what it costs.
+pub(crate) fn get_control_charge(body: &impl BorshSerialize) -> u64 {
+    1 + (borsh::object_length(body).unwrap_or(0) / MAX_DATAGRAM_FRAME_BYTES) as u64
+}
+
 /// Returns the credit that `frame` spends, and the amount.
-pub fn get_frame_charge<C, A>(frame: &Frame<C, A>) -> Option<(CreditKind, u64)> {
+pub fn get_frame_charge<C: BorshSerialize, A>(frame: &Frame<C, A>) -> Option<(CreditKind, u64)> {
     match frame {
-        Frame::Control { .. } => Some((CreditKind::Frames, 1)),
+        Frame::Control { body, .. } => Some((CreditKind::Frames, get_control_charge(body))),
         Frame::Request { .. } => Some((CreditKind::Requests, 1)),
         Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => {
             Some((CreditKind::BatchBytes, get_charge(encoding)))
@@ -108,6 +116,7 @@ pub(crate) struct Links {
     typical_usages: [(f64, f64); CREDIT_KIND_COUNT],
     updated_at: Instant,
     has_allowances: bool,
+    leader: Option<ReplicaId>,
 }
 
 impl Links {
@@ -119,6 +128,7 @@ impl Links {
             typical_usages: Default::default(),
             updated_at: Instant::default(),
             has_allowances: false,
+            leader: None,
         }
     }
 
@@ -161,7 +171,11 @@ impl Links {
     }
 
     /// Charges `frame` to the link of `peer`, and applies its grants.
-    pub fn receive_frame<C, A>(&mut self, peer: ReplicaId, frame: &Frame<C, A>) -> Result<(), CreditOverrun> {
+    pub fn receive_frame<C: BorshSerialize, A>(
+        &mut self,
+        peer: ReplicaId,
+        frame: &Frame<C, A>,
+    ) -> Result<(), CreditOverrun> {
         let Member { link: Some(link), accounts, .. } = &mut self.members[peer.to_index()] else {
             return Ok(());
         };
@@ -223,11 +237,17 @@ impl Links {
         );
         if !std::mem::replace(&mut self.has_allowances, allowances.is_some()) && allowances.is_some() {
             // The owners send all their unordered batches to a new leader.
-            for member in &mut self.members {
-                member.accounts[CreditKind::BatchBytes as usize].tokens.add_tokens(u64::MAX);
-            }
+            self.fill_tokens(CreditKind::BatchBytes);
+        }
+        if self.leader.replace(leader) != Some(leader) {
+            // Only a leader can make a correct relay spend more than the typical link, by sending it longer slices.
+            self.fill_tokens(CreditKind::SymbolBytes);
         }
         slice_bytes
+    }
+
+    fn fill_tokens(&mut self, kind: CreditKind) {
+        self.members.iter_mut().for_each(|member| member.accounts[kind as usize].tokens.add_tokens(u64::MAX));
     }
 
     /// Returns what the typical link of `peers`, or that of `source`, has spent since the last call, with the margin.
@@ -268,7 +288,13 @@ impl Links {
         let total_usage: f64 = backlogged.iter().map(get_usage).sum();
         let round_trips = peers.iter().map(|peer| self.members[peer.to_index()].round_trip);
         let max_round_trip = select_typical(round_trips.collect()).max(MAX_CREDITED_ROUND_TRIP);
-        let base = limits.credit[CreditKind::BatchBytes as usize];
+        let mut base = limits.credit[CreditKind::BatchBytes as usize];
+        if allowances.limit_bytes_per_s == 0 {
+            let is_sending = |peer: &ReplicaId| {
+                !self.members[peer.to_index()].accounts[CreditKind::BatchBytes as usize].tokens.is_full(now)
+            };
+            base.rate_per_s /= linked.iter().filter(is_sending).count().max(1) as u64;
+        }
         for peer in linked.iter() {
             let member = &mut self.members[peer.to_index()];
             let share = if backlogged.contains(peer) {

@@ -58,6 +58,10 @@ impl TokenBucket {
         (self.microtokens.max(0) / MICROTOKENS_PER_TOKEN) as u64
     }
 
+    pub fn is_full(&mut self, now: Instant) -> bool {
+        self.get_available(now) == self.burst
+    }
+
     /// Consumes `amount` even if it is not available. Later refills repay the debt first.
     pub fn consume_with_debt(&mut self, now: Instant, amount: u64) {
         self.refill_tokens(now);

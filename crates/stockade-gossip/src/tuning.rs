@@ -70,9 +70,7 @@ pub(crate) const CREDIT_MARGIN: f64 = 1.25;
 pub(crate) const MAX_CREDITED_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A grant waits for the next status, which a slow host or a stretched interval delays by about this.
 pub(crate) const GRANT_MARGIN: Duration = Duration::from_millis(100);
-/// A link that spends more symbols than the typical one regains its window in this many seconds.
-pub(crate) const SYMBOL_WINDOW_REFILL_S: u64 = 30;
-/// Control frames that are granted per second for heartbeats and adverts, and to the leader per block.
+/// Control frames that are granted per second for heartbeats and adverts, and to the leader per block besides its proposal.
 pub(crate) const BASE_FRAMES_PER_S: u64 = 25;
 pub(crate) const FRAMES_PER_BLOCK: u64 = 4;
 /// `f` members together serve this fraction of the capacity to `f` requesters, and as much again to whoever asks first.
@@ -85,9 +83,10 @@ pub(crate) const SIGNATURE_CHECKS_PER_S: u64 = 100;
 pub(crate) const RESERVED_FRAME_CREDIT: u64 = INITIAL_FRAME_CREDIT / 4;
 /// The batch credit that fragments leave to the main lane: the largest frame of batches.
 pub(crate) const RESERVED_BATCH_CREDIT: u64 = MAX_BATCH_BODY_BYTES as u64 + 2 * BATCH_CHARGE_BYTES;
-/// Covers an overdue chain, and a forwarded batch of each lane, per interval of those.
+/// Covers an overdue chain, and a forwarded batch of each lane, per interval of those. At a member that does not lead,
+/// the members that send batches share it.
 pub(crate) const BASE_BATCH_BYTES_PER_S: u64 = INITIAL_BYTE_CREDIT + RESERVED_BATCH_CREDIT;
-/// A member that does not lead thus grants about as many batch frames as base control frames.
+/// A member that does not lead thus grants, in all, about as many batch frames as one link's base control frames.
 pub(crate) const MIN_FOLLOWER_BATCH_CHARGE_BYTES: u64 = BASE_BATCH_BYTES_PER_S / BASE_FRAMES_PER_S;
 /// A data frame spends at least the charge of an empty batch, which bounds the number of frames.
 pub(crate) const MIN_FRAME_CHARGE_BYTES: u64 = BATCH_CHARGE_BYTES;

@@ -5,7 +5,9 @@ use std::{ops::Range, time::Duration};
 use stockade_gossip::{
     CREDIT_KIND_COUNT, CreditHeader, CreditKind, Frame, Grant, INITIAL_CREDIT, LaneAllowances, Limits,
 };
-use stockade_types::{BULK_WINDOW_BYTES, Channel, Parameters, ReplicaId, Thresholds};
+use stockade_types::{
+    BULK_WINDOW_BYTES, Channel, MAX_DATAGRAM_FRAME_BYTES, Parameters, ReplicaId, Thresholds,
+};
 
 use crate::{
     fetcher::{at_ms, create_set},
@@ -93,8 +95,8 @@ fn floods_of_f_members_get_little_more_than_honest_links_use() {
         (CreditKind::Frames, 50, 90),
         (CreditKind::Requests, 0, 8),
         (CreditKind::Requests, 100, 135),
-        (CreditKind::SymbolBytes, 110_000, 180_000),
-        (CreditKind::BatchBytes, 0, 250_000),
+        (CreditKind::SymbolBytes, 110_000, 140_000),
+        (CreditKind::BatchBytes, 0, 20_000),
     ] {
         let mut senders = Senders::new(kind, None);
         senders.run_for(2_000, flood_beside(honest_rate));
@@ -105,6 +107,32 @@ fn floods_of_f_members_get_little_more_than_honest_links_use() {
         );
         senders.assert_honest_demands_are_met();
     }
+}
+
+#[test]
+fn single_sender_of_overdue_batches_gets_the_whole_base_rate() {
+    let mut senders = Senders::new(CreditKind::BatchBytes, None);
+    senders.run_for(20_000, |index| if index == 2 { 240_000 } else { 0 });
+    senders.assert_honest_demands_are_met();
+}
+
+#[test]
+fn relay_regains_its_window_of_symbols_when_the_leader_changes() {
+    let mut senders = Senders::new(CreditKind::SymbolBytes, None);
+    let get_rate = |index| if index == 2 { 1 << 40 } else { 0 };
+    let window_bytes = senders.run_for(2_000, get_rate)[2];
+    assert_eq!(senders.run_for(2_000, get_rate)[2], 0);
+    senders.receiver.set_leader(ReplicaId::from_index(3));
+    assert!(senders.run_for(2_000, get_rate)[2] > window_bytes / 3);
+}
+
+#[test]
+fn control_frame_spends_credit_for_each_packet() {
+    let mut sender = Network::new(MEMBER_COUNT).members.swap_remove(RECEIVER);
+    let body = vec![0u8; 10 * MAX_DATAGRAM_FRAME_BYTES - 100];
+    let sent_count =
+        (0..200).take_while(|_| sender.send_control(at_ms(0), SOURCE, Channel::Protected, &body)).count();
+    assert_eq!(sent_count as u64, INITIAL_CREDIT[CreditKind::Frames as usize] / 10);
 }
 
 #[test]

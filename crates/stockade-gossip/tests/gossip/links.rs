@@ -260,7 +260,7 @@ fn count_responses(member: &mut Member, peer: ReplicaId) -> usize {
 #[test]
 fn requester_spends_its_own_quota_and_the_shared_one_until_it_is_replaced() {
     let mut member = create_member(0);
-    assert_eq!(count_responses(&mut member, PEER), 5 + 40);
+    assert_eq!(count_responses(&mut member, PEER), 5 + 10);
     assert_eq!(count_responses(&mut member, ReplicaId::from_index(2)), 5);
     member.replace_link(PEER, true);
     assert_eq!(count_responses(&mut member, PEER), 0);
