@@ -1,7 +1,9 @@
 //! The rules that scan all peers, and so run once per tick instead of once per step.
 
+use std::time::Duration;
+
 use stockade_consensus::ReplicaObservation;
-use stockade_types::{LaneId, LaneTip};
+use stockade_types::{LaneId, LaneTip, MIN_RECORD_CHARGE_BYTES};
 
 use stockade_gossip::LaneAllowances;
 
@@ -57,7 +59,16 @@ impl Replica {
         if !self.may_lead_soon() {
             self.collector.clear_lanes();
         }
-        self.reporter.set_spacing(self.group.timing.round_trip.max(MIN_RECORD_SPACING).as_millis() as u64);
+        self.reporter.set_spacing(self.get_record_spacing().as_millis() as u64);
+    }
+
+    /// Messages wait behind the records of their lane, so those use only the half of its guarantee that steady load leaves.
+    fn get_record_spacing(&self) -> Duration {
+        let context = self.group.to_context();
+        let free_rate = context.allocation.get_guaranteed_rate(context.id) / 2;
+        Duration::from_millis(MIN_RECORD_CHARGE_BYTES * 1_000 / free_rate.max(1))
+            .clamp(MIN_RECORD_SPACING, WATCH_INTERVAL)
+            .max(context.timing.round_trip)
     }
 
     fn get_lane_allowances(&self) -> LaneAllowances {
