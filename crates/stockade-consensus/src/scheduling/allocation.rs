@@ -2,16 +2,19 @@
 //!
 //! Invariants:
 //! - The limit follows the median main lane's rate, so `f` members can raise it only to what an honest member's load
-//!   implies, however slowly they grow. Nobody can lower it below `provisioned_bytes_per_s`.
+//!   implies, however slowly they grow. It is at least `provisioned_bytes_per_s`, less [`SHED_FRACTION`] of that while
+//!   an honest host that the quorum needs is short of CPU.
 //! - A lane's guarantee is an equal share plus a reservation of up to [`RESERVATION_FACTOR`] times its rate.
 //!   Reservations are first come, first served, so no other lane can lower one. Those from the provisioned rate are kept
 //!   apart from those that a higher limit adds, and only the latter shrink when the limit falls again.
 //! - A reservation falls by at most a sixtieth per second of block time. A leader that throttles a lane, or that makes
 //!   block time jump within the clock skew, therefore lowers no guarantee to the lane's rate before it is replaced.
+//! - While hosts are short of CPU, the equal shares shrink to a quarter, and the rest is reserved too. The load that came
+//!   first then holds those reservations, so filler that follows it is guaranteed only a twelfth of the provisioned rate.
 //!
 //! A replica that has not seen the earlier blocks derives reservations in proportion to the current rates within a
 //! second.
-//! Memory: six values per member.
+//! Memory: seven values per member.
 
 use std::{array::from_fn, time::Duration};
 
@@ -31,14 +34,25 @@ const GROWTH_FACTOR: u64 = 4;
 /// Large messages are guaranteed half of the limit in addition, up to this fraction of the capacity.
 const CAPACITY_PER_BULK_RATE: u64 = 4;
 
+/// The part of the provisioned rate that hosts which are short of CPU do not carry. The rest exceeds the normal load by
+/// a fifth. One-core hosts fell seconds behind with all of it; see `journal/allocation.md`.
+const SHED_FRACTION: f64 = 0.4;
+/// The part of an equal share of the provisioned rate, and of the bulk rate, that remains on such hosts.
+const SHORTAGE_FRACTION: f64 = 0.25;
+
 /// Rates are charged bytes per second.
 #[derive(Clone, Debug)]
 pub struct Allocation {
     /// What a correct leader orders from the main lanes while they wait, unless its block interval is stretched.
     pub limit_bytes_per_s: u64,
     bulk_rate: u64,
-    equal_rate: u64,
-    /// The reservations from the provisioned rate, and from the rest of the limit.
+    /// The equal share of the provisioned rate, and what the rest of the limit adds to it.
+    provisioned_share: f64,
+    raised_share: f64,
+    /// 1 while the hosts are short of CPU. It then fades, so that filler returns gradually.
+    shortage: f64,
+    /// The reservations from the provisioned rate with and without a shortage, and from the rest of the limit.
+    shortage_pool: ReservationPool,
     provisioned_pool: ReservationPool,
     raised_pool: ReservationPool,
     mean_rates: [f64; MAX_LANES],
@@ -84,8 +98,8 @@ pub fn compute_limit(rates: impl Iterator<Item = u64>, membership: &Membership) 
         .min(parameters.capacity_bytes_per_s)
 }
 
-/// Returns the rate that the bulk lanes share at least under `limit_rate`.
-pub(super) fn compute_bulk_rate(limit_rate: u64, parameters: &Parameters) -> u64 {
+/// Returns the rate that the bulk lanes share at least under `limit_rate`, unless the hosts are short of CPU.
+fn compute_normal_bulk_rate(limit_rate: u64, parameters: &Parameters) -> u64 {
     (limit_rate / 2).min(parameters.capacity_bytes_per_s / CAPACITY_PER_BULK_RATE)
 }
 
@@ -126,7 +140,10 @@ impl Allocation {
         let mut allocation = Self {
             limit_bytes_per_s: 0,
             bulk_rate: 0,
-            equal_rate: 0,
+            provisioned_share: 0.0,
+            raised_share: 0.0,
+            shortage: 0.0,
+            shortage_pool: ReservationPool::EMPTY,
             provisioned_pool: ReservationPool::EMPTY,
             raised_pool: ReservationPool::EMPTY,
             mean_rates: [0.0; MAX_LANES],
@@ -140,7 +157,39 @@ impl Allocation {
     /// Returns the rate of `member`'s main lane that a correct leader serves before any other load.
     pub fn get_guaranteed_rate(&self, member: ReplicaId) -> u64 {
         let index = member.to_index();
-        self.equal_rate + (self.provisioned_pool.rates[index] + self.raised_pool.rates[index]) as u64
+        let normal_rate = self.provisioned_share + self.provisioned_pool.rates[index];
+        let shortage_rate = SHORTAGE_FRACTION * self.provisioned_share + self.shortage_pool.rates[index];
+        let shed_rate = self.shortage * (normal_rate - shortage_rate).max(0.0);
+        (normal_rate - shed_rate + self.raised_share + self.raised_pool.rates[index]) as u64
+    }
+
+    /// Call it before each block at which the agreed pace shows a shortage of CPU.
+    pub fn record_cpu_shortage(&mut self) {
+        self.shortage = 1.0;
+    }
+
+    /// Returns `amount`, or less after a shortage of CPU, and 0 during one.
+    pub(super) fn scale_by_spare_cpu(&self, amount: u64) -> u64 {
+        ((1.0 - self.shortage) * amount as f64) as u64
+    }
+
+    /// Returns the limit, raised toward `arrival_limit_rate` as far as the hosts have CPU for a burst.
+    pub(super) fn raise_limit(&self, arrival_limit_rate: u64, parameters: &Parameters) -> u64 {
+        let burst_rate =
+            arrival_limit_rate.saturating_sub(self.limit_bytes_per_s + self.get_shed_rate(parameters));
+        // An allocation can be that of an epoch with a higher capacity.
+        (self.limit_bytes_per_s + self.scale_by_spare_cpu(burst_rate)).min(parameters.capacity_bytes_per_s)
+    }
+
+    /// Returns the rate that the bulk lanes share at least under `limit_rate`.
+    pub(super) fn compute_bulk_rate(&self, limit_rate: u64, parameters: &Parameters) -> u64 {
+        let normal_rate = compute_normal_bulk_rate(limit_rate + self.get_shed_rate(parameters), parameters);
+        (normal_rate as f64 * (1.0 - self.shortage * (1.0 - SHORTAGE_FRACTION))) as u64
+    }
+
+    fn get_shed_rate(&self, parameters: &Parameters) -> u64 {
+        let provisioned_rate = parameters.provisioned_bytes_per_s.min(parameters.capacity_bytes_per_s);
+        (self.shortage * SHED_FRACTION * provisioned_rate as f64) as u64
     }
 
     /// Returns the rate that the waiting bulk lanes share at least, unless the block interval is stretched.
@@ -151,6 +200,11 @@ impl Allocation {
     /// Returns the rate at which `lane` was ordered in about the last second.
     pub fn get_ordered_rate(&self, lane: LaneId) -> u64 {
         self.mean_rates[lane.to_index()] as u64
+    }
+
+    /// Returns the rate at which all lanes were ordered in about the last second.
+    pub fn sum_ordered_rates(&self) -> u64 {
+        self.mean_rates.iter().sum::<f64>() as u64
     }
 
     /// Returns the rate at which all bulk lanes were ordered in about the last second.
@@ -164,26 +218,29 @@ impl Allocation {
         let (parameters, members) = (&membership.epoch.parameters, membership.members);
         let get_member_rate = |member| self.get_ordered_rate(LaneId::main_of(member));
         let limit_rate = compute_limit(members.iter().map(get_member_rate), membership);
-        self.limit_bytes_per_s = limit_rate;
-        self.bulk_rate = compute_bulk_rate(limit_rate, parameters);
-        let compute_equal_rate = |limit_rate: u64| {
-            let other_rate = compute_bulk_rate(limit_rate, parameters) + limit_rate / 2;
-            limit_rate.min(parameters.capacity_bytes_per_s - other_rate) / members.len() as u64
-        };
-        self.equal_rate = compute_equal_rate(limit_rate);
-
+        let provisioned_rate = parameters.provisioned_bytes_per_s.min(limit_rate);
         let decay = (-elapsed.div_duration_f64(RESERVATION_DURATION)).exp();
+        self.shortage *= decay;
+        self.limit_bytes_per_s = limit_rate - self.get_shed_rate(parameters);
+        self.bulk_rate = self.compute_bulk_rate(self.limit_bytes_per_s, parameters);
+        let [provisioned_share, equal_share] = [provisioned_rate, limit_rate].map(|limit_rate| {
+            let other_rate = compute_normal_bulk_rate(limit_rate, parameters) + limit_rate / 2;
+            (limit_rate.min(parameters.capacity_bytes_per_s - other_rate) / members.len() as u64) as f64
+        });
+        (self.provisioned_share, self.raised_share) = (provisioned_share, equal_share - provisioned_share);
+
         let mut target_rates = [0.0; MAX_MEMBERS];
         for member in members.iter() {
             target_rates[member.to_index()] =
                 RESERVATION_FACTOR * self.mean_rates[LaneId::main_of(member).to_index()];
         }
-        let provisioned_rate = parameters.provisioned_bytes_per_s.min(limit_rate);
-        let needed_rates = target_rates.map(|rate| rate - compute_equal_rate(provisioned_rate) as f64);
+        let needed_rates = target_rates.map(|rate| rate - SHORTAGE_FRACTION * provisioned_share);
+        let pool_rate = (1.0 - SHORTAGE_FRACTION) * provisioned_rate as f64;
+        self.shortage_pool.update_reservations(pool_rate as u64, needed_rates, decay);
+        let needed_rates = target_rates.map(|rate| rate - provisioned_share);
         self.provisioned_pool.update_reservations(provisioned_rate / 2, needed_rates, decay);
-        let needed_rates = from_fn(|index| {
-            target_rates[index] - self.equal_rate as f64 - self.provisioned_pool.rates[index]
-        });
+        let needed_rates =
+            from_fn(|index| target_rates[index] - equal_share - self.provisioned_pool.rates[index]);
         self.raised_pool.update_reservations((limit_rate - provisioned_rate) / 2, needed_rates, decay);
     }
 }

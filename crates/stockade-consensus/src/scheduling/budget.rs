@@ -6,22 +6,25 @@
 //!   normal commit time of it is not final. So slow hosts and links slow the lanes that exceed their guarantees.
 //! - The limit is the allocation's, or the same function of the rates at which batches arrive if that is higher. A burst
 //!   at most members thus raises it before any of the burst is final. A backlog counts only once, when it arrives.
-//! - If a block leaves more than `f` lanes waiting, one of them is honest. The next has room for that much at `f + 1`
-//!   lanes, up to the limit again. So load that moves to another member beside filler is still served.
+//! - If a block leaves `f + k` main lanes waiting, `k` of them are honest. The next *relieves* the `k` shortest backlogs first,
+//!   and has room for them, up to the limit again. So load that moves to another member beside filler is still served.
+//! - Large messages travel at three times the bulk rate while earlier blocks have left that much unused. All members
+//!   share those savings, so their mean rate is no higher.
 //!
 //! Memory: three values per member, and one per block that is not final.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use stockade_types::{
-    BATCH_CHARGE_BYTES, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, Membership, ReplicaId,
+    BATCH_CHARGE_BYTES, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, Membership,
+    Parameters, ReplicaId,
 };
 
 use super::{
-    allocation::{Allocation, compute_bulk_rate, compute_limit, update_mean_rate},
+    allocation::{Allocation, compute_limit, update_mean_rate},
     cut::LaneQueue,
 };
-use crate::{get_max_payload_bytes, select_largest};
+use crate::{get_max_payload_bytes, select_largest, tuning::MAX_ADVANCE_BYTES};
 
 /// A lane may use its guarantee of this long at once. It covers a batch that has missed a few blocks.
 const GUARANTEE_BURST: Duration = Duration::from_millis(200);
@@ -50,6 +53,8 @@ pub(crate) struct BlockConditions<'a> {
 pub(super) struct BlockBudget {
     /// For each queue, the number of batches that its guarantee covers.
     pub guaranteed_counts: Vec<usize>,
+    /// Their main lanes go first within `spare_bytes`.
+    pub relieved_members: MemberSet,
     /// For the main lanes' further batches. The bulk lanes get what is left of it.
     pub spare_bytes: u64,
     pub bulk_bytes: u64,
@@ -72,6 +77,8 @@ pub(super) struct BlockPlanner {
     arrival_limit_rate: u64,
     /// What each block that is not final has carried beyond the guarantees, oldest first.
     shared_bytes: VecDeque<u64>,
+    /// What the recent blocks have left of the limit and the bulk rate, up to [`MAX_ADVANCE_BYTES`].
+    saved_bytes: u64,
 }
 
 impl Default for BlockPlanner {
@@ -81,6 +88,7 @@ impl Default for BlockPlanner {
             planned_at: Instant::default(),
             arrival_limit_rate: 0,
             shared_bytes: VecDeque::new(),
+            saved_bytes: 0,
         }
     }
 }
@@ -89,40 +97,45 @@ fn to_bytes(bytes_per_s: u64, duration: Duration) -> u64 {
     (bytes_per_s as f64 * duration.as_secs_f64()) as u64
 }
 
-/// Returns the bytes per second for the bulk lanes, besides what the main lanes leave of `limit_rate`. Large messages are
+/// Returns the bytes per second for the bulk lanes, besides what the main lanes leave of the limit. Large messages are
 /// too rare for a median rate, so it is twice their total rate while most members have one waiting.
-fn choose_bulk_rate(queues: &[LaneQueue], limit_rate: u64, conditions: &BlockConditions) -> u64 {
+fn choose_bulk_rate(
+    queues: &[LaneQueue],
+    min_rate: u64,
+    free_rate: u64,
+    conditions: &BlockConditions,
+) -> u64 {
     let BlockConditions { allocation, membership, .. } = conditions;
-    let parameters = &membership.epoch.parameters;
-    let min_rate = compute_bulk_rate(limit_rate, parameters);
     match queues.iter().filter(|queue| queue.previous.lane.is_bulk()).count() {
         0 => 0,
         lane_count if 2 * lane_count <= membership.thresholds.member_count => min_rate,
-        _ => (2 * allocation.sum_bulk_rates(membership))
-            .min(parameters.capacity_bytes_per_s - limit_rate)
-            .max(min_rate),
+        _ => (2 * allocation.sum_bulk_rates(membership)).min(free_rate).max(min_rate),
     }
 }
 
 impl BlockPlanner {
     /// Returns the bytes per second that the leader orders from main lanes that wait.
-    pub fn get_limit(&self, allocation: &Allocation) -> u64 {
-        allocation.limit_bytes_per_s.max(self.arrival_limit_rate)
+    pub fn get_limit(&self, allocation: &Allocation, parameters: &Parameters) -> u64 {
+        allocation.raise_limit(self.arrival_limit_rate, parameters)
     }
 
     pub fn plan_block(&mut self, queues: &[LaneQueue], conditions: &BlockConditions) -> BlockBudget {
         let BlockConditions { now, interval, base_interval, allocation, membership, .. } = *conditions;
         let parameters = &membership.epoch.parameters;
         let elapsed = (now - std::mem::replace(&mut self.planned_at, now)).max(base_interval / 2);
-        let relief_rate =
-            (self.compute_relief_bytes(queues, membership) as f64 / base_interval.as_secs_f64()) as u64;
+        let (relieved_members, relief_bytes) = self.plan_relief(queues, conditions);
+        let relief_rate = (relief_bytes as f64 / base_interval.as_secs_f64()) as u64;
         self.record_arrivals(queues, elapsed, conditions);
-        // The allocation can be that of an epoch with a higher capacity.
-        let limit_rate = self.get_limit(allocation).min(parameters.capacity_bytes_per_s);
-        let bulk_rate = choose_bulk_rate(queues, limit_rate, conditions);
-        let main_rate =
-            (limit_rate + relief_rate.min(limit_rate)).min(parameters.capacity_bytes_per_s - bulk_rate);
-        let bulk_bytes = to_bytes(bulk_rate, base_interval).min(get_max_payload_bytes(parameters) / 2);
+        let (capacity, limit_rate) =
+            (parameters.capacity_bytes_per_s, self.get_limit(allocation, parameters));
+        let min_bulk_rate = allocation.compute_bulk_rate(limit_rate, parameters);
+        let bulk_rate = choose_bulk_rate(queues, min_bulk_rate, capacity - limit_rate, conditions);
+        let main_rate = (limit_rate + relief_rate.min(limit_rate)).min(capacity - bulk_rate);
+        let advance_rate = (2 * min_bulk_rate.min(bulk_rate)).min(capacity - main_rate - bulk_rate);
+        let advance_bytes = to_bytes(advance_rate, base_interval).min(self.saved_bytes);
+        self.saved_bytes += to_bytes(limit_rate + min_bulk_rate, elapsed);
+        let bulk_bytes =
+            (to_bytes(bulk_rate, base_interval) + advance_bytes).min(get_max_payload_bytes(parameters) / 2);
         let max_main_bytes = get_max_payload_bytes(parameters) - bulk_bytes;
 
         let max_guaranteed_bytes = to_bytes(limit_rate, SMOOTHED_INTERVALS * interval).min(max_main_bytes);
@@ -139,17 +152,27 @@ impl BlockPlanner {
         let fraction = (free_bytes as f64 / (spare_bytes + bulk_bytes).max(1) as f64).min(1.0);
         let [spare_bytes, bulk_bytes] =
             [spare_bytes, bulk_bytes].map(|size_bytes| (size_bytes as f64 * fraction) as u64);
-        BlockBudget { guaranteed_counts, spare_bytes, bulk_bytes }
+        BlockBudget { guaranteed_counts, relieved_members, spare_bytes, bulk_bytes }
     }
 
-    /// Returns `f + 1` times the bytes that the last block has left waiting in each of `f + 1` main lanes.
-    fn compute_relief_bytes(&self, queues: &[LaneQueue], membership: &Membership) -> u64 {
+    /// Returns the members whose main lanes the last block has left waiting, without the `f` whose guarantees need longest
+    /// for that. Also returns the bytes of their backlogs, plus `f` times the `f + 1`-th largest unless CPU is short.
+    fn plan_relief(&self, queues: &[LaneQueue], conditions: &BlockConditions) -> (MemberSet, u64) {
+        let (allocation, max_faulty) = (conditions.allocation, conditions.membership.thresholds.max_faulty);
+        let get_backlog = |tip: LaneTip| {
+            let owner = tip.lane.get_owner();
+            (owner, self.accounts[owner.to_index()].arrived_offset.saturating_sub(tip.offset))
+        };
         let tips = queues.iter().map(|queue| queue.previous).filter(|tip| !tip.lane.is_bulk());
-        let waiting_bytes = tips.map(|tip| {
-            self.accounts[tip.lane.get_owner().to_index()].arrived_offset.saturating_sub(tip.offset)
+        let mut backlogs: Vec<_> = tips.map(get_backlog).filter(|backlog| backlog.1 > 0).collect();
+        let shared_bytes = select_largest(backlogs.iter().map(|backlog| backlog.1), max_faulty + 1);
+        backlogs.sort_by_key(|&(owner, size_bytes)| {
+            size_bytes.saturating_mul(1_000) / allocation.get_guaranteed_rate(owner).max(1)
         });
-        let rank = membership.thresholds.one_honest;
-        select_largest(waiting_bytes, rank).unwrap_or(0) * rank as u64
+        backlogs.truncate(backlogs.len().saturating_sub(max_faulty));
+        let own_bytes: u64 = backlogs.iter().map(|backlog| backlog.1).sum();
+        let shared_bytes = allocation.scale_by_spare_cpu(shared_bytes.unwrap_or(0) * max_faulty as u64);
+        (backlogs.iter().map(|backlog| backlog.0).collect(), own_bytes + shared_bytes)
     }
 
     /// Adds the tokens of `elapsed`, and derives the limit from the batches that arrived meanwhile.
@@ -213,9 +236,10 @@ impl BlockPlanner {
         counts
     }
 
-    /// Records what the planned block carries beyond the guarantees.
-    pub fn record_shared_bytes(&mut self, size_bytes: u64) {
-        self.shared_bytes.push_back(size_bytes);
+    /// Records what the planned block carries in all, and within the guarantees.
+    pub fn record_carried_bytes(&mut self, total_bytes: u64, guaranteed_bytes: u64) {
+        self.shared_bytes.push_back(total_bytes - guaranteed_bytes);
+        self.saved_bytes = self.saved_bytes.saturating_sub(total_bytes).min(MAX_ADVANCE_BYTES);
     }
 
     /// Spends the tokens for `size_bytes` that a block orders. Bytes from the spare part spend them too, but leave no debt.

@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 
-use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, ReplicaId};
+use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, MAX_MEMBERS, MemberSet, Parameters, ReplicaId};
 
 use super::{
     Allocation,
@@ -78,10 +78,20 @@ pub(crate) struct LaneChoice {
     pub ordered_count: usize,
 }
 
-/// The fair queue of the main lanes or of the bulk lanes.
-#[derive(Clone, Copy, Debug, Default)]
+/// The parts of a block beyond the guarantees; see [`super::budget::BlockBudget`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Share {
+    Relief,
+    Spare,
+    Bulk,
+}
+
+/// The fair queue of one [`Share`].
+#[derive(Clone, Copy, Debug)]
 struct FairQueue {
     virtual_time: u64,
+    /// The virtual time at which each member's last scheduled bytes end.
+    finish_times: [u64; MAX_MEMBERS],
     /// What the last block carried beyond its budget.
     excess_bytes: u64,
 }
@@ -89,9 +99,8 @@ struct FairQueue {
 #[derive(Debug)]
 pub(crate) struct CutScheduler {
     planner: BlockPlanner,
-    fair_queues: [FairQueue; 2],
-    /// The virtual time at which each lane's last scheduled bytes end.
-    finish_times: [u64; MAX_LANES],
+    /// Indexed by [`Share`].
+    fair_queues: [FairQueue; 3],
     /// Each lane's newest batch that has travelled.
     carried_tips: [Option<LaneTip>; MAX_LANES],
     /// The tip before a large message that did not fit the capacity's backlog.
@@ -104,8 +113,7 @@ impl Default for CutScheduler {
     fn default() -> Self {
         Self {
             planner: BlockPlanner::default(),
-            fair_queues: Default::default(),
-            finish_times: [0; MAX_LANES],
+            fair_queues: [FairQueue { virtual_time: 0, finish_times: [0; _], excess_bytes: 0 }; _],
             carried_tips: [None; MAX_LANES],
             awaiting_backlog_space: None,
             awaiting_advance_space: VecDeque::new(),
@@ -155,8 +163,8 @@ impl Cut<'_> {
 
 impl CutScheduler {
     /// See [`BlockPlanner::get_limit`].
-    pub fn get_limit(&self, allocation: &Allocation) -> u64 {
-        self.planner.get_limit(allocation)
+    pub fn get_limit(&self, allocation: &Allocation, parameters: &Parameters) -> u64 {
+        self.planner.get_limit(allocation, parameters)
     }
 
     /// Records that the last choices for `owner`'s lanes did not travel.
@@ -172,9 +180,15 @@ impl CutScheduler {
             cut.try_order(index, count, 0);
         }
         let guaranteed_bytes = cut.get_carried_bytes();
-        let unused_bytes = self.share_bytes(&mut cut, false, budget.spare_bytes);
-        self.share_bytes(&mut cut, true, budget.bulk_bytes + unused_bytes);
-        self.planner.record_shared_bytes(cut.get_carried_bytes() - guaranteed_bytes);
+        let members = conditions.membership.members;
+        let unused_bytes =
+            self.share_bytes(&mut cut, Share::Relief, budget.relieved_members, budget.spare_bytes);
+        // Voters accept only one batch of the main lanes beyond a body's limit.
+        self.fair_queues[Share::Spare as usize].excess_bytes +=
+            std::mem::take(&mut self.fair_queues[Share::Relief as usize].excess_bytes);
+        let unused_bytes = self.share_bytes(&mut cut, Share::Spare, members, unused_bytes);
+        self.share_bytes(&mut cut, Share::Bulk, members, budget.bulk_bytes + unused_bytes);
+        self.planner.record_carried_bytes(cut.get_carried_bytes(), guaranteed_bytes);
         for (queue, choice) in queues.iter().zip(&cut.choices) {
             self.planner.record_ordered_bytes(queue.previous.lane, queue.get_bytes(choice.ordered_count));
             self.carried_tips[queue.previous.lane.to_index()] =
@@ -212,13 +226,18 @@ impl CutScheduler {
         }
     }
 
-    /// Divides `budget_bytes` among the bulk lanes or the main lanes, and returns the bytes that they do not need.
-    fn share_bytes(&mut self, cut: &mut Cut, is_bulk: bool, budget_bytes: u64) -> u64 {
-        let FairQueue { mut virtual_time, excess_bytes: mut used_bytes } =
-            self.fair_queues[usize::from(is_bulk)];
+    /// Divides `budget_bytes` among the bulk lanes or the main lanes of `members`, and returns the bytes that they do not need.
+    fn share_bytes(&mut self, cut: &mut Cut, share: Share, members: MemberSet, budget_bytes: u64) -> u64 {
+        let FairQueue { mut virtual_time, mut finish_times, excess_bytes: mut used_bytes } =
+            self.fair_queues[share as usize];
         let lanes = cut.queues.iter().map(|queue| queue.previous.lane).enumerate();
-        let mut turns: BinaryHeap<_> = (lanes.filter(|(_, lane)| lane.is_bulk() == is_bulk))
-            .map(|(index, lane)| Reverse((self.finish_times[lane.to_index()].max(virtual_time), index)))
+        let mut turns: BinaryHeap<_> = lanes
+            .filter(|(_, lane)| {
+                lane.is_bulk() == (share == Share::Bulk) && members.contains(lane.get_owner())
+            })
+            .map(|(index, lane)| {
+                Reverse((finish_times[lane.get_owner().to_index()].max(virtual_time), index))
+            })
             .collect();
         while let Some(Reverse((start_time, index))) = turns.pop() {
             let Some(added_bytes) = self.take_turn(cut, index, budget_bytes.saturating_sub(used_bytes))
@@ -227,11 +246,11 @@ impl CutScheduler {
             };
             used_bytes += added_bytes;
             virtual_time = start_time;
-            self.finish_times[cut.queues[index].previous.lane.to_index()] = start_time + added_bytes;
+            finish_times[cut.queues[index].previous.lane.get_owner().to_index()] = start_time + added_bytes;
             turns.push(Reverse((start_time + added_bytes, index)));
         }
-        self.fair_queues[usize::from(is_bulk)] =
-            FairQueue { virtual_time, excess_bytes: used_bytes.saturating_sub(budget_bytes) };
+        self.fair_queues[share as usize] =
+            FairQueue { virtual_time, finish_times, excess_bytes: used_bytes.saturating_sub(budget_bytes) };
         budget_bytes.saturating_sub(used_bytes)
     }
 

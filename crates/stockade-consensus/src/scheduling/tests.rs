@@ -26,6 +26,7 @@ struct Model {
     interval: Duration,
     /// What the leader is told, although the allocation follows each block at once.
     unfinalized_count: usize,
+    is_short_of_cpu: bool,
     /// The ordered tip and the waiting batches of each member's main lane, followed by those of the bulk lanes.
     lanes: Vec<(LaneTip, VecDeque<Arc<Batch>>)>,
     template: Batch,
@@ -72,6 +73,7 @@ impl Model {
             now: Instant(0),
             interval: INTERVAL,
             unfinalized_count: 3,
+            is_short_of_cpu: false,
             lanes,
             group,
         }
@@ -112,6 +114,9 @@ impl Model {
             cut,
             next_epoch: None,
         };
+        if self.is_short_of_cpu {
+            self.allocation.record_cpu_shortage();
+        }
         self.allocation = compute_allocation(&self.allocation, &header, &self.group.membership);
     }
 
@@ -247,6 +252,68 @@ fn load_that_moves_to_another_member_beside_filler_is_served() {
         outcome.rates[8] > rates[8] * 99 / 100 && outcome.sum_rates() < PROVISIONED_RATE * 3 / 2,
         "{outcome:?}"
     );
+}
+
+/// Filler that has had its guarantees for a while loses them too.
+#[test]
+fn hosts_that_are_short_of_cpu_carry_little_filler_and_delay_no_established_lane() {
+    let hot_rates = [vec![2_100_000], vec![10_000; 26]].concat();
+    for honest_rates in [create_zipf_rates(27, HONEST_RATE), vec![HONEST_RATE / 27; 27], hot_rates] {
+        for (earlier_block_count, filler_rate) in [(1, FILLER_RATE), (250, FILLER_RATE), (250, 100_000)] {
+            let (mut model, rates) =
+                (start_loaded_model(&honest_rates), add_fillers(&honest_rates, filler_rate));
+            model.run_blocks(earlier_block_count, &rates);
+            model.is_short_of_cpu = true;
+            let outcome = model.run_blocks(60 * BLOCKS_PER_S, &rates);
+            assert_eq!(outcome.waiting_counts[..27], [0; 27], "honest_rates={honest_rates:?}");
+            assert!(outcome.sum_rates() < HONEST_RATE * 6 / 5, "{outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn filler_returns_gradually_after_a_shortage_of_cpu() {
+    let honest_rates = create_zipf_rates(27, HONEST_RATE);
+    let (mut model, rates) = (start_loaded_model(&honest_rates), add_fillers(&honest_rates, FILLER_RATE));
+    model.allocation.record_cpu_shortage();
+    assert!(model.run_blocks(10 * BLOCKS_PER_S, &rates).sum_rates() < HONEST_RATE * 5 / 4);
+    model.run_blocks(180 * BLOCKS_PER_S, &rates);
+    assert!(model.run_blocks(10 * BLOCKS_PER_S, &rates).sum_rates() > PROVISIONED_RATE * 95 / 100);
+}
+
+#[test]
+fn load_at_most_members_starts_and_grows_on_hosts_that_are_short_of_cpu() {
+    let mut model = Model::new(40);
+    model.is_short_of_cpu = true;
+    for rates in [create_zipf_rates(40, HONEST_RATE), vec![HONEST_RATE / 10; 40]] {
+        model.run_blocks(10 * BLOCKS_PER_S, &rates);
+        assert_eq!(model.run_blocks(BLOCKS_PER_S, &rates).waiting_counts[..40], [0; 40], "rates={rates:?}");
+    }
+}
+
+#[test]
+fn filler_gains_nothing_from_load_that_moves_on_hosts_that_are_short_of_cpu() {
+    let honest_rates = create_zipf_rates(27, HONEST_RATE);
+    let (mut model, mut rates) = (start_loaded_model(&honest_rates), add_fillers(&honest_rates, FILLER_RATE));
+    model.is_short_of_cpu = true;
+    model.run_blocks(5 * BLOCKS_PER_S, &rates);
+    (rates[0], rates[26]) = (0, rates[0] + rates[26]);
+    let outcome = model.run_blocks(10 * BLOCKS_PER_S, &rates);
+    let filler_rate: u64 = outcome.rates[27..40].iter().sum();
+    assert!(outcome.rates[26] > rates[26] * 99 / 100, "{outcome:?}");
+    assert!(filler_rate < HONEST_RATE / 5 + rates[26], "{outcome:?}");
+}
+
+#[test]
+fn large_messages_use_saved_bytes_only_until_those_are_spent() {
+    let honest_rates = create_zipf_rates(27, HONEST_RATE);
+    let mut model = start_loaded_model(&honest_rates);
+    model.offer_largest_message(5);
+    assert!(model.run_blocks(BLOCKS_PER_S, &honest_rates).waiting_counts[40 + 5] < 8);
+    (27..40).for_each(|index| model.offer_largest_message(index));
+    let outcome = model.run_blocks(4 * BLOCKS_PER_S, &honest_rates);
+    let max_rate = PROVISIONED_RATE * 3 / 2 + crate::tuning::MAX_ADVANCE_BYTES / 4;
+    assert!(outcome.sum_rates() < max_rate, "{outcome:?}");
 }
 
 #[test]

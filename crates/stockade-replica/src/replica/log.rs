@@ -201,6 +201,9 @@ impl Replica {
     fn deliver_block(&mut self, delivered: DeliveredBlock, parent_timestamp_ms: u64) {
         // The block's batches are appended first.
         self.handle_order_events();
+        if !self.group.timing.pace.get_min_interval().is_zero() {
+            self.group.allocation.record_cpu_shortage();
+        }
         self.group.allocation =
             compute_allocation(&self.group.allocation, &delivered.block.header, &self.group.membership);
         let (block, context) = (delivered.block.clone(), self.group.to_context());
