@@ -40,14 +40,19 @@ pub fn get_max_payload_bytes(parameters: &Parameters) -> u64 {
         .min(MAX_PIPELINE_BYTES / 2)
 }
 
-/// Returns the stated bytes above its final block at which the leader stops proposing.
-pub(crate) fn get_pipeline_limit(parameters: &Parameters) -> u64 {
+/// Returns the stated bytes above its final block at which the leader stops proposing under any load.
+pub(crate) fn get_max_pipeline_limit(parameters: &Parameters) -> u64 {
     (parameters.capacity_bytes_per_s / 2).min(MAX_PIPELINE_BYTES) + BULK_WINDOW_BYTES
 }
 
-/// Returns the stated bytes above its final block at which a voter defers further proposals.
+/// Returns the stated bytes at which a voter defers further proposals, if the leader stops at `leader_limit_bytes`.
+pub(crate) fn get_voter_limit(leader_limit_bytes: u64) -> u64 {
+    leader_limit_bytes * 5 / 4
+}
+
+/// Returns the stated bytes above its final block at which a voter defers further proposals under any load.
 pub(crate) fn get_voter_pipeline_limit(parameters: &Parameters) -> u64 {
-    get_pipeline_limit(parameters) * 5 / 4
+    get_voter_limit(get_max_pipeline_limit(parameters))
 }
 
 /// Returns the bound on the batches that ordering holds, apart from those that storage recovered at the start.

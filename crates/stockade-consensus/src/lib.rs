@@ -48,7 +48,7 @@ pub use block_rules::{
     BlockError, ChainEnd, MAX_CLOCK_SKEW_MS, get_hard_backlog_limit, get_max_held_bytes,
     get_max_payload_bytes, get_min_timestamp_step,
 };
-pub(crate) use block_rules::{get_pipeline_limit, get_voter_pipeline_limit};
+pub(crate) use block_rules::{get_max_pipeline_limit, get_voter_limit, get_voter_pipeline_limit};
 pub use block_store::{BlockId, BlockStore, MAX_STORED_BLOCKS, PathError, RETAINED_FINAL_BLOCKS};
 pub use body_store::BatchRange;
 pub use context::Context;

@@ -22,8 +22,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
-    Batch, Certificate, Digest, Instant, LaneId, LaneTip, LogRecord, Membership, Proof, Proposal, Reason,
-    ReplicaId, SecretKey, SigningState, TipSignature, TipSignatures, read_compact_proposal,
+    BULK_WINDOW_BYTES, Batch, Certificate, Digest, Instant, LaneId, LaneTip, LogRecord, Membership, Proof,
+    Proposal, Reason, ReplicaId, SecretKey, SigningState, TipSignature, TipSignatures, read_compact_proposal,
     write_compact_proposal,
 };
 
@@ -409,7 +409,17 @@ impl Orderer {
     pub(crate) fn is_pipeline_full(&self, context: &Context) -> bool {
         self.pipeline.end.is_closed
             || self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH * 3 / 4
-            || self.pipeline.get_stated_bytes() >= crate::get_pipeline_limit(context.get_parameters()) / 2
+            || self.pipeline.get_stated_bytes() >= Self::get_pipeline_limit(context) / 2
+    }
+
+    /// Returns the stated bytes that are not final at which the leader stops proposing: a large message, and what the group
+    /// orders in twice the normal commit time. A quorum that has fallen behind thus needs about that time to catch up.
+    fn get_pipeline_limit(context: &Context) -> u64 {
+        let rate = context.allocation.limit_bytes_per_s.max(context.allocation.sum_ordered_rates());
+        let size_bytes = (rate as f64 * 2.0 * Self::get_normal_commit_time(context).as_secs_f64()) as u64;
+        size_bytes
+            .saturating_add(BULK_WINDOW_BYTES)
+            .min(crate::get_max_pipeline_limit(context.get_parameters()))
     }
 
     /// Returns the time within which a block normally becomes final.

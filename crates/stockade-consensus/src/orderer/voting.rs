@@ -18,7 +18,7 @@ use stockade_types::{
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE};
 use crate::{
     BlockId, Context, PathError, Phase, Vote, VoteTable, get_max_held_bytes, get_max_payload_bytes,
-    get_voter_pipeline_limit,
+    get_voter_limit,
     pipeline::{Pipeline, PipelineBlock},
     select_largest,
     tuning::*,
@@ -279,7 +279,7 @@ impl Orderer {
             let is_deferred = index >= anchored_count
                 && ((index >= 2 * MAX_PIPELINE_DEPTH && !is_bug_planted("unbounded_pipeline"))
                     || self.pipeline.get_stated_bytes()
-                        >= get_voter_pipeline_limit(context.get_parameters()));
+                        >= get_voter_limit(Self::get_pipeline_limit(context)));
             if is_deferred
                 || !self.pipeline.append_block(context.now.instant, proposal.clone(), context.membership)
             {
