@@ -8,12 +8,12 @@
 //!   at most members thus raises it before any of the burst is final. A backlog counts only once, when it arrives.
 //! - If a block leaves `f + k` main lanes waiting, `k` of them are honest. The next *relieves* the `k` shortest backlogs first,
 //!   and has room for them, up to the limit again. So load that moves to another member beside filler is still served.
-//! - Large messages travel at three times the bulk rate while earlier blocks have left that much unused. All members
-//!   share those savings, so their mean rate is no higher.
+//! - Large messages travel at three times the bulk rate while no main lane waits and earlier blocks have left that much
+//!   unused. All members share those savings, so their mean rate is no higher.
 //!
 //! Memory: three values per member, and one per block that is not final.
 
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{
     BATCH_CHARGE_BYTES, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, Membership,
@@ -58,6 +58,8 @@ pub(super) struct BlockBudget {
     /// For the main lanes' further batches. The bulk lanes get what is left of it.
     pub spare_bytes: u64,
     pub bulk_bytes: u64,
+    /// For the bulk lanes, unless a main lane waits.
+    pub advance_bytes: u64,
 }
 
 /// The state of one main lane.
@@ -132,11 +134,9 @@ impl BlockPlanner {
         let bulk_rate = choose_bulk_rate(queues, min_bulk_rate, capacity - limit_rate, conditions);
         let main_rate = (limit_rate + relief_rate.min(limit_rate)).min(capacity - bulk_rate);
         let advance_rate = (2 * min_bulk_rate.min(bulk_rate)).min(capacity - main_rate - bulk_rate);
-        let advance_bytes = to_bytes(advance_rate, base_interval).min(self.saved_bytes);
-        self.saved_bytes += to_bytes(limit_rate + min_bulk_rate, elapsed);
-        let bulk_bytes =
-            (to_bytes(bulk_rate, base_interval) + advance_bytes).min(get_max_payload_bytes(parameters) / 2);
-        let max_main_bytes = get_max_payload_bytes(parameters) - bulk_bytes;
+        let [bulk_bytes, max_bulk_bytes] = [bulk_rate, bulk_rate + advance_rate]
+            .map(|rate| to_bytes(rate, base_interval).min(get_max_payload_bytes(parameters) / 2));
+        let max_main_bytes = get_max_payload_bytes(parameters) - max_bulk_bytes;
 
         let max_guaranteed_bytes = to_bytes(limit_rate, SMOOTHED_INTERVALS * interval).min(max_main_bytes);
         let guaranteed_counts = self.select_guaranteed_batches(queues, allocation, max_guaranteed_bytes);
@@ -149,10 +149,14 @@ impl BlockPlanner {
         self.shared_bytes.drain(..self.shared_bytes.len().saturating_sub(conditions.unfinalized_count));
         let window_bytes = to_bytes(main_rate + bulk_rate, conditions.window);
         let free_bytes = window_bytes.saturating_sub(self.shared_bytes.iter().sum());
+        let advance_bytes = (max_bulk_bytes - bulk_bytes)
+            .min(self.saved_bytes)
+            .min(free_bytes.saturating_sub(spare_bytes + bulk_bytes));
+        self.saved_bytes += to_bytes(limit_rate + min_bulk_rate, elapsed);
         let fraction = (free_bytes as f64 / (spare_bytes + bulk_bytes).max(1) as f64).min(1.0);
         let [spare_bytes, bulk_bytes] =
             [spare_bytes, bulk_bytes].map(|size_bytes| (size_bytes as f64 * fraction) as u64);
-        BlockBudget { guaranteed_counts, relieved_members, spare_bytes, bulk_bytes }
+        BlockBudget { guaranteed_counts, relieved_members, spare_bytes, bulk_bytes, advance_bytes }
     }
 
     /// Returns the members whose main lanes the last block has left waiting, without the `f` whose guarantees need longest

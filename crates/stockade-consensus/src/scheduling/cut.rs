@@ -92,8 +92,6 @@ struct FairQueue {
     virtual_time: u64,
     /// The virtual time at which each member's last scheduled bytes end.
     finish_times: [u64; MAX_MEMBERS],
-    /// What the last block carried beyond its budget.
-    excess_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -101,6 +99,8 @@ pub(crate) struct CutScheduler {
     planner: BlockPlanner,
     /// Indexed by [`Share`].
     fair_queues: [FairQueue; 3],
+    /// What the main lanes and the bulk lanes have carried beyond their budgets.
+    excess_bytes: [u64; 2],
     /// Each lane's newest batch that has travelled.
     carried_tips: [Option<LaneTip>; MAX_LANES],
     /// The tip before a large message that did not fit the capacity's backlog.
@@ -113,7 +113,8 @@ impl Default for CutScheduler {
     fn default() -> Self {
         Self {
             planner: BlockPlanner::default(),
-            fair_queues: [FairQueue { virtual_time: 0, finish_times: [0; _], excess_bytes: 0 }; _],
+            fair_queues: [FairQueue { virtual_time: 0, finish_times: [0; _] }; _],
+            excess_bytes: [0; 2],
             carried_tips: [None; MAX_LANES],
             awaiting_backlog_space: None,
             awaiting_advance_space: VecDeque::new(),
@@ -183,11 +184,9 @@ impl CutScheduler {
         let members = conditions.membership.members;
         let unused_bytes =
             self.share_bytes(&mut cut, Share::Relief, budget.relieved_members, budget.spare_bytes);
-        // Voters accept only one batch of the main lanes beyond a body's limit.
-        self.fair_queues[Share::Spare as usize].excess_bytes +=
-            std::mem::take(&mut self.fair_queues[Share::Relief as usize].excess_bytes);
         let unused_bytes = self.share_bytes(&mut cut, Share::Spare, members, unused_bytes);
-        self.share_bytes(&mut cut, Share::Bulk, members, budget.bulk_bytes + unused_bytes);
+        let advance_bytes = if unused_bytes > 0 { budget.advance_bytes } else { 0 };
+        self.share_bytes(&mut cut, Share::Bulk, members, budget.bulk_bytes + unused_bytes + advance_bytes);
         self.planner.record_carried_bytes(cut.get_carried_bytes(), guaranteed_bytes);
         for (queue, choice) in queues.iter().zip(&cut.choices) {
             self.planner.record_ordered_bytes(queue.previous.lane, queue.get_bytes(choice.ordered_count));
@@ -228,13 +227,12 @@ impl CutScheduler {
 
     /// Divides `budget_bytes` among the bulk lanes or the main lanes of `members`, and returns the bytes that they do not need.
     fn share_bytes(&mut self, cut: &mut Cut, share: Share, members: MemberSet, budget_bytes: u64) -> u64 {
-        let FairQueue { mut virtual_time, mut finish_times, excess_bytes: mut used_bytes } =
-            self.fair_queues[share as usize];
+        let (FairQueue { mut virtual_time, mut finish_times }, is_bulk) =
+            (self.fair_queues[share as usize], share == Share::Bulk);
+        let mut used_bytes = self.excess_bytes[usize::from(is_bulk)];
         let lanes = cut.queues.iter().map(|queue| queue.previous.lane).enumerate();
         let mut turns: BinaryHeap<_> = lanes
-            .filter(|(_, lane)| {
-                lane.is_bulk() == (share == Share::Bulk) && members.contains(lane.get_owner())
-            })
+            .filter(|(_, lane)| lane.is_bulk() == is_bulk && members.contains(lane.get_owner()))
             .map(|(index, lane)| {
                 Reverse((finish_times[lane.get_owner().to_index()].max(virtual_time), index))
             })
@@ -249,8 +247,8 @@ impl CutScheduler {
             finish_times[cut.queues[index].previous.lane.get_owner().to_index()] = start_time + added_bytes;
             turns.push(Reverse((start_time + added_bytes, index)));
         }
-        self.fair_queues[share as usize] =
-            FairQueue { virtual_time, finish_times, excess_bytes: used_bytes.saturating_sub(budget_bytes) };
+        self.fair_queues[share as usize] = FairQueue { virtual_time, finish_times };
+        self.excess_bytes[usize::from(is_bulk)] = used_bytes.saturating_sub(budget_bytes);
         budget_bytes.saturating_sub(used_bytes)
     }
 

@@ -238,8 +238,7 @@ impl AdmissionControl {
                 guaranteed_rate,
             );
         }
-        let lanes = context.membership.members.iter().flat_map(LaneId::both_of);
-        let ordered_rate: u64 = lanes.map(|lane| context.allocation.get_ordered_rate(lane)).sum();
+        let ordered_rate = context.allocation.sum_ordered_rates();
         self.is_at_capacity = ordered_rate >= context.get_parameters().capacity_bytes_per_s / 4 * 3;
         if self.is_at_capacity {
             self.queue_delays[0].end_stall_allowance();
