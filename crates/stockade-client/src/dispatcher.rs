@@ -315,9 +315,10 @@ impl Dispatcher {
         let choose_except = |excluded| candidates.choose_entry(preferred, pending.outstanding | excluded);
         let (refusers, epoch) = (pending.refusals.list_refusers(), self.membership.epoch.number);
         if pending.refusals.is_last_busy() {
-            // A congested member probably refuses too, and pays for reading the message.
+            // A congested member may refuse too, and pays for reading the message. It may also have recovered up to a
+            // window's lifetime ago, so one of them is tried.
             let uncongested = choose_except(refusers | self.congested);
-            if uncongested.is_some() || (can_end_as_busy && self.is_overloaded()) {
+            if uncongested.is_some() || (can_end_as_busy && self.is_overloaded() && refusers.len() > 1) {
                 return uncongested;
             }
         }

@@ -36,6 +36,16 @@ async fn overloaded_group_gets_each_message_at_most_twice() {
     assert!(group.lock_log().submission_counts.iter().sum::<usize>() <= 200);
 }
 
+#[tokio::test(start_paused = true)]
+async fn message_that_one_member_refuses_just_after_an_overload_is_saved_by_another() {
+    let group = MockGroup::start(&[BUSY; 4]);
+    let client = group.create_client(ClientConfig::default());
+    assert!(submit_to_first_replica(&client).await.result.is_err());
+    group.lock_log().behaviors[1..].fill(Behavior::Honest);
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    assert_saved_once(&group, &submit_to_first_replica(&client).await);
+}
+
 /// The messages exceed the replicas' flow-control windows, but not the bytes that the client may queue.
 #[tokio::test(start_paused = true)]
 async fn messages_that_no_replica_reads_end_as_busy() {
