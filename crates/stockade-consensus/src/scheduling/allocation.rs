@@ -49,7 +49,7 @@ pub struct Allocation {
     /// The equal share of the provisioned rate, and what the rest of the limit adds to it.
     provisioned_share: f64,
     raised_share: f64,
-    /// 1 while the hosts are short of CPU. It then fades, so that filler returns gradually.
+    /// 1 while the hosts are short of CPU and load is shed. It then fades, so that filler returns gradually.
     shortage: f64,
     /// The reservations from the provisioned rate with and without a shortage, and from the rest of the limit.
     shortage_pool: ReservationPool,
@@ -163,9 +163,14 @@ impl Allocation {
         (normal_rate - shed_rate + self.raised_share + self.raised_pool.rates[index]) as u64
     }
 
-    /// Call it before each block at which the agreed pace shows a shortage of CPU.
-    pub fn record_cpu_shortage(&mut self) {
-        self.shortage = 1.0;
+    /// Call it before each block at which the agreed pace shows a shortage of CPU. Shedding starts only once the load uses
+    /// a part of what would be shed, so the normal load keeps its room to start, and to recover from a pause.
+    pub fn record_cpu_shortage(&mut self, parameters: &Parameters) {
+        let provisioned_rate = parameters.provisioned_bytes_per_s.min(parameters.capacity_bytes_per_s);
+        let margin = SHORTAGE_FRACTION * SHED_FRACTION * (1.0 - self.shortage);
+        if self.sum_ordered_rates() as f64 > (1.0 - SHED_FRACTION + margin) * provisioned_rate as f64 {
+            self.shortage = 1.0;
+        }
     }
 
     /// Returns `amount`, or less after a shortage of CPU, and 0 during one.

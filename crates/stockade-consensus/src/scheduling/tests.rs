@@ -115,7 +115,7 @@ impl Model {
             next_epoch: None,
         };
         if self.is_short_of_cpu {
-            self.allocation.record_cpu_shortage();
+            self.allocation.record_cpu_shortage(&self.group.membership.epoch.parameters);
         }
         self.allocation = compute_allocation(&self.allocation, &header, &self.group.membership);
     }
@@ -275,10 +275,21 @@ fn hosts_that_are_short_of_cpu_carry_little_filler_and_delay_no_established_lane
 fn filler_returns_gradually_after_a_shortage_of_cpu() {
     let honest_rates = create_zipf_rates(27, HONEST_RATE);
     let (mut model, rates) = (start_loaded_model(&honest_rates), add_fillers(&honest_rates, FILLER_RATE));
-    model.allocation.record_cpu_shortage();
+    model.is_short_of_cpu = true;
+    model.run_blocks(BLOCKS_PER_S, &rates);
+    model.is_short_of_cpu = false;
     assert!(model.run_blocks(10 * BLOCKS_PER_S, &rates).sum_rates() < HONEST_RATE * 5 / 4);
     model.run_blocks(180 * BLOCKS_PER_S, &rates);
     assert!(model.run_blocks(10 * BLOCKS_PER_S, &rates).sum_rates() > PROVISIONED_RATE * 95 / 100);
+}
+
+#[test]
+fn normal_load_is_not_shed_when_it_starts_on_hosts_that_are_short_of_cpu() {
+    let mut model = Model::new(40);
+    model.is_short_of_cpu = true;
+    let outcome = model.run_blocks(10 * BLOCKS_PER_S, &create_zipf_rates(27, HONEST_RATE));
+    assert_eq!(outcome.waiting_counts[..27], [0; 27]);
+    assert_eq!(model.allocation.limit_bytes_per_s, PROVISIONED_RATE);
 }
 
 #[test]

@@ -202,7 +202,7 @@ impl Replica {
         // The block's batches are appended first.
         self.handle_order_events();
         if !self.group.timing.pace.get_min_interval().is_zero() {
-            self.group.allocation.record_cpu_shortage();
+            self.group.allocation.record_cpu_shortage(&self.group.membership.epoch.parameters);
         }
         self.group.allocation =
             compute_allocation(&self.group.allocation, &delivered.block.header, &self.group.membership);
