@@ -17,7 +17,13 @@ use stockade_types::{
 };
 
 use super::{LaneForwarder, get_final_tips};
-use crate::{DropCause, Output, cadence::Cadence, outbox::Synced, signing_guard::LaneStart, tuning::*};
+use crate::{
+    DropCause, Output,
+    cadence::{Cadence, SealTime},
+    outbox::Synced,
+    signing_guard::LaneStart,
+    tuning::*,
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct LaneSealer {
@@ -36,7 +42,9 @@ pub(crate) struct LaneSealer {
     cadence: Cadence,
     /// When pending messages were last sealed for a block, and when they are next unless they fill a batch earlier.
     sealed_at: Instant,
-    seal_due_at: Instant,
+    seal_time: SealTime,
+    /// See [`SealTime::owed_from`].
+    owed_from: Instant,
     /// When the main lane last sealed any batch.
     probed_at: Instant,
     /// When a final block last delivered a message.
@@ -114,6 +122,11 @@ impl LaneSealer {
     /// Returns the lowest sequence of the main lane whose batch can only be sealed from now on, if the replica is a voter.
     pub fn get_unsigned_sequence(&self) -> Option<u64> {
         self.writer.as_ref().map(|_| self.highest_sequence + 1)
+    }
+
+    /// Returns from when the leader owes a block to a batch of the main lane that is sent at `now`.
+    pub fn get_owed_time(&self, now: Instant) -> Instant {
+        now.max(self.owed_from)
     }
 
     pub fn has_unsealed_messages(&self) -> bool {
@@ -196,27 +209,23 @@ impl LaneSealer {
         let is_first = !is_large_message(&message) && !writer.has_pending_messages();
         writer.queue_message(message);
         if is_first {
-            self.seal_due_at = self.choose_seal_time(context, orderer);
+            self.seal_time = self.choose_seal_time(context, orderer);
         }
     }
 
-    /// Returns the last moment that reaches a busy leader's next block, or the earliest one if the leader is idle.
-    pub fn choose_seal_time(&self, context: &Context, orderer: &Orderer) -> Instant {
+    /// Returns the next slot for a busy leader's next block, or the earliest one if the leader is idle.
+    pub fn choose_seal_time(&self, context: &Context, orderer: &Orderer) -> SealTime {
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         if leader == context.id {
-            return orderer.get_next_proposal_time(context);
+            return SealTime::unaligned(orderer.get_next_proposal_time(context));
         }
         let interval = orderer.get_paced_interval(context);
-        let slot = self.cadence.find_slot(
-            now,
-            now.max(self.sealed_at + interval / 2),
-            context.get_round_trip(leader),
-            interval,
-        );
-        slot.unwrap_or(self.sealed_at + interval)
+        let slot = self.cadence.find_slot(now, context.get_round_trip(leader), interval);
+        // The wait for an unaligned seal adds to that for the block, also while the leader stretches its interval.
+        slot.unwrap_or(SealTime::unaligned(self.sealed_at + context.get_block_interval() / 2))
     }
 
-    /// Seals what is due: large messages, a record, full batches, the pending messages once per block interval, and an
+    /// Seals what is due: large messages, a record, full batches, the pending messages at their seal time, and an
     /// empty batch if the lane is idle or has not reached `barrier_sequence`.
     pub fn seal_batches(
         &mut self,
@@ -244,7 +253,8 @@ impl LaneSealer {
             && writer.has_capacity_for_batch(main_tip, context.get_parameters())
         {
             let sequence = writer.get_tips()[0].sequence + 1;
-            let is_message_due = writer.has_pending_messages() && context.poll_deadline(self.seal_due_at);
+            let is_message_due =
+                writer.has_pending_messages() && context.poll_deadline(self.seal_time.due_at);
             let is_probe_due = barrier_sequence.is_some_and(|barrier| {
                 sequence <= barrier
                     || (is_group_active
@@ -263,9 +273,10 @@ impl LaneSealer {
                 if is_empty { self.trailing_empty_bytes + batch.charge_bytes } else { 0 };
             // Neither a probe nor a full batch delays the messages that follow it.
             if is_message_due && !writer.has_pending_messages() {
-                self.sealed_at = now;
+                (self.sealed_at, self.owed_from) = (now, self.seal_time.owed_from);
                 self.cadence.expect_proposal(
                     now,
+                    self.seal_time,
                     sequence,
                     context.get_round_trip(orderer.get_leader(context.membership)),
                 );

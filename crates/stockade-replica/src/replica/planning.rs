@@ -26,7 +26,7 @@ impl Replica {
             && !self.catch_up.is_catching_up()
             && !self.gossip.has_long_slices(context.now.instant);
         let until = self.forecast.get_next_read_time(interval).filter(|_| may_defer_reads);
-        let seal_at = self.own_lanes.sealer.choose_seal_time(&context, &self.orderer);
+        let seal_at = self.own_lanes.sealer.choose_seal_time(&context, &self.orderer).due_at;
         ReadPlan {
             quorum_due_at: self.forecast.get_deadline(),
             deferral: until.map(|until| (leader, until)),

@@ -38,7 +38,8 @@ impl Replica {
             self.collect_own_batch(Arc::clone(&batch));
             if !batch.header.lane.is_bulk() {
                 trace_step(TimelineStep::Seal, batch.header.sequence);
-                self.monitor.record_sent_batch(self.group.now.instant, batch.header.offset);
+                let owed_from = self.own_lanes.sealer.get_owed_time(self.group.now.instant);
+                self.monitor.record_sent_batch(owed_from, batch.header.offset);
             }
         }
         if let Action::RejoinNonce(nonce) = *action {
