@@ -142,7 +142,7 @@ impl<K: Clone> Holder<K> {
         }
     }
 
-    pub fn has_free_slot(&self, urgency: Urgency, expected_bytes: u64) -> bool {
+    pub fn has_free_slot(&self, urgency: Urgency, expected_bytes: u64, max_bytes: u64) -> bool {
         let (used_slots, used_bytes) = (self.requests.iter().filter(|request| request.urgency == urgency))
             .fold((0, 0), |(slots, bytes), request| (slots + 1, bytes + request.expected_bytes));
         // Chunks at a holder that may not deliver would block the delivery of the chunks after them.
@@ -150,7 +150,7 @@ impl<K: Clone> Holder<K> {
         used_slots == 0
             || (!is_on_trial
                 && used_slots < SLOTS_PER_HOLDER
-                && used_bytes + expected_bytes <= MAX_HOLDER_BYTES)
+                && used_bytes + expected_bytes <= max_bytes.min(MAX_HOLDER_BYTES))
     }
 
     /// Lower urgencies leave enough tokens to fill the slots of blocking requests.

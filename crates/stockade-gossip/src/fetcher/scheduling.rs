@@ -173,6 +173,13 @@ impl<K: Ord + Clone> Fetcher<K> {
 
     fn select_holder(&mut self, now: Instant, need: &Need, candidates: MemberSet) -> Option<ReplicaId> {
         let FetchSpec { mut holders, urgency, expected_bytes, .. } = need.spec;
+        // Chunks are used in order, so they must not all queue at the first holders that answer. Half of the holders can fill the window.
+        let max_bytes = match urgency {
+            Urgency::Background => {
+                2 * self.latency.background_window_bytes / (holders & self.connected).len().max(1) as u64
+            }
+            Urgency::Blocking | Urgency::Early => MAX_HOLDER_BYTES,
+        };
         // A background need has one request, so it would otherwise wait for each failed advertiser in turn.
         if urgency == Urgency::Background && need.overdue_count > 0 {
             holders = holders.iter().filter(|peer| !self.holders[peer.to_index()].has_failed()).collect();
@@ -196,7 +203,9 @@ impl<K: Ord + Clone> Fetcher<K> {
             let is_first_choice = holders.contains(peer) && (is_trusted || !is_awaiting_advertiser);
             let group = (!is_first_choice, !is_trusted, !holders.contains(peer));
             let holder = &mut self.holders[peer.to_index()];
-            if holder.has_free_slot(urgency, expected_bytes) && holder.has_request_token(now, urgency) {
+            if holder.has_free_slot(urgency, expected_bytes, max_bytes)
+                && holder.has_request_token(now, urgency)
+            {
                 let cost = holder.draw_cost(now, is_bulk(&need.spec), &mut self.random);
                 ranking.push((group, tier, cost, peer));
             }

@@ -109,3 +109,23 @@ fn large_repair_does_not_wait_for_an_advertiser_that_mostly_stalls() {
         assert_eq!((requests[0].0.to_index(), requests.len()), (0, expected_count));
     }
 }
+
+/// Members that return together share each holder's rate, so a queue of twelve chunks takes ten seconds.
+#[test]
+fn chunks_do_not_queue_at_the_only_proven_holder_of_many() {
+    let (mut fetcher, holders) = (create_fetcher(1, 27), create_set(0..27));
+    fetcher.set_needs(at_ms(0), [(0, create_spec(holders, Urgency::Background))]);
+    let (proven, ..) = drain_requests(&mut fetcher, 0)[0];
+    deliver_response(&mut fetcher, 110, (proven, 1, 0));
+    // The others fail, and their backoff ends.
+    fetcher.set_needs(
+        at_ms(200),
+        (1..27).map(|key| (key, create_spec(holders.without(proven), Urgency::Background))),
+    );
+    drain_requests(&mut fetcher, 200);
+    holders.without(proven).iter().for_each(|peer| fetcher.handle_connected(peer));
+
+    fetcher.set_needs(at_ms(5_000), (100..130).map(|key| (key, create_chunk_spec(holders))));
+    let requests = drain_requests(&mut fetcher, 5_000);
+    assert_eq!(requests.iter().filter(|request| request.0 == proven).count(), 1, "{requests:?}");
+}
