@@ -7,7 +7,11 @@
 //! on it within a round trip.
 //! Memory: one height per tick of the longest round trip and [`MAX_VOTE_DELAY`].
 
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{
+    cmp::{Ordering, Reverse},
+    collections::VecDeque,
+    time::Duration,
+};
 
 use stockade_types::{Instant, Thresholds};
 
@@ -25,6 +29,11 @@ pub struct Pace {
     requested: Duration,
     agreed: Duration,
     is_short_of_cpu: bool,
+    /// The agreed pace at the last sample.
+    sampled_pace: Duration,
+    /// The samples until the last shortening is forgotten, and until its reversal is.
+    shortening_sample_count: u64,
+    reversal_sample_count: u64,
 }
 
 impl Pace {
@@ -36,11 +45,25 @@ impl Pace {
     }
 
     /// Records the share of the last second in which the event loop had work and waited for a core.
+    ///
+    /// Each change of the pace makes batches miss their blocks. So once the group has reversed a shortening, the next one
+    /// needs half of the waiting share.
     pub fn record_cpu_wait(&mut self, waiting_share: f64) {
+        for sample_count in [&mut self.shortening_sample_count, &mut self.reversal_sample_count] {
+            *sample_count = sample_count.saturating_sub(1);
+        }
+        match self.agreed.cmp(&std::mem::replace(&mut self.sampled_pace, self.agreed)) {
+            Ordering::Less => self.shortening_sample_count = FAILURE_MEMORY.as_secs(),
+            Ordering::Greater if self.shortening_sample_count > 0 => {
+                self.reversal_sample_count = FAILURE_MEMORY.as_secs()
+            }
+            _ => {}
+        }
+        let judged_share = if self.reversal_sample_count > 0 { 2.0 * waiting_share } else { waiting_share };
         self.is_short_of_cpu = waiting_share > MAX_WAITING_SHARE;
         self.requested = if self.is_short_of_cpu {
             (self.agreed + PACE_STEP).min(MAX_PACE)
-        } else if Self::sustains_shorter_interval(self.agreed, waiting_share) {
+        } else if Self::sustains_shorter_interval(self.agreed, judged_share) {
             self.agreed.saturating_sub(PACE_STEP)
         } else {
             self.agreed
@@ -169,6 +192,18 @@ mod tests {
             pace_ms = run_seconds(&mut pace, 1, 0.25 * 40.0 / pace_ms as f64, 8, Some(0));
         }
         assert_eq!(pace_ms, 40);
+    }
+
+    /// The hosts wait 40% of the time at 60 ms, and 20% at 80 ms, at which they expect 60 ms to suffice.
+    #[test]
+    fn rarely_repeats_a_shortening_that_was_reversed() {
+        let (mut pace, mut paces_ms) = (Pace::default(), vec![0]);
+        for _ in 0..100 {
+            let waiting_share = if paces_ms.last() < Some(&80) { 0.4 } else { 0.2 };
+            paces_ms.push(run_seconds(&mut pace, 1, waiting_share, 8, Some(0)));
+        }
+        assert_eq!(paces_ms[4..].iter().filter(|&&pace_ms| pace_ms != 80).count(), 3, "{paces_ms:?}");
+        assert_eq!(run_seconds(&mut pace, 4, 0.05, 8, Some(0)), 0);
     }
 
     #[test]
