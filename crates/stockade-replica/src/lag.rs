@@ -4,7 +4,7 @@
 //! once history stops reducing its lag.
 //! Rationale: slices take twice the payload of a downlink, and are of no use until the blocks below them have arrived.
 //! With one threshold for both directions, a member of a saturated group stayed at that threshold.
-//! Memory: one entry per replica id, and one per tick of [`MAX_READY_LAG`].
+//! Memory: one entry per replica id, and two per tick of [`MAX_READY_LAG`].
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -17,13 +17,9 @@ pub(crate) const MAX_READY_LAG: Duration = Duration::from_millis(MAX_READY_LAG_M
 /// A member within this lag has caught up.
 pub(crate) const MAX_LIVE_LAG: Duration = Duration::from_millis(MAX_READY_LAG_MS / 4);
 
-fn to_block_count(group: &Group, duration: Duration) -> u64 {
-    duration.as_millis() as u64 / group.membership.epoch.parameters.block_interval_ms
-}
-
 /// Returns the number of blocks by which a ready replica may lag.
 pub(crate) fn get_max_ready_lag(group: &Group) -> u64 {
-    to_block_count(group, MAX_READY_LAG)
+    MAX_READY_LAG_MS / group.membership.epoch.parameters.block_interval_ms
 }
 
 /// Returns the members whose stated height is too far below `final_height` for them to be ready.
@@ -32,35 +28,60 @@ pub(crate) fn select_lagging_members(group: &Group, final_height: u64) -> Member
     group.peers.select_members(|peer| peer.position.height < min_height)
 }
 
+/// When the recent blocks became final here.
+#[derive(Debug, Default)]
+struct FinalTimes {
+    /// Each rise of the final height, oldest first. Only the first is more than [`MAX_READY_LAG`] older than the last.
+    rises: VecDeque<(u64, Instant)>,
+}
+
+impl FinalTimes {
+    fn record_height(&mut self, now: Instant, final_height: u64) {
+        if self.rises.back().is_none_or(|&(height, _)| final_height > height) {
+            self.rises.push_back((final_height, now));
+            while self.rises.get(1).is_some_and(|&(_, final_at)| now - final_at > MAX_READY_LAG) {
+                self.rises.pop_front();
+            }
+        }
+    }
+
+    /// Returns the time that the final blocks above `height` span. Beyond [`MAX_READY_LAG`] it is a lower bound.
+    fn get_span(&self, height: u64) -> Duration {
+        let first = self.rises.get(self.rises.partition_point(|rise| rise.0 <= height));
+        first.zip(self.rises.back()).map_or(Duration::ZERO, |(first, last)| last.1 - first.1)
+    }
+}
+
 /// The members that get no slices.
 #[derive(Debug)]
 pub(crate) struct SkippedMembers {
+    final_times: FinalTimes,
     /// Indexed by replica id: the least lag in blocks since the member was last too far behind, and when it was reached.
     least_lags: [Option<(u64, Instant)>; MAX_MEMBERS],
 }
 
 impl SkippedMembers {
     pub fn new() -> Self {
-        Self { least_lags: [None; MAX_MEMBERS] }
+        Self { final_times: FinalTimes::default(), least_lags: [None; MAX_MEMBERS] }
     }
 
     pub fn update_members(&mut self, group: &Group, final_height: u64) -> MemberSet {
-        let now = group.now.instant;
+        let (now, interval_ms) = (group.now.instant, group.membership.epoch.parameters.block_interval_ms);
+        self.final_times.record_height(now, final_height);
         let mut skipped = MemberSet::EMPTY;
         for member in group.peers.members.iter() {
             let peer = &group.peers[member];
             let lag_blocks = final_height.saturating_sub(peer.position.height);
+            // Slow hosts lengthen the interval up to 15 times, so the count of blocks alone would understate the lag.
+            let lag = (self.final_times.get_span(peer.position.height))
+                .max(Duration::from_millis(lag_blocks.saturating_mul(interval_ms)));
             // A member gains nothing by inflating its round trip, since it could state the current height instead.
             let max_lag = MAX_READY_LAG.max(peer.measured_round_trip.saturating_mul(HISTORY_LAG_ROUND_TRIPS));
             let least_lag = &mut self.least_lags[member.to_index()];
-            if lag_blocks > to_block_count(group, max_lag)
-                || least_lag.is_some_and(|(least_blocks, _)| lag_blocks < least_blocks)
-            {
+            if lag > max_lag || least_lag.is_some_and(|(least_blocks, _)| lag_blocks < least_blocks) {
                 *least_lag = Some((lag_blocks, now));
             }
-            least_lag.take_if(|&mut (_, reached_at)| {
-                lag_blocks <= to_block_count(group, MAX_LIVE_LAG) || now - reached_at > max_lag
-            });
+            least_lag.take_if(|&mut (_, reached_at)| lag <= MAX_LIVE_LAG || now - reached_at > max_lag);
             if least_lag.is_some() {
                 skipped.insert(member);
             }
@@ -93,5 +114,22 @@ impl OwnLag {
     /// Returns for how long the group has had a block that the replica lacks. Beyond [`MAX_READY_LAG`] it is a lower bound.
     pub fn get_duration(&self, now: Instant) -> Duration {
         self.missing_heights.front().map_or(Duration::ZERO, |&(_, reached_at)| now - reached_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn span_counts_long_intervals_but_not_the_stall_before_a_burst_of_blocks() {
+        let mut times = FinalTimes::default();
+        (1..=20).for_each(|height| times.record_height(Instant(height * 600_000), height));
+        assert_eq!(
+            [20, 19, 17, 14, 0].map(|height| times.get_span(height).as_millis()),
+            [0, 0, 1200, 3000, 3000]
+        );
+        times.record_height(Instant(30_000_000), 50);
+        assert_eq!([20, 19].map(|height| times.get_span(height).as_secs()), [0, 18]);
     }
 }
