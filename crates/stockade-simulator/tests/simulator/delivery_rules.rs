@@ -250,13 +250,13 @@ fn members_relay_a_large_chain_one_after_another() -> TestResult {
     Ok(())
 }
 
-/// Returns the longest time in ms from a batch of host 1 to the proposal that names it, after four seconds of load. The
+/// Returns the times in ms from each message of host 1 to the proposal that orders it, after four seconds of load. The
 /// batches take `extra_delay_ms` longer than half the round trip.
-fn measure_batch_wait_ms(extra_delay_ms: u64) -> Result<u64, Violation> {
+fn measure_message_waits_ms(extra_delay_ms: u64) -> Result<Vec<u64>, Violation> {
     let is_own_batch = |sent: &SentFrame| sent.sender == 1 && matches!(sent.frame, Frame::Batch(_));
     let (mut simulation, frames) = start_recorded_group(move |sent| !is_own_batch(sent))?;
-    let (mut delayed, mut unproposed, mut longest_ms) = (VecDeque::new(), VecDeque::new(), 0);
-    for time_ms in 0..5_000 {
+    let (mut delayed, mut unproposed, mut waits_ms) = (VecDeque::new(), VecDeque::new(), Vec::new());
+    for time_ms in 0..8_000 {
         for (entry, period_ms) in [(2, 20), (1, 87)] {
             if time_ms % period_ms == 0 {
                 submit_payload(&mut simulation, entry, 16);
@@ -267,13 +267,15 @@ fn measure_batch_wait_ms(extra_delay_ms: u64) -> Result<u64, Violation> {
             if let Frame::Batch(encoding) = &sent.frame
                 && is_own_batch(&sent)
             {
-                unproposed.push_back((Batch::decode_header(encoding).unwrap().sequence, time_ms));
+                // No message waits 87 ms for its seal.
+                unproposed
+                    .push_back((Batch::decode_header(encoding).unwrap().sequence, time_ms - time_ms % 87));
                 delayed.push_back((time_ms + 50 + extra_delay_ms, sent.frame.encode()));
             }
             let tips = get_proposal(&sent.frame).into_iter().flat_map(|proposal| &proposal.header.cut);
             for tip in tips.filter(|tip| tip.lane.get_owner() == to_replica(1)) {
-                while let Some((_, sent_ms)) = unproposed.pop_front_if(|batch| batch.0 <= tip.sequence) {
-                    longest_ms = longest_ms.max(if sent_ms >= 4_000 { time_ms - sent_ms } else { 0 });
+                while let Some((_, submitted_ms)) = unproposed.pop_front_if(|batch| batch.0 <= tip.sequence) {
+                    waits_ms.extend((submitted_ms >= 4_000).then_some(time_ms - submitted_ms));
                 }
             }
         }
@@ -281,15 +283,19 @@ fn measure_batch_wait_ms(extra_delay_ms: u64) -> Result<u64, Violation> {
             simulation.inject_frame(1, 0, frame);
         }
     }
-    Ok(longest_ms)
+    Ok(waits_ms)
 }
 
-/// A batch that misses its block waits 40 ms longer.
+/// The messages arrive at every phase of the interval. One that misses a block that it could safely reach waits 40 ms longer.
 #[test]
 fn seals_batches_just_in_time_for_a_block_even_on_a_slower_path() -> TestResult {
     for extra_delay_ms in [0, 15] {
-        let wait_ms = measure_batch_wait_ms(extra_delay_ms)?;
-        assert!((50..80).contains(&wait_ms), "extra_delay_ms={extra_delay_ms} wait_ms={wait_ms}");
+        let (waits_ms, path_ms) = (measure_message_waits_ms(extra_delay_ms)?, 50 + extra_delay_ms);
+        assert!(
+            waits_ms.len() >= 40
+                && waits_ms.iter().all(|wait_ms| (path_ms..path_ms + 40 + 15).contains(wait_ms)),
+            "extra_delay_ms={extra_delay_ms} waits_ms={waits_ms:?}"
+        );
     }
     Ok(())
 }
