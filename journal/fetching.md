@@ -59,3 +59,11 @@ triggers it; [state-sync.md](state-sync.md) has the figures and the repair.
 - A pause of the local process makes the holders with open requests look late. They get the first backoff.
 - The replica-wide byte budget excludes overdue requests, or stallers could occupy it. Only the per-holder limits
   bound those.
+
+## Chunks queued at the first holders that answered
+
+After 13 of 40 members had been cut off for 6 s, clients had not returned to them 24 s after the heal. Each lacked only 15 MB. A log of the requests showed why.
+The partition had put every holder on probation, with one request at a time, so the first to answer a header got 12 chunks. Thirteen requesters shared its 6 MB/s, and the last chunk left after 10 s.
+The hedge timer grows with the queue, so no other holder was asked.
+
+A holder now gets at most twice its equal share of the window. A limit by its measured rate was tried first. It takes retransmissions for a queue, and cut the window on lossy links to a seventh.

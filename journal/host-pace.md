@@ -64,3 +64,19 @@ the slow hosts in the agreement, but in no certificate. A member now counts only
 
 Counting only the signers of certificates was rejected. Distant honest members would drop out, and one nearby liar could then ask the leader alone for 140 ms,
 which the followers would take for a slow leader. Hostile members that vote just within the limit still pin the pace, but they then also bound the slow host's delay.
+
+## The pace oscillated
+
+On 50 one-core hosts with the defaults, the interval of a group of 27 changed between 60, 80 and 100 ms every one or two seconds. Batches are sealed a one-way delay ahead, so each shortening made them
+miss their blocks, and the margins grew. The median message waited 29 ms at the leader, and p99 was 349 ms. With a fixed 80 ms, those were 16 and 291 ms. Each is one run.
+
+The rule assumed that the waiting share is proportional to the number of blocks, but near saturation it rises faster. Once the group has reversed a shortening, the next one now needs half of the share, for 30 s.
+A delay before every shortening was rejected, since it would also prolong the longer interval after each single disturbance.
+
+## Slices starved a slow member of history
+
+On 500 hosts, a member of a group of 22 obtained no block for 26 s of filler. When the hostile members then fell silent, the group waited 15 s for it. Its host spent all its time on the slices of new blocks, and its history requests
+timed out. The others omit a member's slices beyond a lag of 2.56 s, but counted that as 64 blocks, which take up to 38 s at a stretched interval. They now use the times at which the blocks became final.
+
+Ten processes on a busy machine showed the same, with one of them limited to 0.09 core: it obtained 2 blocks in the 9 s before the slices ended, and 10 per second afterwards.
+A member that every certificate needs is never that far behind the final height, so it keeps its slices.
