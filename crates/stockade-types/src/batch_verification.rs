@@ -73,6 +73,9 @@ pub(crate) fn verify_terms(terms: Vec<(Term, Scalar)>, response: Scalar) -> bool
 ///
 /// The coefficients are a hash of all inputs, so they are deterministic and no signer can choose them.
 pub(crate) fn verify_batch(checks: &[(&DecompressedKey, &[u8], Signature)]) -> bool {
+    if checks.is_empty() {
+        return true;
+    }
     let mut parsed = Vec::with_capacity(checks.len());
     let mut transcript = Vec::with_capacity(checks.len() * 64);
     for (key, message, signature) in checks {
