@@ -2,7 +2,6 @@
 
 mod adopt_directory;
 mod adopt_key;
-mod allocator;
 mod assignments;
 mod backup;
 mod check;
@@ -38,8 +37,9 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use client::block_on;
 
+/// Uses about 5% less CPU than glibc's allocator; see `journal/event-loop.md`.
 #[global_allocator]
-static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A messaging layer for Byzantine replica groups.
 #[derive(Parser)]
@@ -160,7 +160,6 @@ fn run_command() -> anyhow::Result<ExitCode> {
 fn main() -> ExitCode {
     // Free pages return to the kernel after four times this many ms. With the default of 4 s, a steady load refaults them.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
-    allocator::enable_thread_cache();
     run_command().unwrap_or_else(|error| {
         output::print_progress(output::format_error(&error));
         ExitCode::FAILURE
