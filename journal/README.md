@@ -51,6 +51,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Saturation and overload of a CPU-limited group](saturation.md) | |
 | [The declared memory cap, and the memory under overload](memory-cap.md) | |
 | [The replica's threads, wake-ups and allocator](event-loop.md) | |
+| [Where a replica's CPU goes](cpu-account.md) | |
 | [CPU of the coded data path](coded-path-cpu.md) | |
 | [Packets, system calls and wake-ups at long block intervals](wakeups-on-small-hosts.md) | |
 | [Waking when a quorum is due](planned-wakeups.md) | |
