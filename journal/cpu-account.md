@@ -46,7 +46,7 @@ The event loop's time with the change off or on, within one group, in three runs
 | A member's own tips and the leader's count as stated. Neither is in a status, so nearly every block took the aggregate check | 1.8, 1.6, 3.1% | Yes |
 | A flush and a read pass visit only the peers that have work | 0.8, 0.6, 1.6% | Yes |
 | `recvmmsg` without its five allocations; a round's signatures in a vector; no curve arithmetic for a verified quorum | Not timed alone. By the profile, 1 to 2% together | Yes |
-| A stack of freed blocks per size before mimalloc, which hands out the coldest block of a page (`ALLOCATOR_COMMIT`) | 1.3, 0.7, 1.9%; 2 to 3% on a saturated machine | No: an unsafe allocator for 1% |
+| A stack of freed blocks per size before mimalloc, which hands out the coldest block of a page (`972501a3`) | 1.3, 0.7, 1.9%; 2 to 3% on a saturated machine | No: an unsafe allocator for 1% |
 | The rules that scan all peers run every 32 ms instead of 16 | 1.2, 1.7, 0.2% | No: two simulator tests of the latency of a message and of a leader's restart fail |
 
 On a saturated machine, against mimalloc: tcmalloc −4%, which needs a C++ compiler; jemalloc +1%; glibc +5 to 7%, and 1% less with huge pages.
