@@ -61,6 +61,7 @@ Much of the remaining tail turned out to be a feedback loop on the same slow hos
 On 50 one-core hosts, the interval of a group of 40 stayed at 80 ms during the three failures, although its needed hosts were 92 to 96% busy and p99 was 893 ms.
 Under filler, a group of 27 went to 137 ms. The flooders repeat their own votes about 30 blocks late, and a member counted as a voter within 32 blocks. So they stood in for
 the slow hosts in the agreement, but in no certificate. A member now counts only while its votes follow the quorum within its round trip and 300 ms.
+In three later runs, on other and slower hosts, groups of 13, 27 and 40 were at the limit of 120 ms within 4 to 8 s of the onset. The effect on p99 was not measured by itself.
 
 Counting only the signers of certificates was rejected. Distant honest members would drop out, and one nearby liar could then ask the leader alone for 140 ms,
 which the followers would take for a slow leader. Hostile members that vote just within the limit still pin the pace, but they then also bound the slow host's delay.
