@@ -67,3 +67,12 @@ The partition had put every holder on probation, with one request at a time, so 
 The hedge timer grows with the queue, so no other holder was asked.
 
 A holder now gets at most twice its equal share of the window. A limit by its measured rate was tried first. It takes retransmissions for a queue, and cut the window on lossy links to a seventh.
+
+On an overloaded machine, in one run each, the 13 members were ready 8 to 18 s after the heal before this change, and 9 to 13 s after it. **That still misses 10 s,** and a quiet machine has not been measured since. What remains:
+
+- Half of the responses are duplicates. The small headers arrive first and set the hedge timers, so most chunks are requested twice. That uses up the bytes that the holders have saved for the member, and the rest comes at the base rate.
+- A request for headers can wait 1.5 s behind a chunk at the same holder.
+- A client tries a replica that has refused it again after up to 4 s.
+
+With the group split in half, the first receipt came 2.4 s after the heal, and p99 was back within 20% after 13 s, in one valid run before this change. Clients were redirected for that long, while the messages of the outage were ordered.
+With 13 members and 1,500 messages/s, both partitions took 2 to 4 s.

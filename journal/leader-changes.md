@@ -154,3 +154,23 @@ the log by history requests, on cores that they share with the honest members.
 
 During the scenario's faults the victim is an `f + 1`-th faulty member, so the group waits, and changes its view about
 ten times.
+
+## The gap after a crash
+
+With 40 members on an idle machine, receipts paused for 410 ms after the leader was killed, in one run. The simulator shows 370 ms with seven members:
+
+| Part | ms |
+|---|---|
+| The silence timeout, with the hosts' delays | 180 |
+| Leave votes and reports | 110 |
+| The first block: three hops | 160 |
+| Less the two hops in which the old leader's last block still becomes final | −100 |
+| The leader's last status follows its last proposal | 0 to 40 |
+
+The rounds have no idle wait left, so 300 ms needs one round less and a shorter timeout. None of these was built:
+
+| Option | Gain | Why not |
+|---|---|---|
+| A timeout of 120 ms | 50 ms | One-core hosts pause for longer, and each needless change may reach a hostile leader |
+| Enter the view on `q` suspicions, and let every member that suspected early follow | 50 ms | Beside `f` liars it equals that shorter timeout |
+| The new leader proposes without reports, and a member prepares if the anchor ranks at least as high as its own certificate | 50 ms | It is safe, since `q` prepares then are the reports. But a wrong anchor cannot be replaced within the view, and a leader that is still proposing causes wrong anchors. It would thus help only after a crash |

@@ -40,3 +40,20 @@ An aggregate is no evidence against one owner, so a forked lane is now proven fr
 
 With 33 tips, a proposal shrinks from four data packets and three of parity to three and two. In the case above, the leader now sends 4.4 MB/s and a follower 2.5, in one run on a busy
 machine. The leader's excess fell from 3.5 to 1.9 MB/s, to which fuller packets also contribute. **It is still quadratic**, so `config check` has a term for the members and the block rate.
+
+## One hundred members
+
+`large_group.toml` on an idle 32-core machine, one run each of about 20 s: p99 was 481 ms all honest, and 532 ms under attack with `--timeline`. Both runs are invalid. The members vote in bursts, so the CPU pressure
+was 35% against a limit of 25% although the machine was half idle, and the load generator was 15 ms late.
+
+| Stage under attack, ms above the propagation delay | Median | p99 |
+|---|---|---|
+| The wait for the seal, with blocks of 120 ms | 65 | 98 |
+| The wait at the leader | 37 | 79 |
+| The proposal | 23 | 21 |
+| Prepares and slices | 46 | 61 |
+| The sync, on the shared disk | 11 | 12 |
+| Commits | 31 | 46 |
+
+The leader's uplink takes 34 ms to reach two thirds of the members, and the proposal is about half of those bytes. A proposal without signatures would thus save under 10 ms. The wait for cores in the two votes costs more,
+and it belongs to 100 members on one machine. The proposal was therefore left as it is.
