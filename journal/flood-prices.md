@@ -56,6 +56,7 @@ The price is that an empty disk fills at 45 to 90 MB/s, where a large group coul
 |---|---|---|
 | The budget's floor at 3 MB/s, quiet machine | 29.5 to 31.6 s | 270 and 295 ms |
 | The floor at 6 MB/s; 120 ms blocks on an overloaded machine, an invalid run | 20 to 26 s | 406 and 713 ms |
+| The floor at 6 MB/s, quiet machine, one run at `9b7fa955` | 25 to 27 s | 266 and 346 ms |
 
 **Wrong guess: that the budget's ceiling sets this time.** The budget halves at each slow iteration, and a trace on a busy machine showed the rate of its floor.
 
