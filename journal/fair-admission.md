@@ -38,3 +38,9 @@ A client that starts to flood has saved nothing, so the heaviest current submitt
 
 With 13 members and 16,000 messages/s meant for one entry replica, that replica replied `busy` to 2,027 of 192,000 messages, and the Rust client saved all of them through the others.
 Its congestion windows needed no change.
+
+## The test on a starved machine
+
+`greedy_client_gets_busy_instead_of_light_ones_and_doctor_names_it` failed once on an overloaded machine. Confined to one core, it passed; beside three and eight busy loops on that core,
+120 and 271 of the 400 light messages were refused. Every refusal was `unavailable`, with the cause `catching_up`, `no_quorum` or `unresponsive`, and none was `busy`.
+Four unoptimized replicas lose their quorum on a fraction of a core, so the precedence is not at fault. The test is unchanged.

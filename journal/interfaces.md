@@ -71,3 +71,25 @@ Four replicas on loopback with 90,000 stored messages, on a 32-core VM at a load
 | The same for 13 replicas at 100 ms RTT | 106 ms | not run |
 | Another client saturates one entry replica: saved; busy replies | 2,100 of 2,100; 108 | 1,380 of 1,380; 24 |
 | Messages of 2 MiB from one client that are admitted together | 5 without a busy reply | 5 at one entry replica; of 8, three moved on |
+
+## Submissions of five sizes
+
+Only 512 B and 2 MiB had been timed. The benchmarks now submit 1 B, 3 kB, 40 kB, 300 kB and 2 MiB from one caller and from many; `docs/performance.md` has the table.
+All runs had four replicas on loopback, on a 32-core VM at a load of 40 to 130. With raised caps, JSON, unary gRPC and the Rust client were within a quarter of each other in every cell,
+and one caller waited 40 to 46 ms at every size. With the defaults, the allocation sets the rates, not the encoding. Two gaps remained.
+
+**One entry replica refused everything.** With 400 callers of 3 kB, it declared itself late after two seconds, and then saved at most 250 messages/s instead of 1,500. The leader was honest.
+The monitor owed a backlogged lane 100 ms of its rate in advance at every update, although a correct leader serves that at the rate. The deadline's earlier margin had hidden it.
+The table's JSON, gRPC and Rust columns are from a build in which a lane that is served above its rate has spent that advance; no call failed there.
+
+**Python's batches were limited by their chunks.** Each chunk of 256 KiB costs a stream and three threads, about 4 ms of CPU, and 16 chunks filled only half of the 8 MiB window.
+A chunk is now an eighth of the window, so a slow uplink keeps the small ones. The variants alternated, with 60 MB per call:
+
+| Payload | Caps | Before: MB/s | After: MB/s | Before: CPU, s | After: CPU, s |
+|---|---|---|---|---|---|
+| 3 kB | Raised | 17, 18 | 24, 25 | 1.9, 1.9 | 1.1, 1.0 |
+| | Default | 22, 19 | 26, 24 | 1.8, 1.6 | 1.1, 1.1 |
+| 300 kB | Raised | 21, 20 | 28, 26 | 1.1, 1.3 | 0.7, 0.6 |
+| | Default | 25, 26 | 27, **14** | 1.3, 1.1 | 0.6, 0.7 |
+
+The run with 14 MB/s is unexplained. A lone Python call costs 2 to 4 ms of CPU, and 20 ms with 2 MiB.

@@ -66,3 +66,17 @@ High load, n = 13, windows of 4 to 6 s, in order of time for each system:
   supply pages that were never touched, which may explain the two low runs. Its peak is not bracketed.
 - **That a low p99 shows spare capacity.** Mysticeti's generator stamps a transaction after back-pressure has delayed it, so its
   latency stays low while it commits half of the offered load.
+
+## Mysticeti again, on a busy machine
+
+Mysticeti `885ae9f` could not be taken to the quiet machine, so it and Stockade `fe506695` ran alternately on a 32-core VM at a load of 65 to 85, where each got 4 to 7 cores.
+Both had 13 members, tmpfs and warmed memory. Mysticeti was unmodified, with a 50 ms round timeout, no `fsync` and four async threads; its p99 is the upper bound of a histogram bucket.
+
+| Offered/s | Figure | Mysticeti | Stockade |
+|---|---|---|---|
+| 60,000 | Saved/s | 61,200, 60,000, 61,400 | 59,400, 56,800, 60,300; none refused |
+| | CPU per message and replica, µs | 6.4, 8.3, 4.6 | 4.6, 4.9, 4.7 |
+| | p99, ms | 1,500, 200, 800 | 303, 565, 524 |
+| 300,000 | Saved/s | 0, 1,100, 0 | 88,000, 97,000, 90,000 |
+
+**These runs give no peak.** The last row shows only that Mysticeti, which has no admission control, stalled on a few contended cores. Its peak of 261,000/s above is still the figure to compare with.

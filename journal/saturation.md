@@ -91,3 +91,5 @@ With the lane changes up to `ac4a5aa`, 1,400,000/s offered gave 338,000/s, and t
   a 192 KiB buffer. Throughput rose after 3 s, when links stop counting as lossy. The remedy is to bound it by the lane's unordered bytes.
 
 Both changes are in `0ed59ff`, and were measured only together. On an idle machine, three runs at 1,200,000/s offered saved 425,000 to 468,000/s.
+
+The later steps are in [large bodies on several threads](parallel-bodies.md).

@@ -89,7 +89,7 @@ class ChunkWindow:
             self._limit_bytes = max(self._limit_bytes // 2, MIN_CHUNK_LIMIT_BYTES)
 
     def get_chunk_limit_bytes(self) -> int:
-        """A chunk's stream and threads cost as much CPU as 1 MiB of payload, so chunks grow with the window.
+        """A chunk's stream and threads cost as much CPU as 700 kB of payload, so chunks grow with the window.
 
         Up to 1 MiB, a chunk and a last message of that size fit one request.
         """
