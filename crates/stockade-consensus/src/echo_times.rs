@@ -17,14 +17,12 @@ pub struct EchoTimes {
     pub echo_time: Duration,
     /// The same without the members that withhold their votes or slices.
     pub vote_time: Duration,
-    /// The recent peak of the time for which no quorum without those members has echoed, if it reached [`ECHO_TIMEOUT`],
-    /// and as much again for the transport to repeat what was lost.
-    pub excused_time: Duration,
+    /// No quorum without those members has echoed within [`ECHO_TIMEOUT`].
+    pub is_interrupted: bool,
     /// The least value of `vote_time`: the longest round trip between members, if the operator has stated it.
     pub max_round_trip: Duration,
     echo_peak: Peak,
     vote_peak: Peak,
-    outage_peak: Peak,
     /// The heights of the newest proposals in ascending order, each with its time of arrival.
     proposals: VecDeque<(u64, Instant)>,
     /// Their proposer, whose prepare votes they are.
@@ -34,6 +32,14 @@ pub struct EchoTimes {
 /// Returns whether the slices that `peer` claims to forward do not arrive. A member that the leader gives none claims none.
 fn is_withholding_slices(peer: &Peer) -> bool {
     usize::from(peer.unfulfilled_claim_count) > crate::VOTES_PER_PHASE
+}
+
+/// Returns `None` unless statuses currently pass in both directions. A status has an echo only within [`ECHO_TIMEOUT`] of
+/// one that its sender received.
+fn get_echo_time(now: Instant, peer: &Peer) -> Option<Duration> {
+    let stated_delay = Duration::from_millis(peer.position.processing_delay_ms.into());
+    (now - peer.echoed_at? < ECHO_TIMEOUT)
+        .then(|| peer.status_round_trip.max(peer.peak_round_trip) + stated_delay)
 }
 
 impl EchoTimes {
@@ -77,16 +83,10 @@ impl EchoTimes {
         is_starved: bool,
     ) {
         let voters = peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
-        let find_quorum_value = |members: MemberSet, get_value: &dyn Fn(&Peer) -> Option<Duration>| {
-            let values = members.iter().filter_map(|member| get_value(&peers[member])).map(Reverse);
-            // After a longer pause or outage the replica is not ready, and times no batches.
-            select_largest(values, quorum - 1).map(|value| value.0.min(round_trip + MAX_ROUND_TRIP))
-        };
-        let get_silence = |peer: &Peer| Some(now - peer.echoed_at?);
-        let get_echo_time = |peer: &Peer| {
-            let stated_delay = Duration::from_millis(peer.position.processing_delay_ms.into());
-            (get_silence(peer)? < ECHO_TIMEOUT)
-                .then(|| peer.status_round_trip.max(peer.peak_round_trip) + stated_delay)
+        let find_quorum_time = |members: MemberSet| {
+            let times = members.iter().filter_map(|member| get_echo_time(now, &peers[member])).map(Reverse);
+            // A longer time is a pause of this host.
+            select_largest(times, quorum - 1).map(|time| time.0.min(round_trip + MAX_ROUND_TRIP))
         };
         // The leader gets no slices.
         let expects_slices = self.leader.is_some_and(|leader| peers.members.contains(leader));
@@ -98,24 +98,12 @@ impl EchoTimes {
         let needed_voters = Some(voters - (withholders - self.leader.into_iter().collect()))
             .filter(|needed_voters| !is_starved && needed_voters.len() + 1 >= quorum)
             .unwrap_or(voters);
-        let echo_time = find_quorum_value(voters, &get_echo_time);
-        let samples = [
-            (&mut self.echo_peak, echo_time),
-            (&mut self.vote_peak, find_quorum_value(needed_voters, &get_echo_time).or(echo_time)),
-            (
-                &mut self.outage_peak,
-                Some(
-                    find_quorum_value(needed_voters, &get_silence)
-                        .filter(|&time| time >= ECHO_TIMEOUT)
-                        .unwrap_or_default(),
-                ),
-            ),
-        ];
-        samples
-            .into_iter()
-            .for_each(|(peak, time)| time.into_iter().for_each(|time| peak.record_value(now, time)));
+        let (echo_time, vote_time) = (find_quorum_time(voters), find_quorum_time(needed_voters));
+        self.is_interrupted = vote_time.is_none();
+        for (peak, time) in [(&mut self.echo_peak, echo_time), (&mut self.vote_peak, vote_time)] {
+            time.into_iter().for_each(|time| peak.record_value(now, time));
+        }
         peers.members.iter().for_each(|member| peers[member].peak_round_trip = Duration::ZERO);
-        self.excused_time = 2 * self.outage_peak.value;
         self.echo_time = self.echo_peak.value.max(round_trip);
         self.vote_time = self.vote_peak.value.max(self.echo_time).max(self.max_round_trip);
     }

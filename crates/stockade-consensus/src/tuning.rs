@@ -90,8 +90,6 @@ pub(crate) const PROPOSAL_MARGIN: Duration = from_ms(175);
 pub(crate) const SATURATION_WINDOWS: [Duration; 2] = [from_ms(200), from_ms(1_000)];
 /// The share of the limit, or of the guaranteed rate, that is checked. Members derive both at different final heights.
 pub(crate) const OWED_SHARE: f64 = 2.0 / 3.0;
-/// A lane is owed this much of its rate in advance, since its batches leave once per block interval.
-pub(crate) const OWED_BURST: Duration = from_ms(150);
 /// A large message may wait this long for its transfer, besides the time that the ordered bytes explain.
 pub(crate) const LARGE_MESSAGE_MARGIN: Duration = from_ms(5_000);
 pub(crate) const MAX_LARGE_MESSAGE_WAIT: Duration = from_ms(60_000);

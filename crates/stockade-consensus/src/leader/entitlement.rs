@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MAX_BATCH_BODY_BYTES};
 
-use super::ViewObservation;
+use super::{ViewObservation, inclusion::Deadlines};
 use crate::tuning::*;
 
 /// The wait of the bulk lane's next message.
@@ -50,7 +50,7 @@ impl Entitlement {
         &mut self,
         now: Instant,
         observation: &ViewObservation,
-        block_interval: Duration,
+        Deadlines { echo_time, block_interval, .. }: Deadlines,
         sent_offset: u64,
     ) {
         let elapsed = self.main_byte_samples.back().map_or(Duration::ZERO, |sample| now - sample.0);
@@ -71,7 +71,9 @@ impl Entitlement {
             *offset = (*offset + to_owed_bytes(bytes_per_s, elapsed)).min(sent_offset).max(min_offset);
         }
         let index = usize::from(!self.is_contended);
-        self.owed_offset = self.served_offsets[index] + to_owed_bytes(rates[index], OWED_BURST);
+        // A correct leader proposes this much more within the time that the deadline allows for a proposal.
+        self.owed_offset =
+            self.served_offsets[index] + to_owed_bytes(rates[index], echo_time + block_interval);
         let stretch = observation.paced_interval.div_duration_f64(block_interval).max(1.0);
         self.update_large_message_wait(now, observation, elapsed.div_f64(stretch));
     }

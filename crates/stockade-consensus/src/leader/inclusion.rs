@@ -3,7 +3,8 @@
 //! Invariant: no deadline rests on the leader's link, its claims or its relays. A timer restarts only while the
 //! [`Entitlement`] does not cover its batch, or for a reason that the leader cannot bring about.
 //! Rationale: a batch is judged when it is final, or [`ECHO_TIMEOUT`] after its deadline. By then the deadline includes the
-//! pause of any member that the batch has waited for, because that member's vote states it, or its silence shows it.
+//! pause of any member that the batch has waited for, because that member's vote states it, or its silence has
+//! stopped the timers.
 //! Worst delay: see [`Deadlines`].
 //! Memory: one entry per batch of the main lane that is not final, so the lane window bounds it.
 
@@ -20,8 +21,6 @@ pub(super) struct Deadlines {
     pub echo_time: Duration,
     /// Never the stretched interval, which a leader can lengthen.
     pub block_interval: Duration,
-    /// Is taken off the age of each batch.
-    pub excused_time: Duration,
     pub proposal: Duration,
     pub finality: Duration,
 }
@@ -38,7 +37,6 @@ impl Deadlines {
         Self {
             echo_time,
             block_interval,
-            excused_time: timing.echoes.excused_time,
             proposal: echo_time.max(timing.echoes.max_round_trip)
                 + host_delay
                 + block_interval
@@ -52,7 +50,7 @@ impl Deadlines {
 /// Which timers run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Timers {
-    /// The replica has not been ready, or a correct leader makes its lanes wait.
+    /// The replica has not been ready, the voters that it needs are silent, or a correct leader makes its lanes wait.
     Stopped,
     /// The view has no certificate yet, so only the time to a proposal counts.
     ViewStart,
@@ -88,7 +86,7 @@ pub(super) struct InclusionMonitor {
     /// The same for the time to finality. `None` until the view has a certificate.
     earliest_finality_start: Option<Instant>,
     /// The longest time to finality among the batches that became final since the last update.
-    completed_age: Option<Duration>,
+    completed_age: Duration,
 }
 
 /// The result of an update.
@@ -109,7 +107,7 @@ impl InclusionMonitor {
     pub fn start_view(&mut self, now: Instant, vote_time: Duration) {
         self.earliest_start = self.earliest_start.max(now + vote_time);
         self.earliest_finality_start = None;
-        self.completed_age = None;
+        self.completed_age = Duration::ZERO;
     }
 
     /// Starts the timer of the batch that ends at `offset`.
@@ -122,7 +120,7 @@ impl InclusionMonitor {
     /// Ends the timers of the batches up to the final `offset`.
     pub fn record_final_offset(&mut self, now: Instant, offset: u64) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.offset <= offset) {
-            self.completed_age = self.completed_age.max(Some(self.get_finality_age(now, batch)));
+            self.completed_age = self.completed_age.max(self.get_finality_age(now, batch));
         }
     }
 
@@ -141,8 +139,9 @@ impl InclusionMonitor {
     ) -> InclusionReport {
         match timers {
             Timers::Stopped => {
-                self.earliest_start = now + deadlines.echo_time;
-                self.completed_age = None;
+                // The transport repeats what was lost, and the members fetch what they have missed.
+                self.earliest_start = now + 2 * deadlines.echo_time;
+                self.completed_age = Duration::ZERO;
             }
             Timers::ViewStart => {}
             Timers::Running => _ = self.earliest_finality_start.get_or_insert(now),
@@ -151,7 +150,7 @@ impl InclusionMonitor {
             self.entitlement.restart_service(observation);
         }
         let sent_offset = self.batches.back().map_or(observation.proposed_offset, |batch| batch.offset);
-        self.entitlement.update_service(now, observation, deadlines.block_interval, sent_offset);
+        self.entitlement.update_service(now, observation, deadlines, sent_offset);
         let proposed_count =
             self.batches.partition_point(|batch| batch.offset <= observation.proposed_offset);
         for batch in self.batches.range_mut(proposed_count..) {
@@ -159,19 +158,18 @@ impl InclusionMonitor {
                 batch.started_at = now;
             }
         }
-        let waiting_age = self.batches.front().map(|&batch| self.get_finality_age(now, batch));
-        let unproposed = self.batches.get(proposed_count);
-        let proposal_age = unproposed.map(|batch| now - batch.started_at.max(self.earliest_start));
-        let [waiting_age, completed_age, proposal_age] =
-            [waiting_age, self.completed_age.take(), proposal_age]
-                .map(|age| age.unwrap_or_default().saturating_sub(deadlines.excused_time));
+        let waiting_age =
+            self.batches.front().map_or(Duration::ZERO, |&batch| self.get_finality_age(now, batch));
+        let (completed_age, unproposed) =
+            (std::mem::take(&mut self.completed_age), self.batches.get(proposed_count));
         let is_waiting_batch_judged = waiting_age > deadlines.finality + ECHO_TIMEOUT;
         let finality_age =
             if is_waiting_batch_judged { waiting_age.max(completed_age) } else { completed_age };
         InclusionReport {
             overdue_time: finality_age.saturating_sub(deadlines.finality),
             finality_age,
-            proposal_age,
+            proposal_age: unproposed
+                .map_or(Duration::ZERO, |batch| now - batch.started_at.max(self.earliest_start)),
             is_large_message_omitted: self.entitlement.is_large_message_omitted(now, observation),
             is_contended: self.entitlement.is_contended(),
             lane_wait: match unproposed {

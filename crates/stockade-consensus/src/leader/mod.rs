@@ -189,10 +189,9 @@ impl LeaderMonitor {
             && own_cause.is_some_and(|cause| causes_lateness(now, cause, replica, &report));
         self.view.fault_since = self.view.fault_since.or(Some(now)).filter(|_| has_fault);
         // An outage of the replica's own links looks like a fault of the leader, until it shows as an outage.
-        let fault_time =
-            (now - self.view.fault_since.unwrap_or(now)).saturating_sub(context.timing.echoes.excused_time);
+        let fault_time = now - self.view.fault_since.unwrap_or(now);
         let overdue_time = report.overdue_time.max(fault_time * u32::from(fault_time > ECHO_TIMEOUT));
-        self.view.meter.record_overdue_time(now, overdue_time, context.timing.echoes.echo_time);
+        self.view.meter.record_overdue_time(now, overdue_time, get_retry_cost(context));
         let has_late_third = self.update_timeliness(context, view.view);
         // The grace period does not apply, since a quorum of suspicions can need that of the restarted member.
         let is_blocked = has_active_quorum(context) && replica.is_current && is_view_blocked(context, view);
@@ -225,7 +224,7 @@ impl LeaderMonitor {
         // The others' statuses show whether the leader is about to be replaced. Colluders can fake that, so it is no veto.
         let notice_delay = match has_late_third {
             true => PROGRESS_TIMEOUT,
-            false => context.timing.echoes.echo_time + context.get_block_interval(),
+            false => get_retry_cost(context),
         };
         let has_timely_peers = count_peers(context, view, false) >= one_honest;
         let timeliness = self.view.meter.get_timeliness(now, has_timely_peers, notice_delay);
@@ -236,7 +235,8 @@ impl LeaderMonitor {
     }
 
     fn select_timers(&self, context: &Context, replica: &ReplicaObservation) -> Timers {
-        if !replica.has_been_ready || context.limited_members.contains(context.id) {
+        let is_limited = context.limited_members.contains(context.id);
+        if !replica.has_been_ready || context.timing.echoes.is_interrupted || is_limited {
             Timers::Stopped
         } else if !self.view.detector.has_view_progress() {
             Timers::ViewStart
@@ -365,6 +365,11 @@ fn causes_lateness(
         | Cause::Abstention
         | Cause::LateMembers => false,
     }
+}
+
+/// Returns what a message loses by going to another member: the round trip to it, and the wait for its next batch.
+fn get_retry_cost(context: &Context) -> Duration {
+    context.timing.echoes.echo_time + context.get_block_interval()
 }
 
 /// Returns whether the replica is a voter that hears a quorum. Otherwise its timeouts say nothing about the leader.

@@ -407,6 +407,22 @@ fn deadline_gains_slack_after_f_plus_one_leaders_and_loses_what_is_not_used() {
     assert_eq!(member.get_cause(), Some(Cause::LateMembers));
 }
 
+/// The hosts' delay of two hops is normal up to 24 ms.
+#[test]
+fn failed_leaders_earn_slack_only_on_hosts_with_abnormal_delays() {
+    for (delay_ms, expected_slack_ms) in [(12, 0), (42, 240)] {
+        let mut member = Member::start();
+        member.set_late_peers(&[5, 6]);
+        member.group.timing.processing_delay = Duration::from_millis(delay_ms);
+        for _ in 0..2 {
+            member.run_for(3_000, with_finality(600));
+            member.change_view();
+        }
+        let slack = member.monitor.timeouts.deadline_slack.get_duration(&member.group.to_context());
+        assert_eq!(slack, Duration::from_millis(expected_slack_ms), "delay_ms={delay_ms}");
+    }
+}
+
 #[test]
 fn leaders_that_only_others_find_late_or_that_are_silent_earn_the_deadline_no_slack() {
     let mut member = Member::start();

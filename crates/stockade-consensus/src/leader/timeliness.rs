@@ -62,7 +62,7 @@ fn is_within(now: Instant, time: Option<Instant>, duration: Duration) -> bool {
 
 impl LatenessMeter {
     /// Records that the replica has been overdue for `overdue_time`, which may be zero.
-    pub fn record_overdue_time(&mut self, now: Instant, overdue_time: Duration, round_trip: Duration) {
+    pub fn record_overdue_time(&mut self, now: Instant, overdue_time: Duration, retry_cost: Duration) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let forgiven_time = LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(LATENESS_MEMORY));
         let (was_late, had_recent_delays) = (self.is_late(now), self.has_recent_delays(now));
@@ -72,7 +72,7 @@ impl LatenessMeter {
         }
         if self.late_time > LATENESS_LIMIT {
             self.exceeded_at = Some(now);
-            self.beyond_retry_at = (overdue_time > round_trip).then_some(now).or(self.beyond_retry_at);
+            self.beyond_retry_at = (overdue_time > retry_cost).then_some(now).or(self.beyond_retry_at);
         }
         if !self.has_recent_delays(now) {
             self.usable_at = now;

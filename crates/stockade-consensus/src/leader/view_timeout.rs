@@ -60,7 +60,9 @@ impl Slack {
     }
 
     pub fn get_duration(&self, context: &Context) -> Duration {
-        let measured_slack = context.timing.get_host_delay() * self.failed_leader_count.saturating_sub(1);
+        // Normal delays earn none, or each colluder that leads could be later than its predecessor.
+        let excess_delay = context.timing.get_host_delay().saturating_sub(2 * ARRIVAL_MARGIN);
+        let measured_slack = 2 * excess_delay * self.failed_leader_count;
         (measured_slack + get_proved_slack(context, self.failed_leader_count)).min(MAX_TIMEOUT)
     }
 

@@ -190,6 +190,31 @@ fn keeps_a_leader_whose_needed_follower_stalls_repeatedly_beside_liars() -> Test
     Ok(())
 }
 
+/// Hosts 1 and 2 are short of CPU, so they do not state that they are starved. If the others took them for withholders,
+/// the deadline would include the delay that the colluders state.
+#[test]
+fn replaces_a_slow_leader_whose_colluders_state_pauses_while_it_starves_small_hosts() -> TestResult {
+    let mut config = create_wide_area_config(7);
+    let delay_blocks = |now: Instant, frame: &Frame| {
+        Duration::from_millis(150) * u32::from(now > ONSET + Duration::from_secs(3) && is_block_frame(frame))
+    };
+    config.adversaries.insert(0, create_delayer(delay_blocks));
+    let mut simulation = start_loaded_group(config)?;
+    simulation.mark_hostile(6);
+    [1, 2].into_iter().for_each(|host| simulation.report_cpu_wait(host, 0.5));
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        let is_hostile = sender == 0 || sender == 6;
+        if let Some(status) = get_status_mut(frame).filter(|_| is_hostile) {
+            let position = &mut status.position;
+            (position.processing_delay_ms, position.is_late, position.suspected_until) = (u8::MAX, false, 0);
+        }
+        !(is_hostile && [1, 2].contains(&receiver) && is_block_frame(frame))
+    });
+    simulation.run_for(Duration::from_secs(3))?;
+    assert_eq!(get_view(&simulation), 0);
+    simulation.run_until(Duration::from_millis(1_500), |simulation| get_view(simulation) > 0)
+}
+
 /// Returns the view after 30 s in which the slices of one block per `period_s` are 160 ms late.
 fn get_view_after_periodic_delays(period_s: u64) -> Result<u64, Violation> {
     let mut config = create_wide_area_config(4);
@@ -354,6 +379,21 @@ fn accuses_no_leader_for_the_wait_of_a_lane_above_its_share() -> TestResult {
         simulation.run_for(Duration::from_millis(40))?;
     }
     assert!(!has_accusation(&frames, 1));
+    Ok(())
+}
+
+/// The deadline has no round trips to spare, and the lane sends twice the group's limit.
+#[test]
+fn lane_above_the_limit_is_not_late_on_a_local_network() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.parameters = stockade_types::Parameters::for_new_group();
+    config.network.round_trip = Duration::from_micros(200)..=Duration::from_micros(200);
+    let mut simulation = start_steady_group(config)?;
+    for step in 0..400 {
+        (0..3).for_each(|_| _ = offer_payload(&mut simulation, 1, 30_000));
+        simulation.run_for(Duration::from_millis(10))?;
+        assert!(!simulation.get_status(1).unwrap().timeliness.is_late(), "step={step}");
+    }
     Ok(())
 }
 

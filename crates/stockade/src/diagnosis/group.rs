@@ -13,7 +13,7 @@ use super::{
     fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
     findings::{Dispute, Finding, Sanction, Symptom, list_disputes, list_findings, list_sanctions},
     host_size::{SmallHost, list_advice, list_small_hosts},
-    leader_order::find_leader_advice,
+    leader_order::{find_leader_advice, find_round_trip_advice},
     progress::Progress,
 };
 
@@ -49,6 +49,8 @@ pub(super) struct Diagnosis {
     pub pruning_advice: Option<String>,
     /// Set if another leader would lower the latency by over a tenth.
     pub leader_advice: Option<String>,
+    /// Set if distant members may explain why the last leader was replaced.
+    pub round_trip_advice: Option<String>,
     /// Newest first.
     pub events: Vec<GroupEvent>,
     /// Each member's newest latency rise that is not in `events`, by its own claim.
@@ -161,6 +163,7 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         small_hosts,
         pruning_advice: find_pruning_advice(membership, after),
         leader_advice: progress.leader.and_then(|leader| find_leader_advice(membership, after, leader)),
+        round_trip_advice: find_round_trip_advice(membership, after),
         local_latency_rises: list_local_rises(after, &events),
         events,
         busy_per_s,

@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
+use stockade_consensus::Cause;
 use stockade_types::{Membership, ReplicaId};
 
-use super::{REQUEST_TIMEOUT, Views, collect_views};
+use super::{REQUEST_TIMEOUT, View, Views, collect_views};
 use crate::{
     client::ClientOptions,
     options::parse_replica_id,
@@ -126,6 +127,31 @@ pub(super) fn find_leader_advice(
             "leader {} would change the network delay from {:.0} to {:.0} ms at the median entry, and from {:.0} to {:.0} ms \
              at the slowest; `stockade group suggest-leaders` prints the order",
             best.replica, current.median_ms, best.median_ms, current.worst_ms, best.worst_ms
+        )
+    })
+}
+
+/// Returns advice if the last leader was replaced for late batches, and a third of the members or fewer are distant. A
+/// correct leader misses its deadline there if it is distant itself, or if nearby members lie and the quorum needs a distant one.
+pub(super) fn find_round_trip_advice(membership: &Membership, views: &Views) -> Option<String> {
+    let is_late = |view: &&View| {
+        matches!(view.status.view_change_code, Some(Cause::LateMembers | Cause::UnproposedBatch))
+    };
+    (views.values().filter(is_late).count() >= membership.thresholds.one_honest).then_some(())?;
+    let list_round_trips_ms = |from: ReplicaId| {
+        membership.members.iter().map(move |to| (2.0 * get_one_way_delay_ms(views, &[], from, to), from, to))
+    };
+    let links = membership.members.iter().flat_map(list_round_trips_ms).filter(|link| link.0.is_finite());
+    let (longest_ms, first, second) = links.max_by(|first, second| first.0.total_cmp(&second.0))?;
+    let quorum = membership.thresholds.quorum;
+    let get_quorum_ms = |member| select_by_rank(list_round_trips_ms(member).map(|link| link.0), quorum);
+    let quorum_ms = select_by_rank(membership.members.iter().map(get_quorum_ms), quorum);
+    (longest_ms > 1.5 * quorum_ms + 2.0 * RESOLUTION_MS).then(|| {
+        format!(
+            "the last leader was replaced for late batches. Most members reach a quorum within {quorum_ms:.0} ms, but the \
+             round trip between members {second} and {first} is {longest_ms:.0} ms. If that distance is real, set \
+             max_round_trip_ms = {:.0} on every member, so that a correct leader stays",
+            longest_ms.ceil()
         )
     })
 }

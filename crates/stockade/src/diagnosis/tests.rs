@@ -407,3 +407,25 @@ fn advises_another_leader_only_if_it_lowers_the_latency_by_a_tenth() {
     let advice = find_advice(200.0).unwrap();
     assert!(advice.starts_with("leader 1 would change the network delay from 300 to 200 ms"), "{advice}");
 }
+
+#[test]
+fn advises_max_round_trip_only_after_late_batches_beside_distant_members() {
+    let find_advice = |distant_round_trip_ms: f64, code: &str, witness_count: usize| {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            view["view_change_code"] = json!((observer < witness_count).then_some(code));
+            for peer in 0..MEMBER_COUNT {
+                let is_distant = observer == 6 || peer == 6;
+                view["peers"][peer]["round_trip_ms"] =
+                    json!(if is_distant { distant_round_trip_ms } else { 20.0 });
+            }
+        });
+        diagnose_views(&views).round_trip_advice
+    };
+    for (round_trip_ms, code, witness_count) in
+        [(30.0, "late_members", 7), (200.0, "silent", 7), (200.0, "late_members", 2)]
+    {
+        assert_eq!(find_advice(round_trip_ms, code, witness_count), None, "code={code}");
+    }
+    let advice = find_advice(199.2, "late_members", 3).unwrap();
+    assert!(advice.contains("members 5 and 6") && advice.contains("max_round_trip_ms = 200 "), "{advice}");
+}

@@ -121,6 +121,7 @@ impl fmt::Display for Diagnosis {
             ("Hosts that are too small for the parameters and the load", self.sizing_advice.clone()),
             ("Retention", Vec::from_iter(self.pruning_advice.clone())),
             ("Leader order", Vec::from_iter(self.leader_advice.clone())),
+            ("Leader deadline", Vec::from_iter(self.round_trip_advice.clone())),
             ("Sanctions", sanctions.collect()),
             ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
             ("Open complaints; either side may be at fault", disputes.collect()),
