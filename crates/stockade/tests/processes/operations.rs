@@ -5,8 +5,12 @@ use std::{collections::BTreeSet, fs, os::unix::fs::PermissionsExt, path::Path};
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use crate::harness::{
-    Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_json_command, wait_until,
+use crate::{
+    followers::FOLLOWER,
+    harness::{
+        Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_json_command,
+        wait_until,
+    },
 };
 
 fn fetch_text(group: &Group, replica: u16, path: &str) -> String {
@@ -71,7 +75,7 @@ fn drain_hands_over_leadership_and_knows_when_a_stop_is_unsafe() {
 
 #[test]
 fn metrics_count_messages_and_match_the_dashboard_alerts_and_manual() {
-    let group = Group::start(r#"--name <b>"a\b""#);
+    let mut group = Group::start(r#"--name <b>"a\b""#);
     group.save_message(1, &create_request(b"counted"));
     assert_eq!(group.post_message(1, &json!({"payload": "", "expires_at_ms": 1})).0, 410);
     let labels = r#"group="<b>\"a\\b\"",replica="1""#;
@@ -88,7 +92,8 @@ fn metrics_count_messages_and_match_the_dashboard_alerts_and_manual() {
         assert!(metrics.contains(&line), "expected {line} in {metrics}");
     }
 
-    let served_names = find_metric_names(&metrics);
+    group.start_follower(FOLLOWER, "");
+    let served_names = find_metric_names(&(metrics + &fetch_text(&group, FOLLOWER as u16, "/metrics")));
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let read_names = |path: &str| find_metric_names(&fs::read_to_string(repository.join(path)).unwrap());
     for path in ["deploy/alerts.yml", "deploy/dashboard.json"] {
