@@ -29,6 +29,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | Entry | Status |
 |---|---|
 | [Judging the leader by outcome](leader-outcome.md) | |
+| [The evidence behind the leader's deadline](leader-deadline.md) | |
 | [What a leader is timed for, and what it is allowed](leader-allowances.md) | Superseded by [leader-outcome](leader-outcome.md) |
 | [Monitoring the leader on the coded data path](leader-monitoring.md) | Continued by [leader-allowances](leader-allowances.md) |
 | [Leader changes, epoch changes and block time](leader-changes.md) | Its timing of the leader is superseded by [leader-monitoring](leader-monitoring.md) |

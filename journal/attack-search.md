@@ -35,8 +35,13 @@ All are simulated, with one seed each. A score above 1 misses its target, and ea
 | The new monitor, the earlier budget | 240 | 1.18 | 1.9 | 2.1% |
 | The new monitor and the allocation | 224 | 1.48 | 4.6 | 1.2% |
 | The same, a few commits later | 160 | 2.45, with loss | 5.0 | None |
+| [The revised deadline](leader-deadline.md), `a003c6b6` | 160 | 1.24 | 1.4 | None |
 
-The search did not run again after the monitor's last corrections. Its findings did, at `05936577`:
+The last row's ratio comes from 0.37 s of late messages, which a run of a minute excuses. Its late times are of leaders that drop most frames, and are replaced after 1.6 to 1.8 s.
+On uneven links it found two attacks of known kinds. A leader that seems distant from `f` members and drops their frames stays at 2.2 times the limit for clients located there.
+Liars that vote, but skip half of the members with prepares and delay their slices, replace eight honest leaders in 20 s; with the earlier deadline they replace six.
+
+The earlier findings ran again at `05936577`:
 
 | Finding | When found | At `05936577` |
 |---|---|---|
@@ -53,7 +58,7 @@ On uneven geography the table still misses, with 13 members, 2,000 messages/s an
 
 - Under `false_distance_uneven` 1 and 2 the leader stays, at 2.2 and 1.75 times the control for some entry replica.
 - Under `delayed_proposals_uneven` and `starving_leader_uneven` 1, the group's p99 returns to about 580 ms within 3 s, but one entry replica stays above its own limit.
-  The 30 s for which clients avoid a formerly late member may explain that. It was not verified.
+  The 30 s for which clients avoid a formerly late member explain a part of that, and [the successor's position](leader-deadline.md) the rest.
 
 With 40 members and 1% loss, `throttling_leader` and `delayed_proposals` were late for 1.29 and 0.95 s. The rest of the table has not run at that size.
 With 13 members on uniform links, `filler` and `growing_filler` cost 1.03 or less, and every message was saved.

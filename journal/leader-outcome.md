@@ -64,9 +64,6 @@ Wrong guesses:
 - **A client that knows one entry and does not retry** gets `busy` from a member without a link to the leader. That member saved 22% of such a load before.
 - **Size.** The monitor has about 1,450 lines without its tests, against 1,060, and more constants. Client routing and the measurement of the quorum are new, and the overdue path stayed.
 
-## Open
+## Second revision
 
-- The deadline contains a block interval that an aligned batch does not need, so a leader can stay at about 1.25. Timing a batch from its oldest message would close that. It would leave
-  about 12 ms for a batch that is sealed without a known cadence, so it was not tried.
-- Where the quorum needs a distant member, the deadline is two long round trips. A member knows only its own links, so it cannot tell that a nearby leader needs one.
-- On uneven links, `delayed_proposals_uneven`, `starving_leader_uneven` and `false_distance_uneven` still miss the 1.3 s of late messages per leader. No honest leader is replaced in them. The cause is not established.
+[The deadline's evidence](leader-deadline.md) corrects the false suspicions above, and has what remains open.

@@ -58,6 +58,31 @@ The delay of 80 ms is within its target in the simulator's test with seven membe
 
 With all members honest and on disk, no leader was replaced in `burst` (p99 326 ms), `low_loss` (582 ms), `overload` at 0.4 of its length, or `large_messages` (334 ms; invalid, with 10% steal time).
 
+### Second measurement
+
+`a003c6b6`, after [the deadline's revision](leader-deadline.md): one run of 65 s per stage, with the same settings. The stages of one geography and size share their baseline and control.
+Ratios are of the group and of the worst entry replica, for near clients. † is invalid, with a CPU pressure of 25.4 to 25.5%. No honest leader was replaced, and no message went unsaved.
+
+| Members and links | Scenario and stage | Ratios | Leaders replaced | Late per leader |
+|---|---|---|---|---|
+| 13, uniform | `throttling_leader` | 1.22, 1.44 | 1 | 0.79 s |
+| | `starving_leader` 0† | 1.12, 1.13 | 0 | |
+| | `starving_leader` 1† | 2.11, 2.50 | 1 | 1.19 s |
+| | `tolerated_leader` 0† | 1.12, 1.13 | 0 | |
+| | `tolerated_leader` 1 | 1.21, 1.25 | 1 | 0.98 s |
+| | `tolerated_leader` 2† | 1.12, **2.12** | 0 | 0.94 s in all |
+| | `filler_with_leader` 1 | 1.36, 1.38 | 1 | 1.08 s |
+| | `leaders_in_turn` 2 | 1.43, 1.46 | 4 | **7.2 s** |
+| 13, uneven; the ratio to the control | `delayed_proposals_uneven` 0 | 3.47 | 2 | **1.36 s** |
+| | `starving_leader_uneven` 0 and 1 | 1.75 and 2.14 | 2 | 0.57 and 0.73 s |
+| | `false_distance_uneven` 0 | 2.18 | 1 | **1.93 s** |
+| | `false_distance_uneven` 1 and 2 | **1.42 and 1.58** | 0 | |
+| 40, uniform, 1% loss | `starving_leader` 1 | 2.41, 3.16 | 1 | **1.83 s** |
+| | `delayed_proposals` 0 | 1.27, 1.69 | 1 | 1.09 s |
+| | `tolerated_leader` 1 | 1.20, 1.32 | 1 | 1.16 s |
+
+`large_messages` with 13 honest members kept its leader.
+
 ## Floods, filler and capacity
 
 `1f2b6c02`, 40 members on disk, one valid run of 30 to 36 s each, shortened with `time_scale` or `duration_s`. The limit is 1.15, and every message was saved.
