@@ -68,11 +68,20 @@ The hedge timer grows with the queue, so no other holder was asked.
 
 A holder now gets at most twice its equal share of the window. A limit by its measured rate was tried first. It takes retransmissions for a queue, and cut the window on lossy links to a seventh.
 
-On an overloaded machine, in one run each, the 13 members were ready 8 to 18 s after the heal before this change, and 9 to 13 s after it. **That still misses 10 s,** and a quiet machine has not been measured since. What remains:
+That alone hardly helped: on a busy machine the 13 members were ready 8 to 17 s after the heal. The slices of the first 2.6 s of a partition are sent and lost, so the holders save nothing for them.
+That deficit came from the base rate of history, of which duplicates took about half. The base rate now accrues for 5 s instead of 20 ms.
 
-- Half of the responses are duplicates. The small headers arrive first and set the hedge timers, so most chunks are requested twice. That uses up the bytes that the holders have saved for the member, and the rest comes at the base rate.
-- A request for headers can wait 1.5 s behind a chunk at the same holder.
-- A client tries a replica that has refused it again after up to 4 s.
+| The base rate accrues for | All 13 ready, s after the first link | The last redirected message, s after the heal |
+|---|---|---|
+| 20 ms | 17, 13 | Over 15, twice |
+| 3 s | | Over 11 |
+| 5 s | 3, 4 | 6, 6 |
 
-With the group split in half, the first receipt came 2.4 s after the heal, and p99 was back within 20% after 13 s, in one valid run before this change. Clients were redirected for that long, while the messages of the outage were ordered.
+These are alternating runs of 40 members on tmpfs, on a busy machine with a CPU pressure of 15 to 18%. A flooder gains no bytes over time, and the burst stays within the catch-up budget, which saved bytes could already fill.
+It can concentrate them in one second of six, though. That cost was not resolved: the machine's noise exceeded it in four runs of such a flood.
+
+A first hedge after 700 ms instead of 150 showed no gain in two runs, and was dropped. A client still tries a replica that has refused it again only after up to 4 s, so the goal of 3 s is missed.
+
+With the group split in half, the first receipt came 2.4 s after the heal, and p99 was back within 20% after 13 s, in one valid run before these changes. Clients were redirected for that long, while the messages of the outage were ordered.
 With 13 members and 1,500 messages/s, both partitions took 2 to 4 s.
+In the split no member can decode the blocks that the leader has proposed meanwhile, so the heal also costs a progress timeout and a view change.

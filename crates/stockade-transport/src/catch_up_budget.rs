@@ -21,6 +21,9 @@ const MIN_BYTES_PER_S: f64 = 6_000_000.0;
 const MAX_RATE_DIVISOR: usize = 10;
 /// The time in which the rate would grow from zero to the configured one.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+/// The base rate accrues for this long. A member that is cut off saves nothing of the slices that are lost until it counts as
+/// lagging. With 20 ms, `f` such members were ready after 8 to 17 s instead of 3 s.
+const BASE_BURST: Duration = Duration::from_secs(5);
 /// The part of `sync_bytes_per_s` that history in place of slices may take first. The rest keeps repairs possible.
 const LIVE_SHARE_FRACTION: f64 = 0.75;
 
@@ -45,7 +48,7 @@ impl CatchUpBudget {
         let live_bytes_per_s = LIVE_SHARE_FRACTION * limits.sync_bytes_per_s as f64;
         Self {
             bucket: create_budget(budget_bytes_per_s, now),
-            base: create_budget(limits.base_history_bytes_per_s, now),
+            base: TokenBucket::new(limits.base_history_bytes_per_s as f64, BASE_BURST, MIN_BURST_BYTES, now),
             live_share: TokenBucket::new(live_bytes_per_s, BUDGET_BURST, MIN_BURST_BYTES / 2.0, now),
             total: create_budget(limits.sync_bytes_per_s, now),
             bytes_per_s,
@@ -132,6 +135,18 @@ mod tests {
         let mut budget = CatchUpBudget::new(&Limits::default(), now);
         let megabytes = [1, 5, 1, 1, 1].map(|delay_ms| send_for_one_second(&mut budget, &mut now, delay_ms));
         assert_eq!(megabytes, [30, 6, 13, 27, 30]);
+    }
+
+    #[test]
+    fn unused_base_rate_accrues_for_five_seconds_and_stays_within_the_budget() {
+        let (now, mut share) = (Instant::now(), LiveShare::default());
+        let mut budget =
+            CatchUpBudget::new(&Limits { base_history_bytes_per_s: 1_000_000, ..Limits::default() }, now);
+        budget.charge_history(&mut share, 5_000_000);
+        let history_bytes =
+            [0, 2, 60].map(|time_s| budget.get_history_bytes(&share, now + Duration::from_secs(time_s)));
+        assert_eq!(history_bytes, [0.0, 2e6, 5e6]);
+        assert!(budget.get_available_bytes(now + Duration::from_secs(60)) < 1e6);
     }
 
     #[test]
