@@ -68,7 +68,7 @@ The hedge timer grows with the queue, so no other holder was asked.
 
 A holder now gets at most twice its equal share of the window. A limit by its measured rate was tried first. It takes retransmissions for a queue, and cut the window on lossy links to a seventh.
 
-That alone hardly helped: on a busy machine the 13 members were ready 8 to 17 s after the heal. The slices of the first 2.6 s of a partition are sent and lost, so the holders save nothing for them.
+That alone hardly helped: on a busy machine the 13 members were ready 8 to 17 s after the heal, and on an idle one clients were still redirected after 21 s. The slices of the first 2.6 s of a partition are sent and lost, so the holders save nothing for them.
 That deficit came from the base rate of history, of which duplicates took about half. The base rate now accrues for 5 s instead of 20 ms.
 
 | The base rate accrues for | All 13 ready, s after the first link | The last redirected message, s after the heal |
@@ -82,6 +82,6 @@ It can concentrate them in one second of six, though. That cost was not resolved
 
 A first hedge after 700 ms instead of 150 showed no gain in two runs, and was dropped. A client still tries a replica that has refused it again only after up to 4 s, so the goal of 3 s is missed.
 
-With the group split in half, the first receipt came 2.4 s after the heal, and p99 was back within 20% after 13 s, in one valid run before these changes. Clients were redirected for that long, while the messages of the outage were ordered.
+With the group split in half, the first receipt came 2.2 s after the heal, and p99 was back within 20% after 9 s, in one valid run without the longer accrual. An earlier commit took 13 s. The messages of the outage are ordered in that time.
 With 13 members and 1,500 messages/s, both partitions took 2 to 4 s.
 In the split no member can decode the blocks that the leader has proposed meanwhile, so the heal also costs a progress timeout and a view change.
