@@ -31,6 +31,10 @@ The price is that every follower of a chain needs a route to the members. A sign
 - No digest covers where a lane's range starts, so an upstream could prepend batches of an earlier block, and the execution would differ from the summary. The follower checks each lane's sequence first, and blames the upstream.
 - A second Prometheus job broke the guide's step that appended the TLS settings to the file. The guide's test now checks both jobs.
 
+## Measurements
+
+[The manual](../docs/followers.md#speed) has the figures. The replay was not tuned: one task verifies the stream, and the event loop executes it.
+
 ## Not done
 
 A follower takes no snapshots, so a service whose blocks it has pruned depends on those of the members. It compares no state digests, and serves no artifacts.
