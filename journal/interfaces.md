@@ -80,7 +80,8 @@ and one caller waited 40 to 46 ms at every size. With the defaults, the allocati
 
 **One entry replica refused everything.** With 400 callers of 3 kB, it declared itself late after two seconds, and then saved at most 250 messages/s instead of 1,500. The leader was honest.
 The monitor owed a backlogged lane 100 ms of its rate in advance at every update, although a correct leader serves that at the rate. The deadline's earlier margin had hidden it.
-The table's JSON, gRPC and Rust columns are from a build in which a lane that is served above its rate has spent that advance; no call failed there.
+`e0883dea` owes only what fits the deadline, and the replica saves 1,480/s again. A variant in which a lane that is served above its rate has spent the advance did the same, and was dropped.
+The Rust client's rates vary with the machine's load: 7,680/s of 3 kB at a load of 40, and 4,960/s at 70.
 
 **Python's batches were limited by their chunks.** Each chunk of 256 KiB costs a stream and three threads, about 4 ms of CPU, and 16 chunks filled only half of the 8 MiB window.
 A chunk is now an eighth of the window, so a slow uplink keeps the small ones. The variants alternated, with 60 MB per call:
