@@ -250,6 +250,11 @@ impl LaneCollector {
         self.lanes.get_mut(&base.lane).map_or(base, |buffer| buffer.advance_base(base)).sequence
     }
 
+    /// Returns the charged bytes of the gap-free chain above `base`.
+    pub fn count_waiting_bytes(&mut self, base: LaneTip) -> u64 {
+        self.lanes.get_mut(&base.lane).map_or(base, |buffer| buffer.advance_base(base)).offset - base.offset
+    }
+
     /// Returns the gap-free chain above `base`, in ascending order.
     pub fn get_chain(&self, base: LaneTip) -> impl Iterator<Item = &Arc<Batch>> {
         self.lanes.get(&base.lane).into_iter().flat_map(move |buffer| buffer.get_chain(base))

@@ -5,7 +5,7 @@
 //! | Control frames, in packets | A base rate, and 5/4 of the typical link's packets. The leader's link gets a proposal and four per block instead | At least a second of the leader's rate |
 //! | Requests | A base rate, and 5/4 of the typical link's requests | Fixed |
 //! | Symbols | 5/4 of the typical link's bytes, and a window per leader. The leader's link gets the capacity instead | Half a second at the capacity |
-//! | Batches | At a leader, a base rate and 5/4 of the lanes' allowance. Elsewhere the senders share one base rate | Three batches, and a round trip of that allowance |
+//! | Batches | At a leader, a base rate and 5/4 of the lanes' allowance. Elsewhere the senders share one base rate | Three batches, and a round trip of that allowance. It closes while a second window waits at the leader |
 //!
 //! The *typical* link has the `f + 1`-th highest recent usage, so it uses no more than some correct member's link.
 //!
@@ -34,6 +34,8 @@ pub struct LaneAllowances {
     pub limit_bytes_per_s: u64,
     /// What a member's lanes get whatever the others send.
     pub guaranteed_bytes_per_s: Vec<(ReplicaId, u64)>,
+    /// What the leader holds of a member's main lane, and has not proposed.
+    pub waiting_bytes: Vec<(ReplicaId, u64)>,
 }
 
 pub(crate) fn get_charge(encoding: &[u8]) -> u64 {
@@ -275,10 +277,12 @@ impl Links {
         limits: &Limits,
         allowances: &LaneAllowances,
     ) {
-        let mut guaranteed_rates = [0; MAX_MEMBERS];
-        for &(member, bytes_per_s) in &allowances.guaranteed_bytes_per_s {
-            guaranteed_rates[member.to_index()] = bytes_per_s;
-        }
+        let [guaranteed_rates, waiting_bytes] =
+            [&allowances.guaranteed_bytes_per_s, &allowances.waiting_bytes].map(|values| {
+                let mut indexed_values = [0; MAX_MEMBERS];
+                values.iter().for_each(|&(member, value)| indexed_values[member.to_index()] = value);
+                indexed_values
+            });
         let get_usage = |peer: ReplicaId| self.members[peer.to_index()].get_usage(CreditKind::BatchBytes);
         let is_backlogged = |peer: &ReplicaId| {
             let guaranteed_bytes = get_bytes_in(USAGE_DECAY, guaranteed_rates[peer.to_index()]);
@@ -309,11 +313,13 @@ impl Links {
             let shared_bytes =
                 if limit_rate > 0 { get_bytes_in(horizon, limit_rate).max(BULK_WINDOW_BYTES) } else { 0 };
             let own_bytes = base.window + get_bytes_in(horizon, guaranteed_rate);
+            let window = own_bytes + (share * shared_bytes as f64) as u64;
             let limit = CreditLimit {
                 rate_per_s: base.rate_per_s
                     + (CREDIT_MARGIN * (guaranteed_rate as f64 + share * limit_rate as f64)) as u64,
-                burst: own_bytes + shared_bytes,
-                window: own_bytes + (share * shared_bytes as f64) as u64,
+                // Each member saves for a large message, but those that send together share one such burst.
+                burst: if backlogged.contains(peer) { window } else { own_bytes + shared_bytes },
+                window: window.min((2 * window).saturating_sub(waiting_bytes[peer.to_index()])),
             };
             member.accounts[CreditKind::BatchBytes as usize].set_limit(now, limit);
         }

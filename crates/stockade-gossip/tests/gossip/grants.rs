@@ -46,6 +46,7 @@ impl Senders {
                 .iter()
                 .map(|peer| (peer, limit_bytes_per_s / MEMBER_COUNT as u64))
                 .collect(),
+            waiting_bytes: Vec::new(),
         });
         let (kind, zeros) = (kind as usize, vec![0; MEMBER_COUNT]);
         let grants = vec![[INITIAL_CREDIT[kind]; ROUND_TRIP_STEPS]; MEMBER_COUNT];
@@ -183,6 +184,31 @@ fn onset_of_filler_fits_the_queue_of_the_leaders_link() {
         assert!(hostile_bytes < 6_250_000, "hostile_bytes={hostile_bytes} in a round trip");
         senders.assert_honest_demands_are_met();
     }
+}
+
+/// Each member has saved the tokens for a large message, which are 30 MB in all.
+#[test]
+fn onset_of_filler_spends_one_shared_burst() {
+    let mut senders = Senders::new(CreditKind::BatchBytes, Some(LIMIT_BYTES_PER_S));
+    senders.run_for(10_000, |_| 100_000);
+    let hostile_bytes: u64 = senders.run_for(1_000, flood_beside(100_000))[HOSTILE].iter().sum();
+    assert!(hostile_bytes < 22_000_000, "hostile_bytes={hostile_bytes}");
+}
+
+#[test]
+fn lane_gets_no_credit_while_the_leader_holds_its_backlog() {
+    let mut senders = Senders::new(CreditKind::BatchBytes, Some(LIMIT_BYTES_PER_S));
+    let set_waiting_bytes = |senders: &mut Senders, size_bytes| {
+        let backlogs = HOSTILE.map(|index| (ReplicaId::from_index(index), size_bytes));
+        senders.allowances.as_mut().unwrap().waiting_bytes = backlogs.collect();
+    };
+    senders.run_for(1_000, flood_beside(100_000));
+    set_waiting_bytes(&mut senders, 1_000_000);
+    senders.run_for(200, flood_beside(100_000));
+    assert_eq!(senders.run_for(1_000, flood_beside(100_000))[HOSTILE], [0; 13]);
+    set_waiting_bytes(&mut senders, 100_000);
+    assert!(senders.run_for(1_000, flood_beside(100_000))[HOSTILE.start] > LIMIT_BYTES_PER_S / 13);
+    senders.assert_honest_demands_are_met();
 }
 
 #[test]

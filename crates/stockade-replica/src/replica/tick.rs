@@ -71,12 +71,22 @@ impl Replica {
             .max(context.timing.round_trip)
     }
 
-    fn get_lane_allowances(&self) -> LaneAllowances {
-        let context = self.group.to_context();
+    fn get_lane_allowances(&mut self) -> LaneAllowances {
+        let (context, is_leader) = (self.group.to_context(), self.get_leader() == self.group.id);
+        let count_waiting_bytes = |member| {
+            (
+                member,
+                self.collector.count_waiting_bytes(self.orderer.get_proposed_tip(LaneId::main_of(member))),
+            )
+        };
+        // Until the view has started, the batches may be needed for the chain of its anchor.
+        let waiting_members =
+            context.membership.members.iter().filter(|_| is_leader && self.orderer.has_anchor());
         let get_rate = |member| (member, context.allocation.get_guaranteed_rate(member));
         LaneAllowances {
             limit_bytes_per_s: self.orderer.get_scheduled_limit(&context),
             guaranteed_bytes_per_s: context.membership.members.iter().map(get_rate).collect(),
+            waiting_bytes: waiting_members.map(count_waiting_bytes).collect(),
         }
     }
 

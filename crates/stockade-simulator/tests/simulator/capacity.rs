@@ -62,3 +62,49 @@ fn slow_disks_do_not_reduce_the_budget() -> TestResult {
     assert!(latency < Duration::from_secs(1), "latency={latency:?}");
     Ok(())
 }
+
+/// Runs 2.4 MB/s at `entries`, whose hosts are short of CPU, beside filler. Returns the filler's bytes per second and the highest latency.
+fn run_beside_filler(
+    simulation: &mut Simulation,
+    entries: &[HostId],
+    duration_s: u64,
+) -> Result<(u64, Duration), Violation> {
+    const FILLERS: [HostId; 2] = [5, 6];
+    let (initial_bytes, mut request_indexes) = (get_ordered_bytes(simulation, &FILLERS), Vec::new());
+    for round in 0..25 * duration_s {
+        if round % 25 == 0 {
+            entries.iter().for_each(|&host| simulation.report_cpu_wait(host, 0.6));
+        }
+        for filler in FILLERS.repeat(4) {
+            offer_payload(simulation, filler, 30_000);
+        }
+        request_indexes.extend(entries.iter().map(|&entry| submit_payload(simulation, entry, 19_000)));
+        simulation.run_for(Duration::from_millis(40))?;
+    }
+    let filler_rate = (get_ordered_bytes(simulation, &FILLERS) - initial_bytes) / duration_s;
+    let mut max_latency = Duration::ZERO;
+    for index in request_indexes {
+        wait_for_index(simulation, index)?;
+        max_latency = max_latency.max(simulation.get_completion(index).unwrap().latency);
+    }
+    Ok((filler_rate, max_latency))
+}
+
+/// After the leader's crash, its load moves to another member.
+#[test]
+fn hosts_that_are_short_of_cpu_shed_filler_and_keep_their_leader() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(7))?;
+    run_load(&mut simulation, &[0, 1, 2, 3, 4], 19_000, 75)?;
+    run_beside_filler(&mut simulation, &[0, 1, 2, 3, 4], 4)?;
+    let (filler_rate, latency) = run_beside_filler(&mut simulation, &[0, 1, 2, 3, 4], 5)?;
+    assert!(filler_rate < 600_000, "filler_rate={filler_rate}");
+    assert!(latency < Duration::from_millis(450), "latency={latency:?}");
+    assert_eq!(get_highest_view(&simulation), 0);
+    simulation.apply_fault(Fault::Destroy(0))?;
+    run_beside_filler(&mut simulation, &[1, 2, 3, 4, 4], 3)?;
+    let view = get_highest_view(&simulation);
+    let (_, latency) = run_beside_filler(&mut simulation, &[1, 2, 3, 4, 4], 5)?;
+    assert!(latency < Duration::from_millis(600), "latency={latency:?} after the crash");
+    assert_eq!(get_highest_view(&simulation), view);
+    Ok(())
+}
