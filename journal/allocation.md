@@ -70,9 +70,64 @@ capacity it saves all too, so the scenario and `dev --raise-caps` now raise it. 
 With `provisioned_bytes_per_s = 9000000`, `large_messages` at 13 members takes at most 830 ms instead of 1,761.
 Load of 10 MB/s that prefers one entry replica alternates between a p99 of 70 and 380 ms on real processes. Clients spread it after a refusal, which raises the limit, and return once the refusals end.
 
+## Hosts that are short of CPU
+
+On 50 one-core hosts with the default parameters, filler doubled every host's bytes. The busiest hosts fell seconds behind, and p99 was 8,126 ms with 1,647 messages unsaved.
+Only bytes beyond the guarantees yielded to slow commits, and 1.7 of the filler's 2.0 MB/s were guaranteed.
+
+| Option | Assessment, by calculation |
+|---|---|
+| No spare bytes while the pace is raised | Removes 15% of the filler |
+| Cut the lanes that stay backlogged | Filler just below the limit avoids it |
+| Serve each lane's mean rate of a minute, scaled by the median lane's growth | Load at few members would grow by a factor of `e` per minute |
+| A lower default `provisioned_bytes_per_s` | Slows bursts and large messages on every host |
+| While the pace is raised: 60% of the limit, a quarter of the equal shares, and the rest reserved by the load that came first | Filler adds 15%, whether it is greedy or slow. Chosen |
+
+The third pool of reservations is kept at all times. If it were filled when the shortage begins, filler would claim two thirds of it.
+
+Each row is one run on 50 hosts. The first had other hosts; in the other set, several had 40 to 56% steal time.
+
+| Build | p99 in ms: honest / three failures / filler / silent | Unsaved |
+|---|---|---|
+| Before | 365 / 848 / 8,126 / 3,441 | 1,647 |
+| Before, other hosts | 557 / 1,843 / over 1% unsaved in both | 100,617 |
+| Shedding alone. One host stalled in the honest phase | 5,734 / over 1% unsaved in all three | 216,992 |
+| Shedding, and a monitor that keeps a leader whose followers are slow | 733 / 1,311 / 938 / 799 | 0 |
+| The same with another pace rule | 655 / 1,106 / 1,982 / 963 | 0 |
+
+Shedding alone did not prevent the collapse, which began with false leader changes before the filler did. With both changes the busiest hosts received about 20% more under filler, instead of twice as much.
+The runs led to three further changes, which those rows lack:
+
+| Problem | Change | Evidence |
+|---|---|---|
+| The honest load started with the shed limit, and its p99 was 1.5 s for 4 s | Shedding begins above 70% of the provisioned rate. Filler below that is not shed | Unit test |
+| On 500 hosts, 18 MB were not final, and each view change repeated them | The bound is a large message and two normal commit times of the group's rate: 5 MB | By calculation |
+| The onset cost 2.5 s for 3 s. Probably the fillers' uploads: each had saved tokens for a large message, and could queue a whole window at the leader | Backlogged members share one burst, and a lane's credit closes while the leader holds two windows of it | Unit tests |
+
+## Large messages, relief and records
+
+All figures are simulated, with 13 members unless stated.
+
+| Problem | Change | Result |
+|---|---|---|
+| One 2 MiB message a second: p50 1,042 ms, at most 1,865 in 60 s | The bulk lanes share up to 4.7 MB that earlier blocks left unused, at the limit's rate | 666 and 1,147 ms. Twice that rate and 7 MB gave 635 and 1,106 |
+| Bulk filler then filled the window, and a throttling leader's backlog drained slowly: late for 1.33 to 2.48 s in four seeds with 7 members, against 0.95 to 1.31 | Saved bytes are used only while no main lane waits | 1.04 to 1.28 s |
+| The room for a waiting honest lane was `f + 1` times its backlog, shared with the filler | The `f` longest backlogs go last, and get no room during a shortage | Moved load is served, and filler gains nothing (unit test) |
+| With 40 members, the complaints of 13 flooded members exceeded the spare rate, since a record is charged 16 KiB. p99 was 389 ms | Records use half of their lane's guarantee | RECORDS |
+| `load_after_full_table` refused 106 messages on real processes | Wrong guess: the table. The Rust client ended a message after one refusal while the others had been busy within 3 s. It now tries a second member | TABLE |
+
+What failed or was not built:
+
+- **More room for 9 MB/s at 3 of 7 members.** Two and four times the relief, and a bound of three times the limit, all left refusals in every second. Once the lightest lane is served, only `f` lanes wait,
+  and the next block has no relief. Counting that lane as waiting would serve the load, but the state equals that of one moved honest lane beside `f` fillers, which would then double the bytes.
+- **Clients that stay spread after `busy`.** It would end the alternation of `filler_beside_busy_lane`, but one refusal would then cost located clients a round trip for more than 1% of a minute.
+- **Writing fragments when they arrive.** The block that orders 2 MiB syncs all of it. With 40 replicas on one disk, `large_messages` had a p99 of 299 ms, and 276 ms on tmpfs. No header covers those fragments yet,
+  and storage keeps a batch until its lane passes it, so a hostile leader could fill the disks.
+
 ## Costs and what remains
 
 - Load at fewer than half of the members gets the provisioned rate, or twice that at more than `f`. `provisioned_bytes_per_s` restores the old behavior.
 - A member can send what an honest client of large messages sends, so a higher bulk rate would raise the cost of filler by the same means. It stays at half the limit.
 - Filler is guaranteed its equal shares on slow hosts and links too. On 100 Mbit/s links with 7 members its onset costs 1.54.
-- The code has 21 constants instead of 24, but about 250 more lines.
+- Filler that came before the honest load holds the reservations during a shortage, and a hostile leader can order up to the capacity until it is replaced.
+- The code has 23 constants instead of 24, but about 400 more lines.

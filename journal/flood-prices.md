@@ -60,8 +60,26 @@ The price is that an empty disk fills at 45 to 90 MB/s, where a large group coul
 
 **Wrong guess: that the budget's ceiling sets this time.** The budget halves at each slow iteration, and a trace on a busy machine showed the rate of its floor.
 
+## Credit that only floods used
+
+A second pass compared each quota with what a correct link needs. The figures are for 13 flooders of 40 members together, per honest follower, and are computed from the grants.
+
+| Quota | Before | After | Change |
+|---|---|---|---|
+| Control frames | 1,100/s of up to 256 KiB: 290 MB/s | 1,100 packets/s: 1.6 MB/s | A frame spends credit per packet |
+| Batches to a follower | 3.2 MB/s, in up to 325 frames/s | 0.25 MB/s, in 25 frames/s | The senders share one base rate |
+| Symbols beyond 5/4 of the typical link | 0.9 MB/s | 0 | The window is refilled when the leader changes, since only a leader can drain that of a correct relay |
+| The burst of responses | 6 MB | 2.3 MB | The shared burst is one second of its rate |
+
+A surcharge at the receiver would have needed no change to the frames' charge. Its debt would have withheld the credit for a correct member's statuses after a burst of adverts.
+The price is that a single member can advertise about 800 artifacts per second instead of 2,400.
+
+FLOODS
+
 ## What remains
 
+- Requests and claims of starvation draw on one allowance of a further slice per member, which `f` starved correct members need. They raise the bytes sent by over half.
+- The three quotas of signature checks allow 300 per second and member. No strategy spends them all.
 - Frames that only carry grants spend no credit, and only the transport's packet quota limits them.
 - Small groups have a larger base rate per holder, so history costs them more than a tenth.
 - A timeout of up to 20 s for history requests, instead of 2 s, did not make a member reach the head over uplinks of 30 kB/s. That known issue has another cause.
