@@ -113,8 +113,12 @@ All figures are simulated, with 13 members unless stated.
 | One 2 MiB message a second: p50 1,042 ms, at most 1,865 in 60 s | The bulk lanes share up to 4.7 MB that earlier blocks left unused, at the limit's rate | 666 and 1,147 ms. Twice that rate and 7 MB gave 635 and 1,106 |
 | Bulk filler then filled the window, and a throttling leader's backlog drained slowly: late for 1.33 to 2.48 s in four seeds with 7 members, against 0.95 to 1.31 | Saved bytes are used only while no main lane waits | 1.04 to 1.28 s |
 | The room for a waiting honest lane was `f + 1` times its backlog, shared with the filler | The `f` longest backlogs go last, and get no room during a shortage | Moved load is served, and filler gains nothing (unit test) |
-| With 40 members, the complaints of 13 flooded members exceeded the spare rate, since a record is charged 16 KiB. p99 was 389 ms | Records use half of their lane's guarantee | RECORDS |
-| `load_after_full_table` refused 106 messages on real processes | Wrong guess: the table. The Rust client ended a message after one refusal while the others had been busy within 3 s. It now tries a second member | TABLE |
+| With 40 members, the complaints of 13 flooded members exceeded the spare rate, since a record is charged 16 KiB. p99 was 389 ms | Records use half of their lane's guarantee | 259 ms. The flooders are removed later: by calculation, 13 complaints take up to 3.8 s instead of 1.3 |
+| `load_after_full_table` refused 106 messages on real processes | Wrong guess: the table. The Rust client ended a message after one refusal while the others had been busy within 3 s. It now tries a second member | 0, in one run on a busy machine |
+
+On real processes with 40 members, one run each on a quiet machine, the filler's stages had a p99 of 301 ms before these changes and 307 ms after, against 270 and 268 ms.
+The seconds with 2 MiB filler had 287 to 326 ms before, and 279 to 354 ms after. The worse ones may be two large messages that travel together and end in one sync; that was not tested.
+One honest 2 MiB message a second took 775 to 2,348 ms, with a median of 951 ms, and 7 of 29 exceeded 1,200 ms.
 
 What failed or was not built:
 

@@ -74,7 +74,20 @@ A second pass compared each quota with what a correct link needs. The figures ar
 A surcharge at the receiver would have needed no change to the frames' charge. Its debt would have withheld the credit for a correct member's statuses after a burst of adverts.
 The price is that a single member can advertise about 800 artifacts per second instead of 2,400.
 
-FLOODS
+`advert_flood.toml` with 40 members ran once before and once after, on a quiet machine, where a replica normally used 0.153 and 0.155 cores. "After" also has the
+[spacing of records](allocation.md#large-messages-relief-and-records) and other work of the same day.
+
+| Stage | Cores, before | After | p99 of the worst second in ms, before | After |
+|---|---|---|---|---|
+| Adverts, batches and symbols | 0.192 | 0.183 | 332 | 301 |
+| Requests | 0.217 | 0.205 | 317 | 315 |
+| Handshakes | 0.186 | 0.176 | 299 | 295 |
+| Adverts beyond the quota at 13 targets | 0.183 | 0.170 | 332 | 274 |
+| Invalid signatures and deliveries | 0.181 | 0.170 | 274 | 274 |
+| Adverts at everyone, until the removal | 0.137 | 0.136 | 502 | 498 |
+
+The group's ratio fell from 1.08 to 1.05, and the worst entry replica's from 1.17 to 1.12. **The CPU still misses the aim of a tenth:** the stages add 10 to 32%.
+The profile of the first stage is flat. Requests raise the bytes sent from 5.4 to 9.4 MB/s. The seconds of 500 ms coincide with the removal, and are probably its epoch changes.
 
 ## What remains
 

@@ -106,3 +106,5 @@ The [bounded backoff](bugs/backoff-delays-recovery-after-heal.md) added `MAX_BAC
 
 Judging the leader by outcome, the new credit and the new packet layout raised the count from 61 to 85: the gossip crate from 20 to 35, and consensus from 25 to 38, while
 the replica's fell from 16 to 12. Those designs were meant to lower it. The script's limit was raised to the new count, so it now only prevents further growth.
+
+The count is now 80. One constant went with the base rate of symbol credit, which a refill at each change of the leader replaced. Each remaining one of the credit bounds a separate kind of frame.

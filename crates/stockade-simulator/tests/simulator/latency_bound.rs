@@ -40,9 +40,8 @@ fn onset_of_filler_stays_within_the_bound() {
     );
 }
 
-/// The leader cannot tell a lane without history from filler, so it gets an equal share of the spare rate.
+/// The lane has no history, but its backlog is shorter than those of the fillers.
 #[test]
-#[should_panic(expected = "honest messages were refused")]
 fn admits_new_load_of_half_the_capacity_beside_filler() {
     let (mut simulation, mut refused_count) = (start_sized_group(), 0);
     for _ in 0..250 {
