@@ -1,7 +1,7 @@
 # The wait above four hops, and three slots per block
 
 Real figures are from `stockade-testbed run scenarios/wan40.toml --runs baseline --timeline` on an idle 32-core AMD EPYC virtual machine, with every message sampled.
-Each is one valid run of 24 s. The switches are in `60bcba52`.
+Each is one valid run of 24 s.
 
 ## Where the time goes
 

@@ -136,3 +136,8 @@ On a quiet, fast disk the gain is at most 9 ms, and in one run of 40 members it 
 one run on a busy machine fell from 383 to 279 ms.
 
 **Costs.** A replica sends 2 to 4% more packets; the cause was not traced. A restart of more than `f` members costs a view change. A start seals up to 17 empty batches, and more for each forgotten batch that is ordered late.
+
+## What the outbox holds
+
+The outbox holds own signatures, and other frames do not pass through it. The senders of batches, statuses, relays and requests each act on whether the link had credit, and retry from their own state.
+A queue in front of the gossip layer would hide that answer, and would need its own bound and its own reset for each new link. The signing checker tests every frame that leaves, whichever component sent it.
