@@ -110,7 +110,7 @@ All figures are simulated, with 13 members unless stated.
 
 | Problem | Change | Result |
 |---|---|---|
-| One 2 MiB message a second: p50 1,042 ms, at most 1,865 in 60 s | The bulk lanes share up to 4.7 MB that earlier blocks left unused, at the limit's rate | 666 and 1,147 ms. Twice that rate and 7 MB gave 635 and 1,106 |
+| One 2 MiB message a second: p50 1,042 ms, at most 1,865 in 60 s, beside 500 messages/s of 4.5 kB | The bulk lanes share up to 4.7 MB that earlier blocks left unused, at the limit's rate | 666 and 1,147 ms. Twice that rate and 7 MB gave 635 and 1,106. `large_messages` itself went from 1,072 and 1,724 to 675 and 1,140 |
 | Bulk filler then filled the window, and a throttling leader's backlog drained slowly: late for 1.33 to 2.48 s in four seeds with 7 members, against 0.95 to 1.31 | Saved bytes are used only while no main lane waits | 1.04 to 1.28 s |
 | The room for a waiting honest lane was `f + 1` times its backlog, shared with the filler | The `f` longest backlogs go last, and get no room during a shortage | Moved load is served, and filler gains nothing (unit test) |
 | With 40 members, the complaints of 13 flooded members exceeded the spare rate, since a record is charged 16 KiB. p99 was 389 ms | Records use half of their lane's guarantee | 259 ms. The flooders are removed later: by calculation, 13 complaints take up to 3.8 s instead of 1.3 |
@@ -119,6 +119,8 @@ All figures are simulated, with 13 members unless stated.
 On real processes with 40 members, one run each on a quiet machine, the filler's stages had a p99 of 301 ms before these changes and 307 ms after, against 270 and 268 ms.
 The seconds with 2 MiB filler had 287 to 326 ms before, and 279 to 354 ms after. The worse ones may be two large messages that travel together and end in one sync; that was not tested.
 One honest 2 MiB message a second took 775 to 2,348 ms, with a median of 951 ms, and 7 of 29 exceeded 1,200 ms.
+
+`filler_with_leader` is late for 1.05 and 0.95 s in its two stages, against 0.95 in both before. Real processes had 1.4 s before, and were not measured again.
 
 What failed or was not built:
 
