@@ -24,6 +24,8 @@ mod packing;
 mod quota;
 #[path = "../../crates/stockade-transport/src/reassembly.rs"]
 mod reassembly;
+#[path = "../../crates/stockade-transport/src/read_batch.rs"]
+mod read_batch;
 #[path = "../../crates/stockade-transport/src/redundancy.rs"]
 mod redundancy;
 #[path = "../../crates/stockade-transport/src/shard.rs"]
