@@ -36,9 +36,10 @@ All are simulated, with one seed each. A score above 1 misses its target, and ea
 | The new monitor and the allocation | 224 | 1.48 | 4.6 | 1.2% |
 | The same, a few commits later | 160 | 2.45, with loss | 5.0 | None |
 | [The revised deadline](leader-deadline.md), `a003c6b6` | 160 | 1.24 | 1.4 | None |
+| The same at `e0883dea`, another seed | 96 | 0.91 | 1.2 | None |
 
-The last row's ratio comes from 0.37 s of late messages, which a run of a minute excuses. Its late times are of leaders that drop most frames, and are replaced after 1.6 to 1.8 s.
-On uneven links it found two attacks of known kinds. A leader that seems distant from `f` members and drops their frames stays at 2.2 times the limit for clients located there.
+The ratio of 1.24 comes from 0.37 s of late messages, which a run of a minute excuses. The worst leaders of that search withhold proposals or slices, and are replaced after 1.6 to 1.8 s.
+On uneven links it found two attacks of known kinds, where the other seed scored 1.6 and 4. A leader that seems distant from `f` members and drops their frames stays at 2.2 times the limit for clients located there.
 Liars that vote, but skip half of the members with prepares and delay their slices, replace eight honest leaders in 20 s; with the earlier deadline they replace six.
 
 The earlier findings ran again at `05936577`:

@@ -20,7 +20,7 @@ One run thus compares any number of formulas, and the worst member's meter shows
 | Pauses above 200 ms | Withholders kept echoing, so the quorum seemed present | The timers restart while a *needed* voter is silent |
 | A stalled path | Its statuses arrive together, and the newest overwrote the round trip | The longest one per tick counts |
 | The leader at 1.29 | The hosts' delay counted four times, beside a margin of 15 ms. On real processes with 1% loss, 99% of the batches were 42 ms or more below two echo times and an interval | No margin, and the further delay counts only above 12 ms. A batch counts with its excess, without an interval more |
-| The entry replica that stayed late | Mostly the successor's position. With `f` silent members every quorum needs the distant region, so all candidates were equally far from one. The control got a distant leader, and the attack run a nearby one | Candidates are compared by their mean round trip. The control's p50 fell from 539 to about 330 ms, which makes it a stricter reference for nearby entries |
+| The entry replica that stayed late | Mostly the successor's position. With `f` silent members every quorum needs the distant region, so all candidates were equally far from one. The control got a distant leader, and the attack run a nearby one | Candidates are compared by their mean round trip. The control's p50 fell from 539 to 314 ms, which makes it a stricter reference for nearby entries |
 | The same | Clients avoided a member for 30 s after its view had ended | A certificate of a new view ends the avoidance |
 
 ## Gains
