@@ -126,6 +126,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | Entry | Status |
 |---|---|
 | [Result proofs](result-proofs.md) | |
+| [The cost of results](result-cost.md) | |
 | [Durability of results](result-durability.md) | |
 | [Shared subscription pages](shared-pages.md) | |
 | [Stored results](stored-results.md) | Its rule for syncing and its append-only store are superseded by [result-proofs](result-proofs.md) |
