@@ -94,6 +94,7 @@ repeated sequence only under another start id and with at most one batch that ha
 At first it believed any reservation, and saw a batch's content only in a frame of its own, so not in a leader's symbols. It now bounds both reservations by their documented
 sizes, and reads from the sender's log the chain of each tip that a status or a proposal names. Decoding the symbols was not needed, since a tip's digest covers that chain.
 The earlier checker passes the listed tests of three planted bugs that this one detects: `excess_reserved_height`, `excess_reserved_sequence` and `start_ignores_reserved_sequence`.
+A lane's chain continues across keys, so that walk ends at a batch of another key. Before, one seed in 3,000 charged a successor with a predecessor's batch that its backfill had stored.
 
 Each rule has a planted bug: `prepare_at_reserved_height`, `prepare_above_forgotten_fork`, `unsynced_reservation`, `reservation_covers_commit`, `reservation_covers_bulk_lane`,
 `proposal_with_unsynced_batch`, `lane_without_resumption`, `rewound_lane_keeps_start_id` and `torn_sync_forgets_reservation`.

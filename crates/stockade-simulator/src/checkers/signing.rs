@@ -287,10 +287,11 @@ impl FrameCheck<'_> {
         Ok(())
     }
 
-    /// Checks the logged batch with `digest` and its ancestors, down to one that was sent before.
+    /// Checks the logged batch with `digest` and its ancestors, down to one that was sent before or that a replaced key signed.
     fn check_chain(&mut self, mut digest: Digest) -> Result<(), Violation> {
-        let disk = &self.host.disk;
-        while let Some(batch) = disk.get_batch(digest).filter(|_| !self.signer.sent_batches.contains(&digest))
+        while let Some(batch) = self.host.disk.get_batch(digest)
+            && self.is_own_key(batch.header.incarnation)
+            && !self.signer.sent_batches.contains(&digest)
         {
             self.check_own_batch(batch)?;
             digest = batch.header.parent;

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
-    Admission, CatchUpFrame,
-    wire::{Control, Frame},
+    Admission, CatchUpFrame, CatchUpRequest,
+    wire::{Artifact, Control, Frame},
 };
 use stockade_simulator::{
     Config, Fault, HostId, MembershipChange, RetentionConfig, Simulation, Violation,
@@ -48,6 +48,36 @@ fn retained_blocks_survive_the_rotation_of_every_key() -> TestResult {
         wait_for_honest_members(&mut simulation, |status| status.is_ready)?;
     }
     simulation.verify_recovery().map(drop)
+}
+
+/// Host 4 leads with a new key. Its bulk lane continues a chain that it backfills only after it has synced that lane's tip.
+#[test]
+fn signing_checker_does_not_attribute_backfilled_batches_to_a_new_key() -> TestResult {
+    let save_large_message = |simulation: &mut Simulation, entry| {
+        let message = simulation.create_message(200_000, Duration::from_secs(8));
+        let request_index = simulation.submit_message(entry, message);
+        wait_for_index(simulation, request_index).map(drop)
+    };
+    let mut simulation = start_pruning_group()?;
+    save_large_message(&mut simulation, 1)?;
+    simulation.run_for(Duration::from_secs(15))?;
+    save_large_message(&mut simulation, 1)?;
+    simulation.set_frame_filter(|envelope| {
+        !matches!(
+            Frame::decode(envelope.frame.clone()),
+            Ok(Frame::Request { artifact: Artifact::CatchUp(CatchUpRequest::Blocks(_)), .. })
+        )
+    });
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Rekey(to_replica(1))))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_honest_members().contains(&4))?;
+    simulation.run_for(Duration::from_secs(3))?;
+    simulation.set_frame_filter(|_| true);
+    wait_for_honest_members(&mut simulation, |status| status.is_ready)?;
+    simulation.apply_fault(Fault::Pause(0))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(4).unwrap().leader == to_replica(1))?;
+    simulation.apply_fault(Fault::Resume(0))?;
+    simulation.run_for(Duration::from_secs(1))?;
+    save_large_message(&mut simulation, 4)
 }
 
 /// The simulator also checks that all hosts compute the same snapshot for a height.
