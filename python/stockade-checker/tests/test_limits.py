@@ -114,21 +114,27 @@ def test_rejects_late_outcome_in_overload(timed_records, assert_violation, outco
     assert_violation(timed_records, "overload", f"p99 until {outcome} is 100000 ms")
 
 
+def set_check_performance(records, check_performance):
+    limits = records.read_json("run.json")["limits"] | {"check_performance": check_performance}
+    records.update_json("run.json", limits=limits)
+
+
+@pytest.mark.parametrize("check_performance", [False, True])
 @pytest.mark.parametrize("outcome", ["outcome_unknown", "busy"])
-def test_rejects_message_without_reply(timed_records, assert_violation, outcome):
+def test_rejects_message_without_reply(timed_records, assert_violation, outcome, check_performance):
+    set_check_performance(timed_records, check_performance)
     refuse_last_message(timed_records, outcome, [])
     assert_violation(timed_records, "overload", "without a busy reply")
 
 
-def test_accepts_only_a_timeout_without_check_performance(timed_records, run_checker, assert_violation):
-    limits = timed_records.read_json("run.json")["limits"] | {"check_performance": False}
-    timed_records.update_json("run.json", limits=limits)
-    refuse_last_message(timed_records, "outcome_unknown", [])
-    assert any("1 messages timed out" in note for note in run_checker(timed_records)["overload"]["notes"])
-    lines = timed_records.read_lines("messages.jsonl")
-    next(line for line in lines if line["outcome"] == "outcome_unknown")["outcome"] = "busy"
-    timed_records.write_lines("messages.jsonl", lines)
+@pytest.mark.parametrize(("reply_codes", "is_logged"), [([], True), (["unavailable"], False)])
+def test_accepts_timeout_of_saved_or_refused_message_only_without_check_performance(
+    timed_records, run_checker, assert_violation, reply_codes, is_logged
+):
+    refuse_last_message(timed_records, "outcome_unknown", reply_codes, is_logged)
     assert_violation(timed_records, "overload", "without a busy reply")
+    set_check_performance(timed_records, False)
+    assert any("1 messages timed out" in note for note in run_checker(timed_records)["overload"]["notes"])
 
 
 def test_rejects_saved_message_that_was_refused(timed_records, assert_violation):

@@ -31,6 +31,16 @@ def find_busy_replicas(run: Run, submission: Submission) -> list[int]:
     return [reply.replica for reply in submission.replies if reply.code == "busy" and reply.replica not in run.hostile]
 
 
+def is_only_late(run: Run, submission: Submission, logged_ids: Container[bytes]) -> bool:
+    """Return whether the client timed out on a message that the group saved, or that an honest replica refused."""
+    return submission.outcome == "outcome_unknown" and (
+        bytes.fromhex(submission.message_id) in logged_ids
+        or any(
+            reply.code in ("busy", "unavailable") and reply.replica not in run.hostile for reply in submission.replies
+        )
+    )
+
+
 class BusyIntervals:
     """The lifetimes of the submissions that got a busy reply from an honest replica."""
 
@@ -88,8 +98,7 @@ def check_overload(run: Run, submissions: list[Submission], logged_ids: Containe
             unsent_count += 1
         elif overlaps_fault(run, submission):
             excused_count += 1
-        elif submission.outcome == "outcome_unknown" and not run.limits.check_performance:
-            # The client's timeout is a limit on latency.
+        elif not run.limits.check_performance and is_only_late(run, submission, logged_ids):
             timeout_count += 1
         else:
             verdict.add_violation(

@@ -208,11 +208,10 @@ fn serving_is_bounded_for_any_request() {
     for height in [0, 1, 20, 21, 3020, 3021, u64::MAX] {
         let batches_requests = [(0, u16::MAX), (0, 0), (2, u16::MAX), (u16::MAX, u16::MAX)]
             .map(|(first_entry, entry_count)| HistoryRequest::Batches { height, first_entry, entry_count });
-        let other_requests = [
-            HistoryRequest::Headers { first_height: height },
-            HistoryRequest::RecordPart { height, part_index: 0 },
-        ];
-        for request in batches_requests.into_iter().chain(other_requests) {
+        let part_requests =
+            [0, 1, u32::MAX].map(|part_index| HistoryRequest::RecordPart { height, part_index });
+        let headers_request = HistoryRequest::Headers { first_height: height };
+        for request in batches_requests.into_iter().chain(part_requests).chain([headers_request]) {
             for max_frame_bytes in [10, 5000, MAX_FRAME_BYTES] {
                 history.read_count.set(0);
                 let body = history.serve_request(request, max_frame_bytes).unwrap_or_default();
