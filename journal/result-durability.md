@@ -18,6 +18,14 @@ first block from its queue, so results of blocks that a backfill added later wai
 The event loop compares the settled heights with the held ones at each status, so no interval exists in which a new block counts as complete. Only heights that the service has skipped are awaited,
 so readiness does not depend on peers under normal load. The wait affects `/readyz` and not admission.
 
+### With retention, the store pruned results before it had fetched them
+
+A model tester replaced each disk in turn on real processes, with `retention_s` and results of 60 kB. In 9 of 12 replacements, the ready member lacked retained results, and a later read did not fetch them.
+The earlier test used archives, and kept their logs.
+
+The store pruned below the log's lowest block, which after a restore lies above the retained ones until the backfill ends. That floor never falls, and nothing below it is awaited or fetched.
+It now also stays at or below the expired height, where the backfill ends. That height is 0 at an archive, so its special case is gone. The planted bug is `results_are_pruned_before_the_backfill`.
+
 ## All but `f` disks die within 5 s
 
 | Option | Result |

@@ -1,12 +1,28 @@
 //! A member fetches the results that it lacks or has damaged, with their proofs.
 
-use std::{fs, ops::Range, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use serde_json::Value;
 use stockade_node::MAX_RESULT_BYTES;
+use stockade_replica::{
+    CatchUpRequest, Output,
+    wire::{Artifact, Frame},
+};
 use stockade_results::ResultStore;
 
-use crate::{counter::CounterGroup, harness::wait_until};
+use crate::{
+    counter::CounterGroup,
+    harness::{enable_retention, wait_until},
+};
 
 impl CounterGroup {
     /// Starts a group in which a certified snapshot of every member includes the message at the returned index.
@@ -101,6 +117,45 @@ fn results_survive_the_replacement_of_every_disk_on_readiness_alone() {
     for (index, expected) in indexes.iter().zip(1..) {
         assert_eq!(counters.group.wait_for_result(0, index).trim_end(), expected.to_string());
     }
+}
+
+/// The store is pruned once per second, here also while the log starts above the restored snapshot.
+#[test]
+fn member_with_retention_fetches_the_results_of_blocks_that_it_backfills_late() {
+    let mut counters = CounterGroup::start(enable_retention);
+    counters.group.write_until_pruned(0..4, 0);
+    counters.nodes = Default::default();
+    counters.group.configs.iter_mut().for_each(|config| config.snapshots.retention_s = Some(3_600));
+    (0..4).for_each(|replica| counters.start_node(replica));
+    let index = counters.save_with_result(0..4);
+    counters.wait_for_snapshots_above_results(0..4);
+    counters.save_with_result(0..4);
+
+    counters.nodes[3] = None;
+    fs::remove_dir_all(&counters.group.configs[3].data_directory).unwrap();
+    counters.reset_service(3, 0);
+    let allows_backfill = Arc::new(AtomicBool::new(false));
+    let filter_output = {
+        let allows_backfill = allows_backfill.clone();
+        move |output| {
+            let is_backfill = matches!(&output, Output::Send { frame, .. } if matches!(
+                Frame::decode(frame.clone()),
+                Ok(Frame::Request { artifact: Artifact::CatchUp(CatchUpRequest::Blocks(_)), .. })
+            ));
+            (!is_backfill || allows_backfill.load(Ordering::Relaxed)).then_some(output)
+        }
+    };
+    counters.nodes[3] =
+        Some(counters.group.start_filtered_node(3, counters.services[3].clone(), filter_output));
+    counters.wait_for_held_result(3, &counters.save_with_result(0..3));
+    assert!(counters.group.get_status(3)["first_index"].as_u64() > index.as_u64(), "the log has no gap");
+
+    allows_backfill.store(true, Ordering::Relaxed);
+    wait_until("replica 3 is ready", || counters.group.get(3, "/readyz").0 == 200);
+    counters.nodes[3] = None;
+    let store = ResultStore::open(&counters.group.configs[3].data_directory, u64::MAX).unwrap();
+    let stored_indexes = store.list_stored_indexes(usize::MAX).unwrap();
+    assert!(stored_indexes.contains_height(index.as_u64().unwrap()), "index={index}: {stored_indexes:?}");
 }
 
 /// The other members stop before the periodic certification, which is due 4 s after the first one.

@@ -28,7 +28,7 @@ use stockade_replica::{ResultGroup, ServiceInput};
 use stockade_results::{MAX_RESPONSE_BYTES, RESULT_DIRECTORY, ResultProver, ResultStore, SignerGoal};
 use stockade_storage::Reader;
 use stockade_types::{
-    DeliverySummary, EpochChain, HeightRanges, ReplicaId, ResultRequest, SecretKey, Signature,
+    DeliverySummary, EpochChain, HeightRanges, ReplicaId, ResultRequest, SecretKey, Signature, is_bug_planted,
 };
 use tokio::sync::watch;
 
@@ -152,24 +152,22 @@ impl Results {
             requests,
             fetch_queue,
         });
-        let (shared, has_retention) = (results.clone(), config.snapshots.retention_s.is_some());
+        let shared = results.clone();
         let fetch_thread = FetchThread::new(results.clone());
         let threads = vec![
-            spawn_thread("service-results", move || {
-                shared.run_until_stopped(&request_receiver, has_retention)
-            })?,
+            spawn_thread("service-results", move || shared.run_until_stopped(&request_receiver))?,
             spawn_thread("result-fetching", move || fetch_thread.run_until_stopped(&fetch_events))?,
         ];
         Ok((results, threads))
     }
 
-    fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>, has_retention: bool) {
+    fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>) {
         let (mut is_failing, mut is_stopped, mut maintenance_due_at) = (false, false, Instant::now());
         let mut stated_indexes = HeightRanges::default();
         loop {
             let mut outcome = self.sign_new_blocks();
             if Instant::now() >= maintenance_due_at {
-                outcome = outcome.and(self.prune_store(has_retention)).and(self.update_held_results());
+                outcome = outcome.and(self.prune_store()).and(self.update_held_results());
                 self.state_indexes(&mut stated_indexes);
                 maintenance_due_at = Instant::now() + MAINTENANCE_INTERVAL;
             }
@@ -215,9 +213,13 @@ impl Results {
         }
     }
 
-    fn prune_store(&self, has_retention: bool) -> io::Result<()> {
-        // An archive whose log was lost gets its blocks back, so their results must stay.
-        let mut height = if has_retention { self.reader.get_lowest_height() } else { 0 };
+    fn prune_store(&self) -> io::Result<()> {
+        // The log can still fetch each unexpired block, which is every block at an archive, and pruned results are never fetched.
+        let expired_height = match is_bug_planted("results_are_pruned_before_the_backfill") {
+            true => u64::MAX,
+            false => self.expired_height.load(Ordering::Relaxed),
+        };
+        let mut height = self.reader.get_lowest_height().min(expired_height);
         // Large results of small messages can fill the disk before the log has a segment to delete.
         if self.reader.get_disk_usage().is_space_low {
             height = height.max(self.prunable_height.load(Ordering::Relaxed));
