@@ -22,12 +22,27 @@ use crate::{
 
 #[derive(Debug, Default)]
 struct Slice {
-    /// The first `verified_count` have a valid path.
+    /// The first `verified_count` are valid. The first one has a path, and carries the hashes of the pathless ones.
     symbols: Vec<Symbol>,
+    /// The pathless symbols, until one with a path arrives.
+    pathless_symbols: Vec<Symbol>,
     verified_count: usize,
     /// Including the symbols that were dropped as corrupt.
     charged_bytes: u64,
     is_corrupt: bool,
+}
+
+impl Slice {
+    /// Returns by how many `symbols` has grown.
+    fn push_symbol(&mut self, symbol: Symbol) -> usize {
+        let previous_count = self.symbols.len();
+        if symbol.has_path() { &mut self.symbols } else { &mut self.pathless_symbols }.push(symbol);
+        if let Some(carrier) = self.symbols.first() {
+            self.pathless_symbols.iter_mut().for_each(|symbol| symbol.adopt_hash(carrier));
+            self.symbols.append(&mut self.pathless_symbols);
+        }
+        self.symbols.len() - previous_count
+    }
 }
 
 #[derive(Debug, Default)]
@@ -133,13 +148,12 @@ impl Assembler {
             contributions.bodies.push_back(id);
             Slice::default()
         });
-        if slice.is_corrupt || slice.symbols.len() >= layout.slice_length {
+        if slice.is_corrupt || slice.symbols.len() + slice.pathless_symbols.len() >= layout.slice_length {
             return;
         }
         slice.charged_bytes += symbol.frame.len() as u64;
         contributions.charged_bytes += symbol.frame.len() as u64;
-        slice.symbols.push(symbol);
-        assembly.symbol_count += 1;
+        assembly.symbol_count += slice.push_symbol(symbol);
         if assembly.symbol_count >= layout.source_count {
             self.candidates.insert(id);
         }

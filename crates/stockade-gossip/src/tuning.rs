@@ -16,10 +16,8 @@ use crate::{coding::get_max_symbol_bytes, credit::CREDIT_KIND_COUNT};
 /// The hashes in the longest Merkle path. A body that needs more packet-sized symbols travels on streams in large
 /// ones, because the small ones would cost more CPU than its messages.
 pub(crate) const MAX_PATH_LENGTH: usize = 12;
-/// The space that a short slice leaves in each packet for the status with a prepare vote.
+/// The space that a slice leaves in its first packets for the status with a prepare vote.
 pub const SHARED_STATUS_BYTES: usize = 145;
-/// Beside a longer slice, that space costs more than two packets for the status alone.
-pub(crate) const MAX_SHARING_SLICE_LENGTH: usize = 12;
 
 /// A symbol states its packet size in these units.
 pub(crate) const PACKET_SIZE_UNIT_BYTES: usize = 8;

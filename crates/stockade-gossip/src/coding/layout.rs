@@ -3,6 +3,7 @@
 //! Invariant: the layout is a function of the relay count, the body's length and a [`LinkProfile`], so a source cannot
 //! amplify the relays' work beyond that of the worst links. The slices of all but `f` relays restore the body.
 //! Rationale: a slice has the fewest symbols that fit one packet each, and they are then as short as the body allows.
+//! All packets of a send have one size, so the first symbols of a long slice omit their paths to make space for a status.
 //! See `journal/packets-per-block.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,6 +17,10 @@ use crate::tuning::*;
 
 pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 8 + HASH_BYTES + 2;
 
+/// One for each copy of a status on a lossy link.
+const PATHLESS_COUNT: usize = 3;
+const _: () = assert!((MAX_PATH_LENGTH + PATHLESS_COUNT) * HASH_BYTES <= SHARED_STATUS_BYTES);
+
 /// The codec is fastest with symbols of a multiple of this size.
 const SYMBOL_ALIGNMENT_BYTES: usize = 64;
 
@@ -27,6 +32,11 @@ pub(crate) const fn get_max_symbol_bytes(frame_bytes: usize, path_length: usize)
 
 fn get_path_length(symbol_count: usize) -> usize {
     symbol_count.next_power_of_two().ilog2() as usize
+}
+
+/// A symbol without a path needs one of its slice that has one. With as many of those, it is rarely the only to arrive.
+fn get_pathless_count(slice_length: usize) -> usize {
+    if slice_length >= 2 * PATHLESS_COUNT { PATHLESS_COUNT } else { 0 }
 }
 
 /// The UDP payload and the packet loss for which a body is coded. The byte has a run of all packet sizes for each
@@ -79,6 +89,8 @@ pub struct Layout {
     /// Symbol `i` belongs to codeword `i % codeword_count`. Streams lose no single symbols, so each position of their
     /// slices has a codeword of its own, which takes that many times fewer multiplications. Packets share one.
     pub codeword_count: usize,
+    /// This many symbols at the start of each slice have no Merkle path. The others of the slice carry their hashes.
+    pub pathless_count: usize,
 }
 
 /// Returns the length of the shortest slice of packet-sized symbols, and the most source symbols that it allows.
@@ -87,24 +99,20 @@ fn choose_slice_length(
     body_bytes: usize,
     link_profile: LinkProfile,
 ) -> (usize, usize) {
-    let mut slice_length = 1;
+    let frame_bytes = link_profile.get_frame_bytes() - RECORD_HEADER_BYTES - SHARED_STATUS_BYTES;
+    let mut slice_length = body_bytes.div_ceil((honest_count - 1) * get_max_symbol_bytes(frame_bytes, 0));
     loop {
-        let (frame_bytes, path_length) =
-            (link_profile.get_frame_bytes(), get_path_length(relay_count * slice_length));
-        let status_bytes = if slice_length <= MAX_SHARING_SLICE_LENGTH {
-            RECORD_HEADER_BYTES + SHARED_STATUS_BYTES
-        } else {
-            0
+        let path_length = match get_pathless_count(slice_length) {
+            0 => get_path_length(relay_count * slice_length),
+            _ => 0,
         };
         // A queue that overflows drops a whole send, so one honest slice is spare too.
         let spare_count = link_profile.get_spare_count(honest_count * slice_length).max(slice_length);
         let source_count = (honest_count * slice_length).saturating_sub(spare_count);
-        if source_count * get_max_symbol_bytes(frame_bytes - status_bytes, path_length) >= body_bytes {
+        if source_count * get_max_symbol_bytes(frame_bytes, path_length) >= body_bytes {
             return (slice_length, source_count);
         }
-        let lower_bound =
-            body_bytes.div_ceil((honest_count - 1) * get_max_symbol_bytes(frame_bytes, path_length));
-        slice_length = lower_bound.max(slice_length + 1);
+        slice_length += 1;
     }
 }
 
@@ -139,6 +147,7 @@ impl Layout {
                 source_count,
                 slice_length,
                 codeword_count: slice_length,
+                pathless_count: 0,
             });
         }
         let (slice_length, max_source_count) =
@@ -153,6 +162,7 @@ impl Layout {
             source_count: body_bytes.div_ceil(symbol_bytes),
             slice_length,
             codeword_count: 1,
+            pathless_count: get_pathless_count(slice_length),
         })
     }
 
@@ -175,13 +185,22 @@ impl Layout {
         get_path_length(self.get_symbol_count())
     }
 
-    pub fn get_frame_bytes(&self) -> usize {
-        self.get_data_offset() + self.symbol_bytes
+    pub(crate) fn has_path(&self, index: usize) -> bool {
+        index % self.slice_length >= self.pathless_count
     }
 
-    /// Returns the size of a frame's header and Merkle path.
-    pub(super) fn get_data_offset(&self) -> usize {
-        SYMBOL_HEADER_BYTES + self.get_path_length() * HASH_BYTES
+    /// Returns the size of a frame with a Merkle path.
+    pub fn get_frame_bytes(&self) -> usize {
+        self.get_data_offset(self.pathless_count) + self.symbol_bytes
+    }
+
+    /// Returns the offset of what a symbol's hash covers: the hashes that it carries, and its data.
+    pub(super) fn get_leaf_offset(&self, index: usize) -> usize {
+        SYMBOL_HEADER_BYTES + usize::from(self.has_path(index)) * self.get_path_length() * HASH_BYTES
+    }
+
+    pub(super) fn get_data_offset(&self, index: usize) -> usize {
+        self.get_leaf_offset(index) + usize::from(self.has_path(index)) * self.pathless_count * HASH_BYTES
     }
 
     /// Returns the size of the body with its padding.
@@ -190,7 +209,8 @@ impl Layout {
     }
 
     pub fn get_slice_bytes(&self) -> usize {
-        self.slice_length * self.get_frame_bytes()
+        self.pathless_count * (SYMBOL_HEADER_BYTES + self.symbol_bytes)
+            + (self.slice_length - self.pathless_count) * self.get_frame_bytes()
     }
 }
 
@@ -221,6 +241,11 @@ mod tests {
                 assert!(is_streamed || spare_count >= layout.slice_length, "{layout:?}");
                 assert!(
                     is_streamed || layout.get_frame_bytes() <= link_profile.get_frame_bytes(),
+                    "{layout:?}"
+                );
+                let shared_bytes = layout.get_data_offset(0) + layout.symbol_bytes + SHARED_STATUS_BYTES;
+                assert!(
+                    is_streamed || shared_bytes + RECORD_HEADER_BYTES <= link_profile.get_frame_bytes(),
                     "{layout:?}"
                 );
                 assert_eq!(layout.get_frame_bytes() > MAX_DATAGRAM_FRAME_BYTES, is_streamed, "{layout:?}");
@@ -274,7 +299,9 @@ mod tests {
         for (relay_count, body_bytes, expected) in [
             (39, 85_000, (3, 1216)),
             (39, 89_000, (4, 960)),
-            (12, 89_000, (11, 1216)),
+            (39, 250_000, (9, 1152)),
+            (39, 280_000, (9, 1280)),
+            (12, 89_000, (10, 1280)),
             (99, 95_000, (2, 832)),
         ] {
             let layout = Layout::new(relay_count, body_bytes).unwrap();

@@ -139,11 +139,12 @@ impl CodedBody {
         let pieces = split_into_symbols(layout, parts);
         let mask = Mask::new(&pieces[0].concat(), body_bytes);
         let mut frames = map_in_parallel(pieces.iter().enumerate(), body_bytes, |(index, pieces)| {
-            let mut frame = create_frame(layout, pieces);
-            mask.toggle_range(index * layout.symbol_bytes, &mut frame[layout.get_data_offset()..]);
+            let mut frame = create_frame(layout, index, pieces);
+            mask.toggle_range(index * layout.symbol_bytes, &mut frame[layout.get_data_offset(index)..]);
             frame
         });
-        let mut data = frames.iter_mut().map(|frame| &mut frame[layout.get_data_offset()..]).enumerate();
+        let mut data = (frames.iter_mut().enumerate())
+            .map(|(index, frame)| (index, &mut frame[layout.get_data_offset(index)..]));
         let known: Vec<_> =
             data.by_ref().take(layout.source_count).map(|(index, data)| (index, &*data)).collect();
         fill_symbols(layout, known.into_iter(), data)?;
@@ -158,7 +159,8 @@ impl CodedBody {
         data: &[&[u8]],
     ) -> Option<Self> {
         let layout = Layout::new(relay_count, body_bytes)?;
-        let frames = data.iter().map(|data| create_frame(layout, &[data])).collect();
+        let frames =
+            data.iter().enumerate().map(|(index, data)| create_frame(layout, index, &[data])).collect();
         Some(Self::add_paths(source, LinkProfile::BEST, false, body_bytes, layout, frames))
     }
 
@@ -168,9 +170,9 @@ impl CodedBody {
         is_recoded: bool,
         body_bytes: usize,
         layout: Layout,
-        frames: Vec<Vec<u8>>,
+        mut frames: Vec<Vec<u8>>,
     ) -> Self {
-        let mut hashes = hash_leaves(frames.iter().map(|frame| &frame[layout.get_data_offset()..]));
+        let mut hashes = hash_frames(layout, &mut frames);
         hashes.resize(1 << layout.get_path_length(), Hash::default());
         let mut levels = Vec::new();
         while hashes.len() > 1 {
@@ -188,10 +190,26 @@ impl CodedBody {
         };
         let symbols = frames.into_iter().enumerate().map(|(index, frame)| {
             let path = levels.iter().enumerate().map(|(level, hashes)| &hashes[(index >> level) ^ 1]);
-            Symbol::complete_frame(body, layout, index as u16, path, frame)
+            Symbol::complete_frame(body, layout, index as u16, levels[0][index], path, frame)
         });
         Self { symbols: symbols.collect() }
     }
+}
+
+/// Writes the hashes of each slice's pathless symbols into its other `frames`, and returns the hashes of all.
+fn hash_frames(layout: Layout, frames: &mut [Vec<u8>]) -> Vec<Hash> {
+    let mut hashes = vec![Hash::default(); frames.len()];
+    for has_path in [false, true] {
+        let indexes = (0..frames.len()).filter(|&index| layout.has_path(index) == has_path);
+        for index in indexes.clone().filter(|_| has_path) {
+            let carried = &hashes[index - index % layout.slice_length..][..layout.pathless_count];
+            frames[index][layout.get_leaf_offset(index)..layout.get_data_offset(index)]
+                .copy_from_slice(carried.as_flattened());
+        }
+        let leaves = indexes.clone().map(|index| &frames[index][layout.get_leaf_offset(index)..]);
+        indexes.zip(hash_leaves(leaves)).for_each(|(index, hash)| hashes[index] = hash);
+    }
+    hashes
 }
 
 /// Returns for each symbol the pieces of `parts` that it holds. Parity symbols have none.
@@ -208,12 +226,13 @@ fn split_into_symbols(layout: Layout, parts: &[impl AsRef<[u8]>]) -> Vec<Vec<&[u
     symbols
 }
 
-/// Returns a frame with the concatenation of `pieces`, padded with zeros. The header and the path are zero.
-fn create_frame(layout: Layout, pieces: &[&[u8]]) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(layout.get_frame_bytes());
-    frame.resize(layout.get_data_offset(), 0);
+/// Returns a frame with the concatenation of `pieces`, padded with zeros. The header and the hashes are zero.
+fn create_frame(layout: Layout, index: usize, pieces: &[&[u8]]) -> Vec<u8> {
+    let data_offset = layout.get_data_offset(index);
+    let mut frame = Vec::with_capacity(data_offset + layout.symbol_bytes);
+    frame.resize(data_offset, 0);
     pieces.iter().for_each(|piece| frame.extend_from_slice(piece));
-    frame.resize(layout.get_frame_bytes(), 0);
+    frame.resize(data_offset + layout.symbol_bytes, 0);
     frame
 }
 
@@ -263,7 +282,8 @@ mod tests {
             let coded = CodedBody::encode(ReplicaId::from_index(0), relay_count, body.clone()).unwrap();
             let mut symbols: Vec<_> = coded.symbols.iter().collect();
             assert_eq!(verify_paths(&symbols), vec![true; symbols.len()]);
-            let (first, source_count) = (symbols[0], symbols[0].layout.source_count);
+            let Layout { source_count, pathless_count, .. } = symbols[0].layout;
+            let first = symbols[pathless_count];
             assert_eq!(Symbol::decode(first.frame.clone()).as_ref(), Some(first));
             assert_eq!(Symbol::decode(first.frame.slice(..first.frame.len() - 1)), None);
             let mut altered = first.frame.to_vec();

@@ -53,7 +53,11 @@ fn encode_for_paths(bad_path_count: usize, bad_path: (usize, u8)) -> Symbol {
 
 #[test]
 fn codes_for_smaller_packets_once_over_f_paths_need_them() {
-    assert_eq!([0, 4, 5].map(|count| encode_for_paths(count, (1252, 0)).frame.len()), [1291, 1291, 1043]);
+    let get_frame_bytes = |bad_path_count| {
+        let symbol = encode_for_paths(bad_path_count, (1252, 0));
+        [symbol.frame.len(), symbol.layout.get_frame_bytes()]
+    };
+    assert_eq!([0, 4, 5].map(get_frame_bytes), [[1235, 1315], [1235, 1315], [1043, 1131]]);
 }
 
 #[test]
@@ -153,6 +157,63 @@ fn takes_no_symbol_after_a_corrupt_one() {
     for frame in [corrupt_frame(&body.symbols[0].frame), body.symbols[0].frame.clone()] {
         receive_frame(&mut relay, 0, frame);
         assert_eq!(count_bodies(&mut relay), 0);
+    }
+}
+
+/// Returns a body with 10 symbols per slice, and a relay that lacks four of its symbols.
+fn prepare_last_slice() -> (Member, CodedBody) {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(89_000, 0));
+    let layout = body.symbols[0].layout;
+    assert_eq!((layout.slice_length, layout.pathless_count, layout.source_count), (10, 3, 70));
+    receive_slices(&mut relay, &body, 0..6);
+    receive_symbols(&mut relay, 6, &get_slice(&body, 6)[4..]);
+    (relay, body)
+}
+
+#[test]
+fn pathless_symbols_count_once_any_other_of_their_slice_arrives() {
+    for positions in [[0, 1, 2, 3], [0, 1, 2, 9], [5, 2, 0, 1], [1, 7, 0, 2]] {
+        let (mut relay, body) = prepare_last_slice();
+        receive_symbols(&mut relay, 8, &get_slice(&body, 8)[..3]);
+        for position in positions {
+            assert_eq!(count_bodies(&mut relay), 0, "positions={positions:?}");
+            receive_frame(&mut relay, 7, get_slice(&body, 7)[position].frame.clone());
+        }
+        assert!(
+            relay.poll_body(at_ms(0)) == Some((SOURCE, create_body(89_000, 0).into())),
+            "positions={positions:?}"
+        );
+    }
+}
+
+#[test]
+fn forged_pathless_symbols_are_rejected() {
+    let (_, body) = prepare_last_slice();
+    let frames: Vec<_> = get_slice(&body, 7)[..4].iter().map(|symbol| symbol.frame.to_vec()).collect();
+    let header_bytes = frames[0].len() - body.symbols[0].layout.symbol_bytes;
+    let hashes_end = frames[3].len() - body.symbols[0].layout.symbol_bytes;
+    let forgeries: [&dyn Fn(&mut [Vec<u8>]); 3] = [
+        // Other data.
+        &|frames| frames[1][header_bytes] ^= 1,
+        // The index of the same position in the next slice.
+        &|frames| frames[1][header_bytes - 2] += 10,
+        // Two symbols swap their data, and their hashes in the carrier.
+        &|frames| {
+            frames[3][hashes_end - 16..hashes_end].rotate_left(8);
+            frames[1][header_bytes - 2] += 1;
+            frames[2][header_bytes - 2] -= 1;
+        },
+    ];
+    for (forgery_index, forge_frames) in forgeries.into_iter().enumerate() {
+        let ((mut relay, _), mut frames) = (prepare_last_slice(), frames.clone());
+        forge_frames(&mut frames);
+        frames.into_iter().for_each(|frame| receive_frame(&mut relay, 7, frame.into()));
+        assert_eq!(count_bodies(&mut relay), 0, "forgery_index={forgery_index}");
+        receive_slices(&mut relay, &body, [9]);
+        assert!(
+            relay.poll_body(at_ms(0)) == Some((SOURCE, create_body(89_000, 0).into())),
+            "forgery_index={forgery_index}"
+        );
     }
 }
 

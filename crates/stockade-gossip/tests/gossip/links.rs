@@ -99,8 +99,11 @@ fn spends_the_highest_grant_and_no_more() {
 
     let coded = member.encode_body(&[create_body(1_000_000, 0)]).unwrap();
     (0..10).for_each(|_| member.disperse_body(&coded));
-    let sent_count = drain_transmits(&mut member).iter().filter(|transmit| transmit.peer == PEER).count();
-    assert_eq!(sent_count, INITIAL_SYMBOL_CREDIT as usize / coded.symbols[0].frame.len());
+    let sent = drain_transmits(&mut member).into_iter().filter(|transmit| transmit.peer == PEER);
+    let unspent_bytes =
+        INITIAL_SYMBOL_CREDIT.checked_sub(sent.map(|transmit| transmit.frame.len() as u64).sum());
+    let shortest_bytes = coded.symbols[0].frame.len() as u64;
+    assert!(unspent_bytes.is_some_and(|bytes| bytes < shortest_bytes), "unspent_bytes={unspent_bytes:?}");
 }
 
 #[test]
