@@ -83,19 +83,23 @@ impl Pace {
     }
 
     /// Returns whether the vote that `peer` has not sent yet can still be timely.
-    fn is_timely_voter(&self, now: Instant, peer: &Peer) -> bool {
+    fn is_timely_voter(&self, now: Instant, peer: &Peer, max_round_trip: Duration) -> bool {
         let index = self.quorum_heights.partition_point(|entry| entry.1 <= peer.get_voted_height());
         peer.is_heard_within(now, PEAK_LIFETIME)
             && self
                 .quorum_heights
                 .get(index)
-                .is_none_or(|entry| now - entry.0 <= peer.round_trip + MAX_VOTE_DELAY)
+                .is_none_or(|entry| now - entry.0 <= peer.round_trip.min(max_round_trip) + MAX_VOTE_DELAY)
     }
 
     pub(crate) fn update_agreement(&mut self, now: Instant, peers: &Peers, thresholds: Thresholds) {
         let quorum_height = select_largest(peers.iter().map(Peer::get_voted_height), thresholds.quorum - 1);
         self.record_quorum_height(now, quorum_height.unwrap_or(0));
-        let voters = peers.iter().filter(|peer| self.is_timely_voter(now, peer));
+        // A member can inflate its own round trip, but one of `f + 1` links is to a correct member.
+        let round_trips = peers.iter().filter(|peer| peer.is_heard_within(now, PEAK_LIFETIME));
+        let max_round_trip = select_largest(round_trips.map(|peer| peer.round_trip), thresholds.one_honest)
+            .unwrap_or_default();
+        let voters = peers.iter().filter(|peer| self.is_timely_voter(now, peer, max_round_trip));
         let requests = voters.map(|peer| Duration::from_millis(peer.position.requested_pace_ms.into()));
         let pace = select_largest(requests.chain([self.requested]).map(Reverse), thresholds.quorum);
         self.agreed = pace.map_or(self.agreed, |pace| pace.0);
@@ -155,11 +159,17 @@ mod tests {
     }
 
     /// Blocks follow each other every 80 ms. Member 0 is short of CPU, and the last four vote `lag_blocks` late.
+    /// The first round trip is that of the others.
     #[test]
     fn late_voters_do_not_stand_in_for_the_slowest_host() {
-        for (lag_blocks, round_trip_ms, expected) in
-            [(3, 100, Duration::ZERO), (8, 100, MAX_PACE), (8, 400, Duration::ZERO), (30, 400, MAX_PACE)]
-        {
+        for (lag_blocks, round_trips_ms, expected) in [
+            (3, [100; 2], Duration::ZERO),
+            (8, [100; 2], MAX_PACE),
+            (8, [400; 2], Duration::ZERO),
+            (30, [400; 2], MAX_PACE),
+            (8, [100, 2_000], MAX_PACE),
+            (3, [2, 300], Duration::ZERO),
+        ] {
             let (mut pace, mut peers) = (Pace::default(), Peers::default());
             peers.members = (1..13).map(ReplicaId::from_index).collect();
             for height in 100..400 {
@@ -167,7 +177,7 @@ mod tests {
                 for index in 1..13 {
                     let peer = &mut peers[ReplicaId::from_index(index)];
                     (peer.is_linked, peer.heard_at) = (true, Some(now));
-                    peer.round_trip = Duration::from_millis(round_trip_ms);
+                    peer.round_trip = Duration::from_millis(round_trips_ms[usize::from(index >= 9)]);
                     peer.commit_height = height - if index >= 9 { lag_blocks } else { 0 };
                 }
                 if height % 12 == 0 {
@@ -178,7 +188,7 @@ mod tests {
             assert_eq!(
                 pace.get_min_interval(),
                 expected,
-                "lag_blocks={lag_blocks}, round_trip_ms={round_trip_ms}"
+                "lag_blocks={lag_blocks}, round_trips_ms={round_trips_ms:?}"
             );
         }
     }
