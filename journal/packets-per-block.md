@@ -70,11 +70,53 @@ Links with 0.1% loss keep two copies, so they gain only the layout: about 232 pa
 Success would cost one repair, since full digests verify what is decoded. The 16 bytes are what lets 1,216 B fit with a path of 8 hashes.
 That needs unpredictable symbols, so [bodies are masked](bugs/payload-chooses-its-symbols.md).
 
+## Long blocks
+
+Small hosts stretch the interval to 120 ms, and a slice then has 9 to 30 symbols. The table is calculated from the formats, as the mean over Poisson arrivals of 4,000 messages/s.
+It is what a follower sends to its peers on links with 0.1% loss, in kB of UDP payload, before and after pathless symbols. It omits the own batch, which is an `n`-th of the body and two or three parity shards, and 1.4 kB of feedback.
+
+| Members, interval | 13, 40 ms | 27, 40 ms | 40, 40 ms | 13, 120 ms | 27, 120 ms | 40, 120 ms |
+|---|---|---|---|---|---|---|
+| The body; of which message and batch framing | 89; 7 | 92; 10 | 94; 12 | 262; 16 | 265; 19 | 267; 21 |
+| The body, coded for `f` silent relays | 123 | 127 | 137 | 361 | 368 | 390 |
+| Spare symbols and rounding | 21 | 18 | 19 | 59 | 35 | 37 |
+| Paths and carried hashes | 8, 7 | 8, 8 | 9 | 23, 28 | 23, 24 | 27, 22 |
+| Symbol, record and packet headers | 6 | 7 | 9 | 15 | 17, 16 | 19, 17 |
+| Two copies of the prepare's status | 3 | 7 | 11 | 3 | 7 | 11 |
+| Padding to equal segments | 12, 5 | 7, 7 | 5 | 29, 13 | 60, 12 | 36, 13 |
+| Two copies of the commit's status | 10 | 21 | 32 | 10 | 21 | 32 |
+| **Bytes per byte of the body** | **2.04, 1.95** | **2.14, 2.13** | **2.36** | **1.90, 1.86** | **2.01, 1.82** | **2.07, 1.96** |
+| **Packets** | **145, 139** | **180** | **226** | **358, 351** | **427, 373** | **459, 423** |
+
+A follower receives as much, with the proposal and the leader's slice in addition. Relays that withhold or corrupt their slices change nothing that it sends, and `f` that send nothing take a third off what it receives.
+A member without a link gets nothing, so `f` stopped members also take a third off what it sends. No row is an acknowledgement or a QUIC packet.
+
+MEASURED
+
+**The first three symbols of a slice of six or more have no path.** The largest avoidable row was the padding: the space for the status is in every packet, and only two or three use it. Those now get it by omitting their paths,
+and the other packets carry the three hashes in what was padding. Symbols have up to 1,280 B instead of 1,152 or 1,216. The rule for slices of over 12 symbols, which sent the status in two full packets of its own, is deleted.
+That costs slices of over 42 symbols up to 5% more packets at an MTU of 1,500, since some had symbols of 1,344 B.
+
+A pathless symbol is useless if all others of its slice are lost. With `f` relays silent, the first hop sampled 6,000 times and the second exact, these are the repairs per 1,000 blocks:
+
+| Members; symbols per slice; loss | 40; 6; 1% | 40; 9; 1% | 40; 6; 3% | 13; 6; 1% | 13; 6; 7% |
+|---|---|---|---|---|---|
+| Every symbol has a path | 0.52 | 0.45 | 0.10 | 0.04 | 0.01 |
+| Three have none | 0.66 | 0.45 | 0.27 | 0.16 | 0.24 |
+
+SIMULATED
+
+**The spare symbols stay sized for 1% loss.** A profile for 0.2% would save 4.5% of the bytes at 40 members and 40 ms, 2.5% at 120 ms, and nothing at 13 members, where the spare slice is larger.
+But when the loss rises to 1% beside `f` silent members, a fifth of the blocks would need a repair until the leader has measured it, which takes seconds. The slices of the last `f` relays are no reserve, since they are absent exactly when one is needed.
+
+What remains at 40 members and 120 ms is the code's 1.46, and 0.14 of spare symbols, 0.12 of commit statuses and 0.08 of hashes. The second copy of the commit vote is 9% of the packets. Without it,
+2.6% of a member's blocks would be an interval late at 0.1% loss with `f` silent, which is inside p99. A short slice cannot omit paths, so **40 members at 40 ms still miss the goal of 180 packets and 2.2.**
+
 ## Not built
 
 | Option | By calculation | Why not |
 |---|---|---|
-| One authenticator per slice, in two of its packets | 40 B per slice at 40 members; 4.5% of the bytes at 13 | A symbol would depend on another packet |
+| One authenticator per slice, in two of its packets | Nothing: the longest packet sets the size of all | |
 | Tags per receiver from the leader, instead of paths | No paths between relays | 480 B per receiver from the leader, quadratic; it could deny all slices to a victim |
 | Frames as a byte stream over full packets | No padding | A lost packet would take two symbols: 13 spare ones instead of 8, which costs as much as the padding |
 | The status as two halves and their XOR | Symbols of 1,280 B; 11 packets fewer | It fails three times as often as two copies, and needs a fourth packet at 1% loss |
