@@ -19,8 +19,6 @@ pub(crate) const HEADER_BYTES: usize = 8;
 const TAG_BYTES: usize = 16;
 const KEY_BYTES: usize = 16;
 const _: () = assert!(PACKET_OVERHEAD_BYTES == HEADER_BYTES + TAG_BYTES);
-/// The most consecutive packets that carry a duplicated frame.
-pub(crate) const MAX_COPY_COUNT: usize = 3;
 /// By copy number, the packet's index among those with the same duplicated frames, and their count.
 const COPIES: [(usize, usize); 6] = [(0, 0), (0, 3), (1, 3), (2, 3), (0, 2), (1, 2)];
 const KEY_PHASE_SHIFT: u32 = 22;

@@ -13,11 +13,11 @@
 
 use std::time::{Duration, Instant};
 
-use stockade_types::{Channel, MIN_LARGE_DATAGRAM_BYTES};
+use stockade_types::{Channel, MAX_COPY_COUNT, MIN_LARGE_DATAGRAM_BYTES};
 
 use crate::{
-    Limits, cipher::MAX_COPY_COUNT, config::MIN_UDP_PAYLOAD_BYTES, packing::RecordKind,
-    shard::SHARD_HEADER_BYTES, token_bucket::TokenBucket,
+    Limits, config::MIN_UDP_PAYLOAD_BYTES, packing::RecordKind, shard::SHARD_HEADER_BYTES,
+    token_bucket::TokenBucket,
 };
 
 const PACKET_COST: f64 = 512.0;

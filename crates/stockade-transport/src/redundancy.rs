@@ -3,9 +3,9 @@
 //! Invariant: losses raise the redundancy at once, and it falls only after a whole window with few of them. A peer that
 //! overstates its losses raises the redundancy of its own link only. Memory: O(1).
 
-use stockade_types::Channel;
+use stockade_types::{Channel, MAX_COPY_COUNT};
 
-use crate::{cipher::MAX_COPY_COUNT, erasure};
+use crate::erasure;
 
 /// A cumulative frame has one copy while none of this many packets is lost. Whatever the loss rate, about one of this
 /// many single copies is therefore lost at most.

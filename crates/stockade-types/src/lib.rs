@@ -93,9 +93,10 @@ pub use evidence_error::EvidenceError;
 pub use group_file::{GroupFile, GroupFileError, MAX_GROUP_FILE_BYTES};
 pub use height_ranges::{HeightRanges, InvalidHeightRange};
 pub use ids::{
-    Channel, LaneId, MAX_DATAGRAM_FRAME_BYTES, MAX_DUPLICATED_FRAME_BYTES, MAX_LANES, MAX_MEMBERS,
-    MAX_PACKET_BYTES, MAX_PROTECTED_FRAME_BYTES, MIN_LARGE_DATAGRAM_BYTES, MIN_PACKET_BYTES, MemberSet,
-    PACKET_OVERHEAD_BYTES, RECORD_HEADER_BYTES, ReplicaId, ReplicaIdError, Thresholds, WIRE_VERSION,
+    Channel, LaneId, MAX_COPY_COUNT, MAX_DATAGRAM_FRAME_BYTES, MAX_DUPLICATED_FRAME_BYTES, MAX_LANES,
+    MAX_MEMBERS, MAX_PACKET_BYTES, MAX_PROTECTED_FRAME_BYTES, MIN_LARGE_DATAGRAM_BYTES, MIN_PACKET_BYTES,
+    MemberSet, PACKET_OVERHEAD_BYTES, RECORD_HEADER_BYTES, ReplicaId, ReplicaIdError, Thresholds,
+    WIRE_VERSION,
 };
 pub use log::{
     Checkpoint, DeliveredBlock, DeliveredMessage, FinalBlock, HistoryItem, HistoryReader, HistoryRequest,

@@ -8,7 +8,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
-    MAX_MEMBERS, MAX_PACKET_BYTES, MIN_LARGE_DATAGRAM_BYTES, MIN_MEMBERS, MIN_PACKET_BYTES,
+    MAX_COPY_COUNT, MAX_MEMBERS, MAX_PACKET_BYTES, MIN_LARGE_DATAGRAM_BYTES, MIN_MEMBERS, MIN_PACKET_BYTES,
     PACKET_OVERHEAD_BYTES, RECORD_HEADER_BYTES, Thresholds,
 };
 
@@ -18,7 +18,7 @@ use crate::tuning::*;
 pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 8 + HASH_BYTES + 2;
 
 /// One for each copy of a status on a lossy link.
-const PATHLESS_COUNT: usize = 3;
+const PATHLESS_COUNT: usize = MAX_COPY_COUNT;
 const _: () = assert!((MAX_PATH_LENGTH + PATHLESS_COUNT) * HASH_BYTES <= SHARED_STATUS_BYTES);
 
 /// The codec is fastest with symbols of a multiple of this size.
