@@ -91,7 +91,8 @@ It is what a follower sends to its peers on links with 0.1% loss, in kB of UDP p
 A follower receives as much, with the proposal and the leader's slice in addition. Relays that withhold or corrupt their slices change nothing that it sends, and `f` that send nothing take a third off what it receives.
 A member without a link gets nothing, so `f` stopped members also take a third off what it sends. No row is an acknowledgement or a QUIC packet.
 
-MEASURED
+With 27 processes, a configured 120 ms and 0.1% loss, the emulator counted 3,510 packets and 4.53 MB per second and replica before, and 3,233 and 4.15 MB after: 8% less of each, where the table has 13 and 9%.
+These are single runs of 25 s on an overloaded machine, whose latencies are not comparable.
 
 **The first three symbols of a slice of six or more have no path.** The largest avoidable row was the padding: the space for the status is in every packet, and only two or three use it. Those now get it by omitting their paths,
 and the other packets carry the three hashes in what was padding. Symbols have up to 1,280 B instead of 1,152 or 1,216. The rule for slices of over 12 symbols, which sent the status in two full packets of its own, is deleted.
@@ -104,7 +105,15 @@ A pathless symbol is useless if all others of its slice are lost. With `f` relay
 | Every symbol has a path | 0.52 | 0.45 | 0.10 | 0.04 | 0.01 |
 | Three have none | 0.66 | 0.45 | 0.27 | 0.16 | 0.24 |
 
-SIMULATED
+| Simulated for 32 s with `f` silent: p99, ms | 40 members, no loss | 40, 1% | 40, 1%, 11,000 messages/s | 22, 1% | 13, 1% | 13, 5% | 13, `f` withholding instead |
+|---|---|---|---|---|---|---|---|
+| Before | 255 | 256 | 377 | 257 | 256 | 362 | 255 |
+| After | 255 | 256 | 367 | 256 | 256 | 406 | 255 |
+
+None of these single runs had a repair or a view change. The first two have almost only short slices, which are unchanged.
+
+The test that a selective leader's victims stay below 290 ms at every phase failed after this change, with 296 ms. It had passed by its seed: over ten other seeds it fails eight times without the change and seven times with it,
+at means of 263 ms for both. It is an expected failure again.
 
 **The spare symbols stay sized for 1% loss.** A profile for 0.2% would save 4.5% of the bytes at 40 members and 40 ms, 2.5% at 120 ms, and nothing at 13 members, where the spare slice is larger.
 But when the loss rises to 1% beside `f` silent members, a fifth of the blocks would need a repair until the leader has measured it, which takes seconds. The slices of the last `f` relays are no reserve, since they are absent exactly when one is needed.
