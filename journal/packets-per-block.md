@@ -110,7 +110,7 @@ A pathless symbol is useless if all others of its slice are lost. With `f` relay
 | Before | 255 | 256 | 377 | 257 | 256 | 362 | 255 |
 | After | 255 | 256 | 367 | 256 | 256 | 406 | 255 |
 
-None of these single runs had a repair or a view change. The first two have almost only short slices, which are unchanged.
+None of these single runs had a repair or a view change. At 5% loss, two further seeds gave 362 and 387 ms before, and 438 and 356 after. The first two have almost only short slices, which are unchanged.
 
 The test that a selective leader's victims stay below 290 ms at every phase failed after this change, with 296 ms. It had passed by its seed: over ten other seeds it fails eight times without the change and seven times with it,
 at means of 263 ms for both. It is an expected failure again.
