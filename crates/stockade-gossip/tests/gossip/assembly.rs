@@ -192,7 +192,8 @@ fn forged_pathless_symbols_are_rejected() {
     let frames: Vec<_> = get_slice(&body, 7)[..4].iter().map(|symbol| symbol.frame.to_vec()).collect();
     let header_bytes = frames[0].len() - body.symbols[0].layout.symbol_bytes;
     let hashes_end = frames[3].len() - body.symbols[0].layout.symbol_bytes;
-    let forgeries: [&dyn Fn(&mut [Vec<u8>]); 3] = [
+    type Frames = [Vec<u8>];
+    let forgeries: [&dyn Fn(&mut Frames); 3] = [
         // Other data.
         &|frames| frames[1][header_bytes] ^= 1,
         // The index of the same position in the next slice.
