@@ -94,3 +94,13 @@ A chunk is now an eighth of the window, so a slow uplink keeps the small ones. T
 | | Default | 25, 26 | 27, **14** | 1.3, 1.1 | 0.6, 0.7 |
 
 The run with 14 MB/s is unexplained. A lone Python call costs 2 to 4 ms of CPU, and 20 ms with 2 MiB.
+
+**The full window then outlasted the timeout.** A model tester let a proxy's uplink fall to 300 kB/s after 40 MB. The 8 MiB in flight and their hedges needed more than `timeout_s`,
+so the batch ended with `OutcomeUnknownError`. The window is now 4 MiB. Speeds are three alternating runs of 60 MB on the busy machine, with raised caps:
+
+| Window | Largest chunk | Failed batches: 3 kB | 1 MB | 3 kB: MB/s | CPU, s | 2 MB: MB/s |
+|---|---|---|---|---|---|---|
+| 8 MiB, half used by 3 kB | 256 KiB | 0 of 2 | 1 of 1 | 12 to 15 | 1.9 to 2.2 | 20 to 21 |
+| 8 MiB | 1 MiB | 3 of 3 | | 18 to 21 | 1.2 | 16 to 19 |
+| 4 MiB | 1 MiB | 0 of 3 | 1 of 1 | 14 to 15 | 1.2 | 16 to 17 |
+| **4 MiB** | **512 KiB** | 0 of 4 | 0 of 3 | 15 to 21 | 1.4 to 1.5 | 15 to 17 |

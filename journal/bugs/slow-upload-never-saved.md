@@ -13,8 +13,8 @@ The Rust client replaces a connection whose packets are dropped after 25 s inste
 
 **Test.** `upload_that_makes_progress_may_exceed_the_request_timeout` and `connection_survives_a_ping_that_waits_behind_an_upload`.
 
-**Still open.** Another model tester found that 2 MiB at 120 to 160 kB/s can end as `outcome_unknown`, because the clients hedge after the time of an upload at 250 kB/s and the copies share the uplink.
-With the time for 100 kB/s the expected failure `upload_at_120_kb_per_s_is_not_hedged` passes, but a silent entry replica then holds such a message for 21 s of its 30 s instead of 8 s, and a restart of the
+**Hedges.** Another model tester found that 2 MiB at 120 to 160 kB/s can end as `outcome_unknown`, because the clients hedge after the time of an upload at 250 kB/s and the copies share the uplink.
+With the time for 100 kB/s the test `upload_at_120_kb_per_s_is_not_hedged` passes, but a silent entry replica then holds such a message for 21 s of its 30 s instead of 8 s, and a restart of the
 upload elsewhere may be too late. That fault is commoner, so the change was not kept. Hedging only a stalled upload needs its progress, which the gRPC libraries do not report within one message.
 
 A second model tried to refute this, and found that the progress is not needed. At the present time for a hedge, a small call could ask whether the entry replica answers, and only then extend the wait.
@@ -25,3 +25,4 @@ gives a hostile entry over 17 s. With the initial hedge delay, attempts for 2 Mi
 messages would take 22 s and more would expire, on links of any speed. The call would also need a connection of its own, since it waits behind the upload. Only measuring the uplink at other members separates the two cases.
 
 A fourth model considered a limit of two concurrent uploads, and did not build it. By calculation the first then ends after 26 s at 120 kB/s, but two silent entries in a row would hold the message as long on any link.
+The replica's heartbeats now report it, and postpone the hedge up to the time of an upload at 100 kB/s. The test passes.

@@ -8,9 +8,11 @@ import time
 import grpc
 import pytest
 
-from stockade_client import BatchError, OutcomeUnknownError, StockadeError
+from stockade_client import BatchError, ClientOptions, OutcomeUnknownError, StockadeError
 from stockade_client import stockade_pb2 as pb
+from stockade_client.chunks import Chunk, ChunkWindow
 from stockade_client.codec import SUMMARY_BYTES
+from stockade_client.submission import FIRST_TRANSFER_S_PER_BYTE
 
 
 def create_aborting_handler(code):
@@ -212,6 +214,24 @@ def test_batch_keeps_few_chunks_on_slow_uplink(create_mocked_client):
     client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.4)
     client.submit_messages(bytes(256 << 10) for _ in range(8))
     assert max(open_counts) <= 8
+
+
+def test_grown_window_and_its_hedges_pass_a_slow_uplink_within_the_timeout():
+    options, in_flight = ClientOptions(), []
+    window = ChunkWindow(options.hedge_delay_s)
+
+    def create_full_chunk():
+        chunk = Chunk(bytes(3000), 0, window.get_chunk_limit_bytes())
+        while chunk.append_item(bytes(3000)):
+            pass
+        return chunk
+
+    for _ in range(100):
+        window.record_chunk(create_full_chunk())
+    while not window.is_full(in_flight):
+        in_flight.append(create_full_chunk())
+    upload_bytes = 2 * sum(chunk.byte_count for chunk in in_flight)
+    assert upload_bytes * FIRST_TRANSFER_S_PER_BYTE < options.timeout_s
 
 
 def test_subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(create_mocked_client):

@@ -20,7 +20,8 @@ MAX_CHUNK_MESSAGES = 1024
 MIN_CHUNK_LIMIT_BYTES = 256 * 1024
 MAX_CHUNK_DELAY_S = 0.1
 MAX_CHUNKS_IN_FLIGHT = 16
-MAX_BYTES_IN_FLIGHT = 8 * 1024 * 1024
+# If the uplink falls to 250 kB/s, these bytes and one hedge of each still arrive within the default timeout_s.
+MAX_BYTES_IN_FLIGHT = 4 * 1024 * 1024
 
 Results = list[Receipt | StockadeError]
 
