@@ -2,7 +2,7 @@
 //!
 //! Time: members' clocks differ, so events are matched by their content, and dated by the `f + 1`th newest report.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use serde::Serialize;
 use stockade_node::{Event, EventKind};
@@ -23,7 +23,7 @@ pub(super) struct GroupEvent {
     /// When it was last observed.
     pub unix_ms: u64,
     pub witnesses: Vec<ReplicaId>,
-    /// The most frequent of the witnesses' messages, or else the newest, and who gave it.
+    /// The most frequent of the witnesses' messages, or else the one nearest to `unix_ms`, and who gave it.
     pub message: String,
     pub authors: Vec<ReplicaId>,
 }
@@ -95,7 +95,9 @@ pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<Grou
                     .map(|(&author, _)| author)
                     .collect()
             };
-            let get_rank = |event: &&&Event| (list_authors(&event.message).len(), event.last_unix_ms);
+            let get_rank = |event: &&&Event| {
+                (list_authors(&event.message).len(), Reverse(event.last_unix_ms.abs_diff(unix_ms)))
+            };
             let message = &reports.values().max_by_key(get_rank)?.message;
             let (witnesses, authors) = (reports.keys().copied().collect(), list_authors(message));
             Some(GroupEvent {
@@ -112,8 +114,8 @@ pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<Grou
     // A member can renew its own lateness or silence at will, so those must not displace the rarer kinds.
     let is_renewable =
         |kind| matches!(kind, EventKind::LateMember | EventKind::MissingVotes | EventKind::Flooding);
-    events.sort_by_key(|event| (is_renewable(event.kind), std::cmp::Reverse(event.unix_ms)));
+    events.sort_by_key(|event| (is_renewable(event.kind), Reverse(event.unix_ms)));
     events.truncate(MAX_EVENTS);
-    events.sort_by_key(|event| std::cmp::Reverse(event.unix_ms));
+    events.sort_by_key(|event| Reverse(event.unix_ms));
     events
 }
