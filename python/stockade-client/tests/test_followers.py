@@ -1,5 +1,6 @@
 """A client that prefers a follower."""
 
+import os
 import signal
 
 import pytest
@@ -51,6 +52,8 @@ def test_members_replace_a_paused_follower_until_it_returns(create_group):
 
         wait_until("the follower is the source", lambda: receive_new_message() >= 128)
         group.processes["follower", 0].send_signal(signal.SIGSTOP)
+        # The other threads run until the one that handles the signal gets a core.
+        os.waitid(os.P_PID, group.processes["follower", 0].pid, os.WSTOPPED | os.WNOWAIT)
         assert receive_new_message() < 128
         assert client.read_messages(0, 1)[0].payload == b"next"
         group.processes["follower", 0].send_signal(signal.SIGCONT)
