@@ -29,6 +29,8 @@ The price is that every follower of a chain needs a route to the members. A sign
 - The keys for result proofs were updated with the next confirmation, not with the block that retires a key. A mock upstream with one hostile and one retired key had a result accepted in that interval of up to 1.5 s.
 - A follower's own service stored results that nobody compared, and a read without `proofs=true` served them. They now need a proof, and `f + 1` signatures of other results stop the service.
 - No digest covers where a lane's range starts, so an upstream could prepend batches of an earlier block, and the execution would differ from the summary. The follower checks each lane's sequence first, and blames the upstream.
+- A follower with `retention_s` whose disk filled within 512 blocks of its last checkpoint stayed `disk_full` after every block had expired, because only a new block caused a checkpoint. A model tester found it with
+  `max_disk_bytes` of 32 MiB. Low space now causes one. The blocks from the oldest message that is unexpired at the head still cannot be pruned; that would take a snapshot, as at a member.
 - A second Prometheus job broke the guide's step that appended the TLS settings to the file. The guide's test now checks both jobs.
 
 ## Measurements

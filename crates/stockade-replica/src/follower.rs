@@ -108,13 +108,20 @@ impl Follower {
         Governance::apply_block(&mut self.governance, &self.delivered_epochs, &block.header, &block.records);
         self.outputs.extend(batches.into_iter().map(|batch| Output::Append(LogRecord::Batch(batch))));
         self.outputs.push_back(Output::Append(LogRecord::Final(block.clone())));
-        // Entries that came from a snapshot cannot be rebuilt from stored blocks, so its checkpoint stays the newest.
-        if height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) && !self.ledger.has_restored_entries() {
-            let checkpoint = Arc::new(create_checkpoint(&self.ledger, &self.governance));
-            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint)));
+        if height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) {
+            self.append_checkpoint();
         }
         self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
         Ok(())
+    }
+
+    /// Stores the state at the head. Storage prunes only below the replay range of the newest checkpoint.
+    pub fn append_checkpoint(&mut self) {
+        // Entries that came from a snapshot cannot be rebuilt from stored blocks, so its checkpoint stays the newest.
+        if self.ledger.get_head().height > 0 && !self.ledger.has_restored_entries() {
+            let checkpoint = Arc::new(create_checkpoint(&self.ledger, &self.governance));
+            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint)));
+        }
     }
 
     /// Continues the log after a certified snapshot above its head, whose next block is of `epoch` in `epochs`.

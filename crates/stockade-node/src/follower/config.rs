@@ -19,7 +19,6 @@ pub const FOLLOWER_KEY: PublicKey = PublicKey([0xff; 32]);
 pub const MAX_UPSTREAMS: usize = 16;
 /// Replaces a member's defaults, which protect its submissions from readers.
 const DEFAULT_SETTINGS: &str = "
-api_thread_count = 4
 [api]
 max_subscriptions = 4096
 client_max_subscriptions = 2048
@@ -27,13 +26,19 @@ max_unsent_bytes = 536870912
 client_max_unsent_bytes = 268435456
 ";
 
+fn get_default_api_thread_count() -> NonZeroUsize {
+    NonZeroUsize::new(4).expect("4 is not zero")
+}
+
 /// The keys have the meaning that they have in a [`NodeConfig`].
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FollowerSettings {
+    #[serde(default = "get_default_api_thread_count")]
     pub api_thread_count: NonZeroUsize,
     pub max_disk_bytes: Option<u64>,
     pub scrub_bytes_per_s: Option<NonZeroU64>,
+    #[serde(default)]
     pub api: ApiConfig,
     #[serde(default)]
     pub service: ServiceConfig,
@@ -49,6 +54,8 @@ impl Default for FollowerSettings {
 
 impl FollowerSettings {
     pub fn from_toml(text: &str) -> Result<Self, ConfigError> {
+        // An error in the merged text would state a line and a column of that text.
+        parse_toml::<Self>(text)?;
         let mut table: toml::Table = parse_toml(DEFAULT_SETTINGS)?;
         merge_tables(&mut table, &parse_toml(text)?);
         Ok(parse_toml(&toml::to_string(&table)?)?)

@@ -128,7 +128,13 @@ impl EventLoop {
         match notification {
             Notification::Stop(result) => return result.map(std::ops::ControlFlow::Break),
             Notification::Storage(StorageEvent::Failed(error)) => return Err(error.into()),
-            Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => self.is_space_low = is_space_low,
+            Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => {
+                self.is_space_low = is_space_low;
+                // No block is stored from now on, so no periodic checkpoint would let storage prune the expired ones.
+                if is_space_low {
+                    self.follower.append_checkpoint();
+                }
+            }
             Notification::Service(notification) => {
                 let now = self.upstream.clock.get_now();
                 self.service.handle_notification(

@@ -4,6 +4,7 @@ use std::{
     fs,
     process::Stdio,
     sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use nix::sys::signal::Signal;
@@ -20,7 +21,7 @@ use crate::{
     disaster::{PLAN_OPTIONS, back_up_replica, check_receipt, complete_recovery, delete_data, stop_all},
     harness::*,
     recovery::damage_pattern,
-    retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_large_message},
+    retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_expiring_message, post_large_message},
     retired_keys::replace_key,
 };
 
@@ -352,6 +353,45 @@ fn follower_with_retention_prunes_and_restarts() {
     assert!(fetch_status_number(&group, FOLLOWER, "first_index") > 0, "it has fetched expired blocks");
 }
 
+/// The long block interval keeps the log below the first periodic checkpoint.
+fn start_group_with_small_follower() -> Group {
+    let mut group = Group::start("--parameter block_interval_ms=200");
+    let settings =
+        format!("max_disk_bytes = {}\n[snapshots]\nretention_s = 0\nsegment_bytes = 1048576", 16 << 20);
+    fs::write(group.get_path().join("settings.toml"), settings).unwrap();
+    group.start_follower(FOLLOWER, "--config settings.toml");
+    group
+}
+
+#[test]
+fn follower_with_retention_prunes_a_disk_that_is_full_of_expired_blocks() {
+    let group = start_group_with_small_follower();
+    for _ in 0..40 {
+        wait_until("a message is saved", || post_expiring_message(&group, &vec![7; 400_000]));
+    }
+    wait_until_served(&group, FOLLOWER, &group.save_message(0, &create_request(b"beyond max_disk_bytes")));
+    assert!(fetch_status_number(&group, FOLLOWER, "first_index") > 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn follower_with_retention_prunes_a_full_disk_once_its_newest_messages_have_expired() {
+    let group = start_group_with_small_follower();
+    let expires_at = SystemTime::now() + Duration::from_secs(30);
+    let expires_at_ms = expires_at.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    for byte in 0..7 {
+        let mut request = create_request(&vec![byte; 2 << 20]);
+        request["expires_at_ms"] = expires_at_ms.into();
+        group.save_message(0, &request);
+    }
+    let is_disk_full = || group.get(FOLLOWER, "/readyz").1["error"]["cause"] == "disk_full";
+    wait_until("the follower's disk is full", is_disk_full);
+    std::thread::sleep(
+        expires_at.duration_since(SystemTime::now()).unwrap_or_default() + Duration::from_secs(5),
+    );
+    assert!(!is_disk_full(), "known issue: the follower has not pruned 5 s after expires_at_ms");
+}
+
 #[test]
 fn follower_continues_after_a_recovery_unless_that_has_abandoned_its_blocks() {
     let mut group = Group::start("--parameter block_interval_ms=10");
@@ -396,9 +436,11 @@ fn follow_names_the_cause_of_bad_input() {
     assert_command_fails(path, &format!("{command} --upstream https://host:1"), "--tls-ca-file is not set");
     assert_command_fails(path, &format!("{command} --upstream http://host"), "is not http://HOST:PORT");
     assert_command_fails(path, &command.replace("127.0.0.1", "0.0.0.0"), "allow_plaintext");
-    for (settings, expected) in
-        [("[snapshots]\ninterval_blocks = 64", "only a member"), ("key_file = 'a'", "key_file")]
-    {
+    for (settings, expected) in [
+        ("[snapshots]\ninterval_blocks = 64", "only a member"),
+        ("key_file = 'a'", "key_file"),
+        ("[snapshots]\nretention_s = -1", "line 2, column 15"),
+    ] {
         fs::write(path.join("settings.toml"), settings).unwrap();
         assert_command_fails(path, &format!("{command} --config settings.toml"), expected);
     }
