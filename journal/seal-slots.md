@@ -41,7 +41,9 @@ With the last at every member, p50 was 247 ms and p99 268 ms, at 0.159 core agai
 
 The monitor times a batch of a later slot from the next first slot. Its deliberate misses would otherwise count against the leader.
 
-A lower baseline raises every ratio. In the simulator, hostile bursts on links of 100 Mbit/s cost 164 ms before and after, which is now 1.22 times the baseline instead of 1.18.
+A lower baseline raises every ratio. In the simulator, hostile bursts on links of 100 Mbit/s cost 164 ms before and after, which was 1.22 times the new baseline instead of 1.18.
+The first large block cost 32 ms, and four messages lost 40 ms more, apparently because their batches queued behind the relayed slices. A lane now seals its pending messages when a proposal
+states more than twice the recent bytes. That saves only one of the four, since the others' slots precede the proposal, but p99 is within the bound again: about 159 ms.
 
 While the leader's cadence is unknown, a lane now seals twice per unstretched interval instead of once per stretched one. On one-core hosts, the p99 of that wait was up to 180 ms. This was not measured by itself.
 

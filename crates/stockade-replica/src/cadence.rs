@@ -74,6 +74,13 @@ impl SealTime {
     pub fn unaligned(due_at: Instant) -> Self {
         Self { due_at, owed_from: due_at, slot: None }
     }
+
+    /// Makes the seal due at `now`, unless it is already. The leader owes the batch no earlier block.
+    pub fn advance_to(&mut self, now: Instant) {
+        if now < self.due_at {
+            (self.due_at, self.slot) = (now, None);
+        }
+    }
 }
 
 #[derive(Debug, Default)]

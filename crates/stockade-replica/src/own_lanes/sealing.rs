@@ -13,7 +13,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_consensus::{Context, LaneWriter, Orderer, SealedMessage, is_large_message};
 use stockade_types::{
-    Batch, BatchKind, Digest, Instant, LaneId, LaneTip, Message, Proposal, SecretKey, is_bug_planted,
+    Batch, BatchKind, Digest, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Message, Proposal, SecretKey,
+    is_bug_planted,
 };
 
 use super::{LaneForwarder, get_final_tips};
@@ -45,6 +46,8 @@ pub(crate) struct LaneSealer {
     seal_time: SealTime,
     /// See [`SealTime::owed_from`].
     owed_from: Instant,
+    /// When a large block last advanced `seal_time`. A leader can cause that once per half interval.
+    advanced_at: Instant,
     /// When the main lane last sealed any batch.
     probed_at: Instant,
     /// When a final block last delivered a message.
@@ -305,14 +308,20 @@ impl LaneSealer {
     }
 
     /// Learns the leader's cadence from a proposal that it sent directly.
+    ///
+    /// The slots' margins cover the uplink's queue behind the slices of recent blocks. If this block is much larger, the
+    /// pending messages are sealed before its slices are relayed.
     pub fn record_proposal_arrival(&mut self, context: &Context, proposal: &Proposal) {
+        let (now, interval) = (context.now.instant, context.get_block_interval());
+        let recent_bytes = (context.allocation.sum_ordered_rates() as f64 * interval.as_secs_f64()) as u64;
+        if proposal.header.backlog_bytes / 2 > recent_bytes + MAX_BATCH_BODY_BYTES as u64
+            && now >= self.advanced_at + interval / 2
+        {
+            self.advanced_at = now;
+            self.seal_time.advance_to(now);
+        }
         let round_trip = context.peers[context.membership.get_leader(proposal.view)].base_round_trip;
-        self.cadence.observe_proposal(
-            context.now.instant,
-            proposal.header.timestamp_ms,
-            round_trip,
-            context.get_block_interval(),
-        );
+        self.cadence.observe_proposal(now, proposal.header.timestamp_ms, round_trip, interval);
     }
 
     /// Call it for each new block.

@@ -261,30 +261,21 @@ fn keeps_an_honest_leader_whose_host_alone_is_short_of_cpu() {
     assert_eq!(get_highest_view(&simulation), 0, "an honest leader was replaced");
 }
 
-/// Returns the p99 with and without a burst, for four start times. A burst ends before the leader has shrunk its blocks.
-fn measure_hostile_bursts() -> [(Duration, Duration); 4] {
-    [0, 110, 220, 330].map(|start_ms| {
+/// A burst ends before the leader has shrunk its blocks.
+#[test]
+fn simultaneous_hostile_bursts_stay_within_the_bound() {
+    for start_ms in [0, 110, 220, 330] {
         let mut simulation = start_sized_group();
         simulation.run_for(Duration::from_millis(start_ms)).unwrap();
         let baseline = measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap();
         for filler in FILLERS.repeat(60) {
             offer_payload(&mut simulation, filler, 30_000);
         }
-        (measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap(), baseline)
-    })
-}
-
-#[test]
-#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
-fn simultaneous_hostile_bursts_stay_within_the_bound() {
-    measure_hostile_bursts().into_iter().for_each(|(p99, baseline)| assert_within_bound(p99, baseline));
-}
-
-/// The baseline is 135 ms, and 140 ms if only the first slot of each block is used.
-#[test]
-fn simultaneous_hostile_bursts_stay_below_167_ms() {
-    let latencies = measure_hostile_bursts();
-    assert!(latencies.iter().all(|(p99, _)| *p99 < Duration::from_millis(167)), "{latencies:?}");
+        assert_within_bound(
+            measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap(),
+            baseline,
+        );
+    }
 }
 
 /// Members 5 and 6 miss 16 MB. `colocated_members` share a machine that handles 4 MB/s after that load.
