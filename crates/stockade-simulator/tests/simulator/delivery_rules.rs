@@ -250,9 +250,9 @@ fn members_relay_a_large_chain_one_after_another() -> TestResult {
     Ok(())
 }
 
-/// Returns the times in ms from each message of host 1 to the proposal that orders it, after four seconds of load. The
-/// batches take `extra_delay_ms` longer than half the round trip.
-fn measure_message_waits_ms(extra_delay_ms: u64) -> Result<Vec<u64>, Violation> {
+/// Returns the times in ms from each message of host 1, and from its batch, to the proposal that orders it, after four
+/// seconds of load. The batches take `extra_delay_ms` longer than half the round trip.
+fn measure_waits_ms(extra_delay_ms: u64) -> Result<Vec<(u64, u64)>, Violation> {
     let is_own_batch = |sent: &SentFrame| sent.sender == 1 && matches!(sent.frame, Frame::Batch(_));
     let (mut simulation, frames) = start_recorded_group(move |sent| !is_own_batch(sent))?;
     let (mut delayed, mut unproposed, mut waits_ms) = (VecDeque::new(), VecDeque::new(), Vec::new());
@@ -267,15 +267,17 @@ fn measure_message_waits_ms(extra_delay_ms: u64) -> Result<Vec<u64>, Violation> 
             if let Frame::Batch(encoding) = &sent.frame
                 && is_own_batch(&sent)
             {
-                // No message waits 87 ms for its seal.
-                unproposed
-                    .push_back((Batch::decode_header(encoding).unwrap().sequence, time_ms - time_ms % 87));
+                unproposed.push_back((Batch::decode_header(encoding).unwrap().sequence, time_ms));
                 delayed.push_back((time_ms + 50 + extra_delay_ms, sent.frame.encode()));
             }
             let tips = get_proposal(&sent.frame).into_iter().flat_map(|proposal| &proposal.header.cut);
             for tip in tips.filter(|tip| tip.lane.get_owner() == to_replica(1)) {
-                while let Some((_, submitted_ms)) = unproposed.pop_front_if(|batch| batch.0 <= tip.sequence) {
-                    waits_ms.extend((submitted_ms >= 4_000).then_some(time_ms - submitted_ms));
+                while let Some((_, sent_ms)) = unproposed.pop_front_if(|batch| batch.0 <= tip.sequence) {
+                    // No message waits 87 ms for its seal.
+                    let submitted_ms = sent_ms - sent_ms % 87;
+                    waits_ms.extend(
+                        (submitted_ms >= 4_000).then_some((time_ms - submitted_ms, time_ms - sent_ms)),
+                    );
                 }
             }
         }
@@ -287,13 +289,16 @@ fn measure_message_waits_ms(extra_delay_ms: u64) -> Result<Vec<u64>, Violation> 
 }
 
 /// The messages arrive at every phase of the interval. One that misses a block that it could safely reach waits 40 ms longer.
+/// A batch is sealed just before a block, which only one of a later slot may miss. It then waits an interval longer.
 #[test]
 fn seals_batches_just_in_time_for_a_block_even_on_a_slower_path() -> TestResult {
     for extra_delay_ms in [0, 15] {
-        let (waits_ms, path_ms) = (measure_message_waits_ms(extra_delay_ms)?, 50 + extra_delay_ms);
+        let (waits_ms, path_ms) = (measure_waits_ms(extra_delay_ms)?, 50 + extra_delay_ms);
+        let is_timely = |&(message_ms, batch_ms): &(u64, u64)| {
+            (path_ms..path_ms + 40 + 15).contains(&message_ms) && !(80..50 + 40).contains(&batch_ms)
+        };
         assert!(
-            waits_ms.len() >= 40
-                && waits_ms.iter().all(|wait_ms| (path_ms..path_ms + 40 + 15).contains(wait_ms)),
+            waits_ms.len() >= 40 && waits_ms.iter().all(is_timely),
             "extra_delay_ms={extra_delay_ms} waits_ms={waits_ms:?}"
         );
     }
