@@ -85,3 +85,7 @@ A first hedge after 700 ms instead of 150 showed no gain in two runs, and was dr
 With the group split in half, the first receipt came 2.2 s after the heal, and p99 was back within 20% after 9 s, in one valid run without the longer accrual. An earlier commit took 13 s. The messages of the outage are ordered in that time.
 With 13 members and 1,500 messages/s, both partitions took 2 to 4 s.
 In the split no member can decode the blocks that the leader has proposed meanwhile, so the heal also costs a progress timeout and a view change.
+
+A model tester then ran `partitions.toml` once on an idle machine, and it missed the 10 s after both partitions. In each, one entry replica's p99 was still a round trip too high: 369 and 365 ms against 268 and 266.
+The probable cause is one reply with `is_late`, after which clients avoid a member for 30 s. With seven members, a stall of 1.4 s diverted the clients of two healthy members for that long.
+A member can be ready while it lags by 22 blocks, but five simulated returns of a slow member did not make it late, so readiness was left unchanged.

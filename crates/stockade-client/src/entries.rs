@@ -442,6 +442,17 @@ mod tests {
         assert!(is_chosen(&selector, now));
     }
 
+    /// After a single network fault, the member stops stating its lateness within that time.
+    #[test]
+    #[should_panic(expected = "the member is still avoided")]
+    fn member_that_was_late_once_is_used_again_within_10_seconds() {
+        let start = Instant::now();
+        let (mut selector, [member, ..]) = create_selector(start);
+        selector.record_lateness(start, member);
+        let choices = list_choices(&selector, start + Duration::from_secs(10), Some(member));
+        assert!(choices.contains(member), "the member is still avoided");
+    }
+
     #[test]
     fn new_view_ends_the_lateness_that_was_stated_before_it() {
         let now = Instant::now();
