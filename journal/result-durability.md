@@ -40,6 +40,9 @@ A service is deterministic, so new members compute the newest results again from
 The first version discarded a snapshot whose results got no proof. Disputed members sign no results, and only snapshots end a dispute, so an even split never ended.
 Now a disputed replica does not wait, and a timeout discards the snapshot only if the log has stalled too, as it does when the disks have died.
 
+A model tester saw the timeout run twice, because the snapshot's reader read the end of the state twice. A service that returned after the others had pruned its blocks then
+paused their pruning for 20.2 s, and now does for 10.1 s (single runs on a busy machine).
+
 The old test modelled only the result stores, without services or snapshots, and could pass only with the first option.
 
 ## A service that cannot repeat a block

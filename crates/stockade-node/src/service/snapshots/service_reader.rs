@@ -34,9 +34,14 @@ impl ServiceReader {
     pub fn start(mut state: Box<dyn Read + Send>, is_stopping: Arc<AtomicBool>) -> io::Result<Self> {
         let (sender, chunks) = mpsc::sync_channel(1);
         spawn_thread("snapshot-read", move || {
+            let mut max_bytes = SNAPSHOT_CHUNK_BYTES;
             loop {
-                let mut chunk = Vec::with_capacity(SNAPSHOT_CHUNK_BYTES);
-                let result = state.by_ref().take(SNAPSHOT_CHUNK_BYTES as u64).read_to_end(&mut chunk);
+                let mut chunk = Vec::with_capacity(max_bytes);
+                let result = state.by_ref().take(max_bytes as u64).read_to_end(&mut chunk);
+                // A read at the end of `state` can block until a timeout, so it is not repeated.
+                if chunk.len() < max_bytes {
+                    max_bytes = 0;
+                }
                 let is_last = !matches!(result, Ok(1..));
                 if sender.send(result.map(|_| chunk.into())).is_err() || is_last {
                     return;
@@ -78,5 +83,33 @@ impl Read for ServiceReader {
         }
         let Some(unread) = &mut self.unread else { return Ok(0) };
         unread.split_to(buffer.len().min(unread.len())).as_ref().read(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    /// An empty reader that counts its reads.
+    struct ReadCounter(Arc<AtomicUsize>);
+
+    impl Read for ReadCounter {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            Ok(0)
+        }
+    }
+
+    #[test]
+    fn end_of_the_state_is_read_once() {
+        for size_bytes in [0, 1, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_CHUNK_BYTES + 1] {
+            let read_count = Arc::<AtomicUsize>::default();
+            let state = io::repeat(7).take(size_bytes as u64).chain(ReadCounter(read_count.clone()));
+            let mut reader = ServiceReader::start(Box::new(state), Arc::default()).unwrap();
+            assert_eq!(io::copy(&mut reader, &mut io::sink()).unwrap(), size_bytes as u64);
+            assert_eq!(read_count.load(Ordering::Relaxed), 1, "size_bytes={size_bytes}");
+        }
     }
 }
