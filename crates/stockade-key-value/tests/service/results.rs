@@ -262,6 +262,19 @@ fn response_that_every_member_lost_is_recomputed_from_the_newest_snapshot() {
 }
 
 #[test]
+#[should_panic(expected = "no member has the result")]
+fn result_survives_a_lost_response_at_every_member_of_a_service_that_refuses_an_earlier_height() {
+    let counters = CounterGroup::start(|_| {});
+    counters.save_with_result(0..4);
+    for service in &counters.services {
+        let mut state = service.lock_state();
+        (state.loses_response, state.refuses_snapshots) = (true, true);
+    }
+    let index = &counters.group.save_message(0, "add")["index"];
+    assert!((0..4).any(|replica| counters.read_error(replica, index).is_null()), "no member has the result");
+}
+
+#[test]
 fn large_results_are_all_kept_and_count_toward_the_disk() {
     let counters = CounterGroup::start(|_| {});
     counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);
@@ -294,6 +307,25 @@ fn results_are_pruned_with_their_blocks() {
         let is_retained = counters.group.get_status(0)["first_index"].as_u64() <= Some(index);
         assert!(status == 200 || !is_retained, "{reply}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the archive has no proof")]
+fn only_archive_proves_a_result_that_the_others_pruned_while_its_service_was_down() {
+    let counters = CounterGroup::start(|config| {
+        enable_retention(config);
+        config.snapshots.retention_s = (config.replica.to_index() < 3).then_some(0);
+    });
+    counters.save_with_result(0..4);
+    counters.services[3].lock_state().is_down = true;
+    let index = counters.save_with_result(0..3);
+    counters.group.write_until_pruned(0..3, index.as_u64().unwrap());
+    counters.services[3].lock_state().is_down = false;
+    counters.wait_for_state(3, "current");
+    let reply =
+        retry_until_answered(|| counters.group.get(3, &format!("/v1/results/{index}?allow_stale=true"))).1;
+    assert_eq!(reply["result"], "Mg==", "{reply}");
+    assert!(reply["result_proof"].is_string(), "the archive has no proof");
 }
 
 #[test]
