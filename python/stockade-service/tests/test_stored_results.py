@@ -255,6 +255,31 @@ def test_recovery_from_one_disk_proves_the_result_that_preceded_the_disaster(gro
     assert group.read_results(1) == ["2"] * 4
 
 
+def test_recovery_from_one_disk_proves_a_new_result_below_its_snapshot():
+    """The processes end before the periodic certification, which is due 4 s after the first one."""
+    with Group("--set", "service.socket_path=service.sock", "--set", "snapshots.interval_blocks=16") as group:
+
+        def save_message():
+            return wait_until("a receipt", lambda: (group.call_api(0, "/v1/messages", body)[1] or {}).get("height"))
+
+        def has_snapshot():
+            save_message()
+            return min(group.call_api(0, "/v1/status")[1]["snapshot_heights"], default=0) > height
+
+        group.start_members()
+        body = {"payload": "YWRk"}
+        assert group.read_result(1, group.save_message()) == "1"
+        wait_until("a certificate is stored", lambda: list(group.get_path(0, "data/results").glob("*.certificates")))
+        height = save_message()
+        assert group.read_result(1, 1) == "2"
+        wait_until("each snapshot of replica 0 includes the message", has_snapshot)
+        group.kill_processes()
+        backup = group.directory / "backup"
+        run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+        group.recover_from_backup(backup)
+        assert group.read_results(1) == ["2"] * 4
+
+
 def test_learner_has_the_results_before_it_replaces_a_member():
     with Group("--set", "service.socket_path=service.sock", "--set", "snapshots.interval_blocks=16") as group:
         group.start_members()

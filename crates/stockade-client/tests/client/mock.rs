@@ -23,7 +23,7 @@ use tokio_stream::StreamExt;
 use tokio_util::io::InspectReader;
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, transport::Server};
 
-use crate::result_mock::create_result_response;
+use crate::result_mock::{create_result_response, to_results_response};
 
 const SERVER_COUNT: usize = 5;
 
@@ -47,6 +47,8 @@ pub enum Behavior {
     OmitFirstMessage,
     OmitLastMessageOfBlock,
     AlterPayload,
+    /// Proves an altered result with three copies of its own signature.
+    RepeatResultSignature,
     /// Claims that the log is empty and that every message has expired.
     HideLog,
     /// Claims that the log is empty and that every message is unknown.
@@ -593,8 +595,9 @@ impl Stockade for MockReplica {
         )))
     }
 
-    async fn get_results(&self, _: Request<proto::ResultsRequest>) -> Reply<proto::ResultsResponse> {
-        Err(Status::unimplemented("mock"))
+    async fn get_results(&self, request: Request<proto::ResultsRequest>) -> Reply<proto::ResultsResponse> {
+        let request = proto::ResultRequest { index: request.get_ref().indexes[0], allow_stale: false };
+        Ok(self.get_result(Request::new(request)).await?.map(to_results_response))
     }
 
     /// Each replica's service is at the height of its index. It echoes a query, or returns its height.

@@ -9,10 +9,11 @@ use crate::mock::{Behavior, Log};
 /// forged signature. `WrongIndex` proves the result of the next index.
 pub fn create_result_response(log: &Log, replica: usize, index: u64) -> proto::ResultResponse {
     let (behavior, genesis) = (log.behaviors[replica], TestGroup::new(4));
-    let (is_altered, index) =
-        (behavior == Behavior::AlterPayload, index + u64::from(behavior == Behavior::WrongIndex));
+    let is_altered = matches!(behavior, Behavior::AlterPayload | Behavior::RepeatResultSignature);
+    let index = index + u64::from(behavior == Behavior::WrongIndex);
     let result = if is_altered { "altered".to_owned() } else { format!("result {index}") };
-    let (message_id, digest) = (Digest::of_value("test", &index), Digest::ZERO);
+    let saved_id = log.list_messages().get(index as usize).map(Message::get_id);
+    let (message_id, digest) = (saved_id.unwrap_or(Digest::of_value("test", &index)), Digest::ZERO);
     let root = compute_result_leaf(index, message_id, result.as_bytes());
     let height = if is_altered { 1 } else { 1000 + index };
     let summary = DeliverySummary {
@@ -26,6 +27,7 @@ pub fn create_result_response(log: &Log, replica: usize, index: u64) -> proto::R
     };
     let statement = ResultStatement::from_blocks(&[BlockResults::new(&summary, root)]);
     let (signers, key_indexes) = match is_altered {
+        true if behavior == Behavior::RepeatResultSignature => (&genesis, vec![(replica, replica); 3]),
         true if log.signers.membership.epoch.number > 0 => (&genesis, vec![(0, 0), (3, 3)]),
         true => (&genesis, vec![(replica, replica), ((replica + 1) % 4, replica)]),
         false => (&log.signers, Vec::from_iter((0..log.result_signer_count).map(|signer| (signer, signer)))),
@@ -52,4 +54,17 @@ pub fn create_result_response(log: &Log, replica: usize, index: u64) -> proto::R
         result_proof: encode(&proof).into(),
         ..Default::default()
     }
+}
+
+/// Returns the reply of `GetResults` that has only the result of `response`.
+pub fn to_results_response(response: proto::ResultResponse) -> proto::ResultsResponse {
+    let proof = borsh::from_slice::<ResultProof>(&response.result_proof).unwrap();
+    let block = proto::BlockResults {
+        results: vec![response.result],
+        block_result_proof: encode(&proof.proof).into(),
+        leaf_indexes: vec![0],
+        message_ids: proto::encode_digests(&[proof.inclusion.message_id]),
+        ..Default::default()
+    };
+    proto::ResultsResponse { blocks: vec![block] }
 }

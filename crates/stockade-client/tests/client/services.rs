@@ -5,7 +5,7 @@ use std::time::Duration;
 use stockade_client::{ClientConfig, ClientError, ErrorCode};
 
 use crate::{
-    mock::{Behavior, MockGroup, create_refusing_address},
+    mock::{Behavior, FIRST_REPLICA, MockGroup, create_refusing_address},
     submitting::submit_to_first_replica,
 };
 
@@ -23,6 +23,26 @@ async fn answer_of_one_member_is_not_believed() {
             assert_eq!(client.wait_for_result(7).await.unwrap(), "result 7");
             assert_eq!(client.query_service("key", None).await.unwrap().result, "key");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_replica_can_neither_forge_nor_withhold_the_result_of_a_saved_message() {
+    for behavior in [
+        Behavior::Honest,
+        Behavior::AlterPayload,
+        Behavior::RepeatResultSignature,
+        Behavior::WrongIndex,
+        Behavior::Stall,
+        Behavior::Refuse(ErrorCode::Pruned),
+    ] {
+        let group = MockGroup::start(&[]);
+        let client = group.create_client(ClientConfig::default());
+        let saved = submit_to_first_replica(&client).await.result.unwrap();
+        assert_eq!(saved.replica, FIRST_REPLICA);
+        group.lock_log().behaviors[0] = behavior;
+        let proven = client.wait_for_saved_result(&saved).await.unwrap();
+        assert_eq!(proven.result, format!("result {}", saved.index), "{behavior:?}");
     }
 }
 

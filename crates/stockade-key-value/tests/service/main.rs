@@ -7,6 +7,7 @@ mod divergence;
 mod embedded;
 mod fetched_results;
 mod followers;
+mod forged_signatures;
 mod harness;
 mod processes;
 mod read_lease;

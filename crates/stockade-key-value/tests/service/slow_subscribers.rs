@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stockade_node::MAX_RESULT_BYTES;
 use stockade_proto::{self as proto, stockade_client::StockadeClient};
+use stockade_types::{BlockResultProof, GroupFile};
 use tonic::transport::Endpoint;
 
 use crate::{counter::CounterGroup, harness::wait_until};
@@ -39,12 +40,24 @@ fn evicted_page_is_sent_whole_although_its_proofs_have_changed() {
         (0..70).for_each(|_| _ = counters.save_with_result(0..1));
         started_at.elapsed() > Duration::from_secs(2) && read_proof(MESSAGE_COUNT as u64) != first_proof
     });
+    let epochs = GroupFile::read_from(&counters.group.get_path().join("group.toml")).unwrap().epochs;
     let readers = subscriptions.into_iter().map(|mut pages| {
+        let epochs = epochs.clone();
         runtime.spawn(async move {
             let mut message_count = 0;
             while message_count < MESSAGE_COUNT {
                 let page = pages.message().await.unwrap().expect("the subscription continues");
-                message_count += page.sections.iter().map(|section| section.messages.len()).sum::<usize>();
+                for section in page.sections {
+                    let block = section.results.unwrap();
+                    let proof = borsh::from_slice::<BlockResultProof>(&block.block_result_proof).unwrap();
+                    proof.verify(&epochs).unwrap();
+                    assert_eq!(proof.summary.first_index, message_count as u64 + 1);
+                    assert_eq!(block.results.len(), section.messages.len());
+                    for result in block.results {
+                        message_count += 1;
+                        assert_eq!(result.trim_ascii_end(), (message_count + 1).to_string().as_bytes());
+                    }
+                }
             }
         })
     });
