@@ -175,6 +175,8 @@ fn member_is_late_once_the_excess_over_the_deadline_adds_up_to_the_limit() {
         (DEADLINE_MS, 60_000, Timeliness::Timely),
         (DEADLINE_MS + 10, 1_500, Timeliness::Timely),
         (DEADLINE_MS + 10, 2_100, Timeliness::Avoided),
+        (DEADLINE_MS + 20, 1_000, Timeliness::Late),
+        (DEADLINE_MS + 20, 1_120, Timeliness::Avoided),
         (DEADLINE_MS + 40, 900, Timeliness::Avoided),
     ] {
         let mut member = Member::start();
@@ -187,15 +189,17 @@ fn member_is_late_once_the_excess_over_the_deadline_adds_up_to_the_limit() {
     }
 }
 
+/// Each delay exceeds the deadline by 50 ms, of which 7 ms are forgiven within 2 s.
 #[test]
 fn short_delays_add_up_unless_they_are_rare() {
-    for (period_ms, is_late) in [(2_000, true), (60_000, false)] {
+    for (period_ms, expected_delay_count) in [(2_000, Some(10)), (60_000, None)] {
         let mut member = Member::start();
-        for _ in 0..12 {
+        let is_late_after_delay = |_: &u32| {
             member.run_for(120, with_finality(320));
             member.run_for(period_ms, TIMELY);
-        }
-        assert_eq!(member.get_timeliness().is_late(), is_late, "period_ms={period_ms}");
+            member.get_timeliness().is_late()
+        };
+        assert_eq!((1..=12).find(is_late_after_delay), expected_delay_count, "period_ms={period_ms}");
     }
 }
 

@@ -215,6 +215,45 @@ fn replaces_a_slow_leader_whose_colluders_state_pauses_while_it_starves_small_ho
     simulation.run_until(Duration::from_millis(1_500), |simulation| get_view(simulation) > 0)
 }
 
+/// Host 3 pauses for 250 ms of each second. The leader and host 6 omit their echoes, so each pause restarts the timers of
+/// the other members. With two silent members instead, p99 is 530 ms.
+#[test]
+#[should_panic(expected = "the leader stays")]
+fn replaces_a_slow_leader_whose_colluders_omit_echoes_beside_a_pausing_follower() {
+    let mut config = create_wide_area_config(7);
+    let delay_blocks = |now: Instant, frame: &Frame| {
+        Duration::from_millis(900) * u32::from(now > ONSET + Duration::from_secs(3) && is_block_frame(frame))
+    };
+    config.adversaries.insert(0, create_delayer(delay_blocks));
+    let mut simulation = start_loaded_group(config).unwrap();
+    simulation.mark_hostile(6);
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        let is_edited = [0, 6].contains(&sender) && ![0, 6].contains(&receiver);
+        if let Some(status) = get_status_mut(frame).filter(|_| is_edited) {
+            (status.echo_ms, status.position.is_late, status.position.suspected_until) = (None, false, 0);
+        }
+        true
+    });
+    for start_ms in (1..16_000).step_by(1_000) {
+        simulation.schedule_fault(Duration::from_millis(start_ms), Fault::Pause(3));
+        simulation.schedule_fault(Duration::from_millis(start_ms + 250), Fault::Resume(3));
+    }
+    simulation.run_for(Duration::from_secs(3)).unwrap();
+    let p99 = measure_p99(&mut simulation, &[1, 2, 4], Duration::from_secs(10), |_| {}).unwrap();
+    assert!(get_view(&simulation) > 0, "the leader stays at p99={p99:?}");
+}
+
+/// The partition leaves no quorum, but is shorter than `ECHO_TIMEOUT`, so the timers run during the repair of its blocks.
+#[test]
+#[should_panic(expected = "the leader was replaced")]
+fn keeps_a_leader_after_a_partition_of_100_ms() {
+    let mut simulation = start_loaded_group(create_wide_area_config(7)).unwrap();
+    simulation.apply_fault(Fault::Partition(vec![4, 5, 6])).unwrap();
+    simulation.schedule_fault(Duration::from_millis(100), Fault::Heal);
+    simulation.run_for(Duration::from_secs(3)).unwrap();
+    assert_eq!(get_view(&simulation), 0, "the leader was replaced");
+}
+
 /// Returns the view after 30 s in which the slices of one block per `period_s` are 160 ms late.
 fn get_view_after_periodic_delays(period_s: u64) -> Result<u64, Violation> {
     let mut config = create_wide_area_config(4);
