@@ -44,3 +44,13 @@ Its congestion windows needed no change.
 `greedy_client_gets_busy_instead_of_light_ones_and_doctor_names_it` failed once on an overloaded machine. Confined to one core, it passed; beside three and eight busy loops on that core,
 120 and 271 of the 400 light messages were refused. Every refusal was `unavailable`, with the cause `catching_up`, `no_quorum` or `unresponsive`, and none was `busy`.
 Four unoptimized replicas lose their quorum on a fraction of a core, so the precedence is not at fault. The test is unchanged.
+
+A short starvation causes no such refusal. In one run each, a replica was paused repeatedly during the test:
+
+| Pause | Refused of 400 light messages |
+|---|---|
+| 0.7 s | At most 4, so the test passed |
+| 1.5 s | 10, all `busy` with `lane_rate` |
+| 2.5 s, which exceeds the 2 s for which a quorum's echoes count | 60, all `catching_up`, since the replica then waits until a new own batch is final |
+
+Admitting messages during that wait was not built. It would not remove `no_quorum`, which was a third of the refusals with two groups on one core.

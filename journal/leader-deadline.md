@@ -63,7 +63,7 @@ On [real processes](real-runs-under-attack.md#second-measurement), `tolerated_le
 | Attempt | Result |
 |---|---|
 | Counting a voter's silence as part of its echo time | A leader can displace its relays' heartbeats with symbols, which then lengthened its own progress timeout |
-| Subtracting twice the outage from each batch's age, instead of restarting the timers | More rules, and on paths of 100 kB/s a burst stalled the group for up to 52 s. It is 18 s now, and was 9 s before this revision |
+| Subtracting twice the outage from each batch's age, instead of restarting the timers | More rules, and on paths of 100 kB/s a burst stalled the group for up to 52 s. [Restarting costs about as much as before](#second-reading) |
 | Counting only the excess, with the old allowance for the hosts | A delay of 80 ms was late for 1.7 instead of 1.0 s, because its excess was small |
 | The tighter deadline with a fixed 150 ms of owed backlog | On a local network a lane above the limit became late under an honest leader, and refused nearly everything. The owed backlog is now an echo time and an interval |
 | Telling clients after a round trip also while `f + 1` members are late | 383 messages were refused in `throttling_leader_uneven`. The 500 ms stay |
@@ -80,10 +80,30 @@ Considered and not built:
 
 The refusal of first offers had a separate bug: two messages that shared a slot of its table evicted each other on every retry, and were never admitted. It now keeps exact sets.
 
+## Second reading
+
+A model tester that did not write the rules tried them. The real runs are single ones on a busy machine.
+
+| Case | Result |
+|---|---|
+| Real, 5 of 7 members running, one of them paused 11 times for 0.1 to 3 s; round trips of 2 and 100 ms | No leader change, no refusal and no unsaved message. Each gap in the receipts was at most 140 ms longer than its pause |
+| Real, 20 MB/s at one entry of 4, round trips of 1 ms | No leader change and no unsaved message; 2.3% `busy` |
+| Real, the leader paused for 130 ms of every 400 ms | Replaced after 9 s |
+| Real, 3 of 7 members cut off for 100, 150 or 180 ms, three times each | **7 of the 9 partitions replaced the leader,** with gaps of 310 to 570 ms. Four later ones of 0.3 to 1.8 s in another run did not |
+| The same in the simulator | 6 changes, as before this revision. The partition ends before the timers stop, and a lost block is final 580 ms after the heal |
+| Simulated, 64 variants in which colluders starve one or two members so that they might count as withholders | Every leader was replaced within 1.7 s |
+| Simulated, colluders omit their echoes beside an honest host that pauses for 250 ms of each second | **The leader stays** while it delays its block frames by up to 1.5 s, at a p99 of 1.29 s against 0.53 s with silent members. A delay that grew to 0.9 s and included responses replaced it after 2.5 s |
+| The same with a pause of 450 ms in 2 s, or 150 ms in 1 s | It stays with a delay of 300 or 150 ms, at 0.85 or 1.16 times the p99 with silent members, and not with twice that delay |
+
+**The stall on paths of 100 kB/s** seemed to have risen from 9 to 18 s with one seed. Neither figure was reproduced. Seeds 0 to 4 stall for 24 to 35 s before this revision, and for 26 to 34 s after it, so one seed in five exceeds the test's 30 s in both.
+In the trace of seed 0, the queued batches replace three leaders in a row as `unproposed_batch`, and the group then waits for bodies on the full paths. At 250 kB/s, two seeds rose from 2.8 and 4.8 s to 6.3 and 6.1 s.
+
+**Short delays** of 50 ms beyond the deadline, one every 2 s, make a member late with the tenth. Eight were enough while a batch counted an interval more than its excess.
+
 ## Open
 
 - Liars that withhold only commit votes, delay their slices or claim starvation look like the victims of a hostile leader. Beside the pausing host above they replace 7 leaders in 120 s, and 6 with the earlier rules.
-- A leader whose excess is a few milliseconds is replaced slowly. On a machine that six groups shared, 80 ms cost 7 s per leader. The slack that normal delays earned is a probable cause, and has been removed, but that run was not repeated.
+- A leader whose excess is a few milliseconds is replaced slowly. On a machine that six groups shared, 80 ms cost 7 s per leader. Without the slack that normal delays earned, a single run took 0.74 s.
 - The deadline on one-core hosts is two to four times a typical batch's time, and a hostile leader can use it.
 - `false_distance_uneven` 1 and 2 stay at 1.4 and 1.6 times the control.
 - Replacing a leader takes the deadline, 400 ms, four one-way delays and a block. That is 1.1 s at round trips of 100 ms, and 1.8 s where each step needs a member that is 250 ms away.

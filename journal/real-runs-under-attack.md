@@ -83,6 +83,25 @@ Ratios are of the group and of the worst entry replica, for near clients. † is
 
 `large_messages` with 13 honest members kept its leader.
 
+### Third measurement
+
+`f4f41eaf`, for the scenarios that had missed: a single run of 50 s per stage, with 13 members, no loss, the same settings, and five groups side by side.
+† is invalid, with 5.7 to 6.6% steal time in its attack run. ‡ is invalid because the emulator was 2.04 ms late in its baseline, against a limit of 2 ms. No honest leader was replaced, and no message went unsaved.
+
+| Scenario and stage | Ratios | Leaders replaced | Late per leader |
+|---|---|---|---|
+| `leaders_in_turn` 0† and 1 | 2.57, 2.65 and 1.94, 2.03 | 4 | 0.59 and 0.38 s |
+| `leaders_in_turn` 2 and 3 | 1.55, 1.64 and 2.56, 2.67 | 4 | 0.74 and 0.60 s |
+| `filler_with_leader` 0† and 1 | 1.81, 1.85 and 1.36, 1.38 | 1 | 1.25 and 1.06 s |
+| `tolerated_leader` 0†‡ | 1.13, 1.14 | 0 | |
+| `tolerated_leader` 1‡ | 1.17, 1.20 | 1 | 0.49 s |
+| `tolerated_leader` 2‡ and 3‡ | **2.23, 2.80 and 1.31, 1.34** | 0 | 1.07 and 0.97 s in all |
+| `delayed_proposals_uneven` 0† and 1, to the control | 3.77 and 5.67 | 2 | **1.41 and 1.54 s** |
+| `false_distance_uneven` 0†, to the control | 2.69 | 1 | **1.74 s** |
+| `false_distance_uneven` 1 and 2, to the control | **1.41 and 1.59** | 0 | |
+
+`leaders_in_turn` 2 fell from 7.2 to 0.74 s per leader, as expected from the removal of the slack for normal delays. The two runs also differ in other commits and in the machine's load.
+
 ## Floods, filler and capacity
 
 `1f2b6c02`, 40 members on disk, one valid run of 30 to 36 s each, shortened with `time_scale` or `duration_s`. The limit is 1.15, and every message was saved.
