@@ -269,6 +269,7 @@ impl ResultProver {
         if let Some(proven) = cached.as_ref()
             && (proven.is_verified || goal == SignerGoal::UnverifiedQuorum)
             && !self.store.is_withdrawn(block.height)
+            && !self.has_better_certificate(&proven.proof, &epochs)
         {
             return Ok(ResultLookup::Found(Some(proven.clone())));
         }
@@ -295,6 +296,23 @@ impl ResultProver {
         }))
     }
 
+    /// Returns the stored certificate of `block` with the most current keys.
+    fn find_certificate(&self, block: BlockResults, epochs: &EpochChain) -> Option<Arc<CertifiedBlocks>> {
+        (self.store.list_certificates(&(block.height..=block.height)).into_iter())
+            .filter(|certified| {
+                certified.blocks.binary_search(&block).is_ok()
+                    && covers_height(&certified.certificate, epochs, block.height)
+            })
+            .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len())
+    }
+
+    /// Returns whether a stored certificate has the quorum that `proof` lacks, which a verifier with old epochs needs.
+    fn has_better_certificate(&self, proof: &BlockResultProof, epochs: &EpochChain) -> bool {
+        !proof.certificate.has_current_quorum(epochs)
+            && (self.find_certificate(BlockResults::new(&proof.summary, proof.root), epochs))
+                .is_some_and(|certified| certified.certificate.has_current_quorum(epochs))
+    }
+
     /// Prefers a stored certificate, which costs no verification, unless it rests on retired keys. Also returns whether
     /// the signatures are verified.
     fn find_block_proof(
@@ -304,18 +322,12 @@ impl ResultProver {
         epochs: &EpochChain,
         goal: SignerGoal,
     ) -> Option<(BlockResultProof, bool)> {
-        let stored = (self.store.list_certificates(&(block.height..=block.height)).into_iter())
-            .filter(|certified| {
-                certified.blocks.binary_search(&block).is_ok()
-                    && covers_height(&certified.certificate, epochs, block.height)
-            })
-            .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len());
         let build_recent = || {
             let (certificate, is_verified) =
                 self.signatures.build_certificate(block, epochs.get_newest(), goal)?;
             Some((Arc::new(CertifiedBlocks { blocks: vec![block], certificate }), is_verified))
         };
-        let (certified, is_verified) = match stored {
+        let (certified, is_verified) = match self.find_certificate(block, epochs) {
             Some(certified) if !certified.certificate.rests_on_retired_keys(epochs) => (certified, true),
             stored => build_recent().or(stored.map(|certified| (certified, true)))?,
         };

@@ -65,7 +65,8 @@ def test_import_without_a_proven_export_to_its_recipient_is_rejected(groups):
 
         def export_amount(export_account, sequence):
             message = create_transfer(source_client, key, export_account, 30, sequence)
-            return message, source_client.wait_for_proven_result(source_client.submit_message(message)).encode_proof()
+            receipt = source_client.submit_message(message)
+            return message, source_client.wait_for_proven_result(receipt, needs_quorum=True).encode_proof()
 
         def apply_payload(payload):
             return client.wait_for_result(client.submit_message(payload))

@@ -82,6 +82,25 @@ def test_false_service_gets_no_proof_and_its_member_still_returns_the_receipt():
         assert client.wait_for_result(1) == b"2"
 
 
+def test_client_gets_the_proof_of_a_quorum_although_some_members_have_fewer_signatures(group):
+    for replica in (2, 3):
+        group.kill_process("service", replica)
+    with Client(group.group_file) as client:
+        receipt = client.submit_message(b"add")
+        with pytest.raises(VerificationError, match="2 signers"):
+            verify_result(client.group, b"1", client.wait_for_proven_result(receipt).encode_proof(), needs_quorum=True)
+    for replica in (0, 1):
+        wait_until(
+            "a stored certificate", lambda i=replica: list(group.get_path(i, "data/results").glob("*.certificates"))
+        )
+    for replica in (2, 3):
+        group.start_service(replica)
+    for _ in range(8):
+        with Client(group.group_file) as client:
+            proof = client.wait_for_proven_result(receipt, needs_quorum=True).encode_proof()
+            assert verify_result(client.group, b"1", proof, needs_quorum=True).index == receipt.index
+
+
 def test_results_are_proven_with_current_keys_after_three_rotations(group):
     old_reply = submit_for_result(group, 0)
     for replica in (0, 1, 2):

@@ -512,6 +512,37 @@ fn recent_signatures_prove_a_block_beside_forged_ones() {
 }
 
 #[test]
+fn cached_proof_of_f_plus_one_signers_is_replaced_by_a_stored_quorum() {
+    let mut group = Group::new(|_, _| Some(0));
+    let (prover, block) = (group.members[0].prover.clone(), group.log.read_summary(39).unwrap());
+    for member in &group.members[..3] {
+        let signature = member.prover.sign_block(&block).unwrap().unwrap();
+        prover.add_signature(BLOCK_COUNT, member.prover.get_signer().unwrap(), block.height, signature);
+    }
+    let count_signers = || match prover.prove_block(&block, SignerGoal::OneHonest).unwrap() {
+        ResultLookup::Found(Some(proven)) => proven.proof.certificate.signatures.len(),
+        lookup => panic!("the block at height 39 has no proof: {lookup:?}"),
+    };
+    assert_eq!(count_signers(), 3);
+    group.run_for(5);
+    assert_eq!(count_signers(), 5);
+}
+
+#[test]
+#[should_panic(expected = "no member has the proof of a quorum")]
+fn quorum_signs_the_results_that_it_has_fetched_from_f_plus_one_holders() {
+    let mut group = Group::new(|index, _| (index < 3).then_some(0));
+    group.run_for(120);
+    let block = group.log.read_summary(39).unwrap();
+    let has_quorum = |member: &Member| match member.prover.prove_block(&block, SignerGoal::OneHonest).unwrap()
+    {
+        ResultLookup::Found(Some(proven)) => proven.proof.certificate.has_current_quorum(&group.keys.epochs),
+        lookup => panic!("the block at height 39 has no proof: {lookup:?}"),
+    };
+    assert!(group.members.iter().any(has_quorum), "no member has the proof of a quorum");
+}
+
+#[test]
 fn forged_signature_reaches_only_callers_that_verify_and_only_until_it_is_found() {
     let group = Group::new(|_, _| Some(0));
     let prover = &group.members[0].prover;

@@ -216,11 +216,12 @@ class Client:
         """Return what the service answered to the message with this receipt or index, once any member proves it."""
         return self.wait_for_proven_result(receipt).result
 
-    def wait_for_proven_result(self, receipt: Receipt | int) -> ProvenResult:
-        """Like `wait_for_result`, with the proof."""
+    def wait_for_proven_result(self, receipt: Receipt | int, *, needs_quorum: bool = False) -> ProvenResult:
+        """Like `wait_for_result`, with the proof. With `needs_quorum`, it waits for one that a quorum has signed."""
         summary_digest = receipt._block.summary.digest if isinstance(receipt, Receipt) else None
         with self._explain_lacking_result([receipt]):
-            return check_result(receipt, self._results.wait_for_result(get_index(receipt), summary_digest))
+            proven = self._results.wait_for_result(get_index(receipt), summary_digest, needs_quorum)
+            return check_result(receipt, proven)
 
     def wait_for_proven_results(self, receipts: Iterable[Receipt | int]) -> list[ProvenResult]:
         """Return the results of many messages in input order, with one call per few thousand."""

@@ -14,7 +14,7 @@ from .codec import Epoch
 from .connections import RETRY_DELAY_S, Connections
 from .epochs import EpochChecker
 from .errors import UnavailableError, VerificationError
-from .failures import REPLICA_ERRORS
+from .failures import REPLICA_ERRORS, ReplicaError
 from .hashing import DIGEST_BYTES
 from .queries import Proven, Query, QueryRun
 from .result_proofs import BlockResultProof, ProvenResult, verify_result_tree
@@ -33,9 +33,9 @@ class ResultsQuery(Query[list[ProvenResult], None]):
 
     REFUSAL_ERRORS = SERVICE_REFUSAL_ERRORS
 
-    def __init__(self, verifier: ResultVerifier, indexes: Sequence[int]) -> None:
+    def __init__(self, verifier: ResultVerifier, indexes: Sequence[int], needs_quorum: bool) -> None:
         self.description, self._request = f"result of index {indexes[0]}", pb.ResultsRequest(indexes=indexes)
-        self._verifier, self._indexes = verifier, list(indexes)
+        self._verifier, self._indexes, self._needs_quorum = verifier, list(indexes), needs_quorum
 
     def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Proven[list[ProvenResult]]:
         response = connections.call_method(replica, "GetResults", self._request, pb.ResultsResponse, timeout_s)
@@ -43,6 +43,8 @@ class ResultsQuery(Query[list[ProvenResult], None]):
         for block in response.blocks:
             proof, message_ids = self._verifier.verify_proof(replica, block.block_result_proof), block.message_ids
             height, first_index = proof.summary.height, proof.summary.first_index
+            if self._needs_quorum and not self._verifier.has_quorums([proof]):
+                raise ReplicaError("unconfirmed", f"no quorum has signed the results at height {height}")
             entries = [
                 (first_index + leaf_index, message_ids[DIGEST_BYTES * position : DIGEST_BYTES * (position + 1)], result)
                 for position, (leaf_index, result) in enumerate(zip(block.leaf_indexes, block.results, strict=False))
@@ -78,8 +80,8 @@ class ResultReader:
         # Of `_unused`, since the last call that read ahead.
         self._hit_count = 0
 
-    def _fetch_results(self, indexes: Sequence[int]) -> tuple[list[ProvenResult], Answer]:
-        query, group = ResultsQuery(self._verifier, indexes), self._connections.group
+    def _fetch_results(self, indexes: Sequence[int], needs_quorum: bool = False) -> tuple[list[ProvenResult], Answer]:
+        query, group = ResultsQuery(self._verifier, indexes, needs_quorum), self._connections.group
         results = QueryRun(self._connections, self._checker, query, 0).collect_result()
         proofs = list({result.height: result._tree.proof for result in results}.values())
         epoch, expires_at = group.get_newest_epoch(), time.monotonic() + READ_AHEAD_LIFETIME_S
@@ -112,7 +114,10 @@ class ResultReader:
             deadline = time.monotonic() + self._connections.options.timeout_s
         return results
 
-    def _take_or_fetch_result(self, index: int) -> tuple[ProvenResult, Answer]:
+    def _take_or_fetch_result(self, index: int, needs_quorum: bool) -> tuple[ProvenResult, Answer]:
+        if needs_quorum:
+            (result,), answer = self._fetch_results([index], needs_quorum)
+            return result, answer
         with self._lock:
             is_sequential = self._last_index is not None and 0 < index - self._last_index <= MIN_READ_AHEAD
             self._last_index, unused = index, self._unused.pop(index, None)
@@ -128,12 +133,12 @@ class ResultReader:
             self._unused.update((later.index, (later, answer)) for later in later_results)
         return result, answer
 
-    def wait_for_result(self, index: int, verified_block: bytes | None) -> ProvenResult:
+    def wait_for_result(self, index: int, verified_block: bytes | None, needs_quorum: bool) -> ProvenResult:
         """`verified_block` is the digest of the summary that the message's receipt has proved."""
         deadline = time.monotonic() + self._connections.options.timeout_s
         while True:
             try:
-                result, answer = self._take_or_fetch_result(index)
+                result, answer = self._take_or_fetch_result(index, needs_quorum)
                 self._confirm_answer(answer, result._tree.proof.summary.digest == verified_block)
             except REPLICA_ERRORS as error:
                 self._pause_or_fail(index, deadline, error)

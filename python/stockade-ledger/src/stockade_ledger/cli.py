@@ -84,6 +84,7 @@ def import_transfer(arguments: argparse.Namespace) -> None:
         exports = source.read_messages(arguments.index, 1, results=True)
         if not exports or exports[0].result != ACCEPTED:
             raise ValueError(f"--index {arguments.index} is not an accepted transfer of --source-group")
+        proof = source.wait_for_proven_result(arguments.index, needs_quorum=True).encode_proof()
         epoch_proofs = tomllib.loads(arguments.source_group.read_text("utf-8-sig")).get("epochs", [])
         if len(epoch_proofs) < source.group.get_newest_epoch().number:
             raise ValueError(
@@ -92,7 +93,7 @@ def import_transfer(arguments: argparse.Namespace) -> None:
         for entry in epoch_proofs[int(client.query_service(SOURCE_EPOCH_QUERY).result) :]:
             client.submit_message(EPOCH_PREFIX + bytes.fromhex(entry["proof"]))
         export = Message(exports[0].payload, exports[0].nonce, exports[0].expires_at_ms)
-        receipt = client.submit_message(encode_import(arguments.to, export, exports[0].encode_result_proof()))
+        receipt = client.submit_message(encode_import(arguments.to, export, proof))
         result = client.wait_for_result(receipt)
     print(result.decode())
     sys.exit(result.startswith(REJECTION_PREFIX))
