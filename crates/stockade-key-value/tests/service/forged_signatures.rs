@@ -59,26 +59,27 @@ fn client_gets_valid_proofs_beside_forged_and_repeated_signatures() {
 
 #[test]
 fn invalid_proof_is_not_served_to_a_reader_that_requires_verified_signatures() {
-    let (counters, epochs) = start_group_with_forger(|_| Signature([7; 64]));
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let address = format!("http://{}", counters.group.configs[0].api_listen_address);
-    let mut stub =
-        StockadeClient::new(runtime.block_on(Endpoint::from_shared(address).unwrap().connect()).unwrap());
-    let mut index = 0;
-    // A verified read would identify the forger, so the loop makes none. A read of an old block is verified, too.
+    // A read that comes too late is verified, and identifies the forger permanently, so each attempt has a new group.
     wait_until("an unverified proof has the forged signature", || {
-        index = counters.group.save_message(0, "add")["index"].as_u64().unwrap();
+        let (counters, epochs) = start_group_with_forger(|_| Signature([7; 64]));
+        let address = format!("http://{}", counters.group.configs[0].api_listen_address);
+        let index = counters.group.save_message(0, "add")["index"].as_u64().unwrap();
         let request = proto::ResultsRequest {
             indexes: vec![index],
             allow_stale: false,
             allow_unverified_signatures: true,
         };
-        runtime.block_on(stub.get_results(request)).is_ok_and(|response| {
+        let response = runtime.block_on(async {
+            let channel = Endpoint::from_shared(address).unwrap().connect().await.unwrap();
+            StockadeClient::new(channel).get_results(request).await
+        });
+        let reply = retry_until_answered(|| counters.group.get(0, &format!("/v1/results/{index}"))).1;
+        let encoding = BASE64_STANDARD.decode(reply["result_proof"].as_str().unwrap()).unwrap();
+        borsh::from_slice::<ResultProof>(&encoding).unwrap().proof.verify(&epochs).unwrap();
+        response.is_ok_and(|response| {
             let encoding = &response.get_ref().blocks[0].block_result_proof;
             borsh::from_slice::<BlockResultProof>(encoding).unwrap().verify(&epochs).is_err()
         })
     });
-    let reply = retry_until_answered(|| counters.group.get(0, &format!("/v1/results/{index}"))).1;
-    let encoding = BASE64_STANDARD.decode(reply["result_proof"].as_str().unwrap()).unwrap();
-    borsh::from_slice::<ResultProof>(&encoding).unwrap().proof.verify(&epochs).unwrap();
 }

@@ -320,6 +320,8 @@ fn only_archive_proves_a_result_that_the_others_pruned_while_its_service_was_dow
     counters.services[3].lock_state().is_down = true;
     let index = counters.save_with_result(0..3);
     counters.group.write_until_pruned(0..3, index.as_u64().unwrap());
+    // The peers claim a pruned result until their next statement, which precedes the expiry of a new message.
+    counters.group.write_until_pruned(0..3, counters.save_with_result(0..3).as_u64().unwrap());
     counters.services[3].lock_state().is_down = false;
     counters.wait_for_state(3, "current");
     let reply =
