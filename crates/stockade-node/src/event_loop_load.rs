@@ -1,13 +1,12 @@
 //! Measures whether the host is large enough, from the kernel's scheduler statistics of the event loop's thread.
 //!
 //! Rationale: the time that this thread waits on a run queue is what other processes, other threads and a CPU quota add
-//! to the protocol's delays. A hypervisor also withholds the core while the thread runs or wakes, which only the host's
-//! steal time shows. The host's utilization and pressure also count work that does not delay it.
+//! to the protocol's delays. The host's utilization and pressure also count work that does not delay it.
 //! Memory: one reading per [`READ_INTERVAL`] of [`WINDOW`].
 
 use std::{collections::VecDeque, fmt, time::Duration};
 
-use procfs::{CpuTime, CurrentSI, FromRead, KernelStats, process::Schedstat};
+use procfs::{FromRead, process::Schedstat};
 use serde::{Deserialize, Serialize};
 use stockade_consensus::Pace;
 use stockade_types::Instant;
@@ -24,7 +23,7 @@ const MAX_BUSY_SHARE: f64 = 0.8;
 pub struct EventLoopLoad {
     /// The event loop was on a core.
     pub running_share: f64,
-    /// It had work and waited for a core or for its CPU quota, or the hypervisor withheld the cores.
+    /// It had work, and waited for a core or for its CPU quota.
     pub waiting_share: f64,
 }
 
@@ -51,67 +50,23 @@ impl fmt::Display for EventLoopLoad {
     }
 }
 
-/// The kernel's cumulative counters at one time.
-#[derive(Clone, Copy, Debug, Default)]
-struct Reading {
-    read_at: Instant,
-    running_ns: u64,
-    queued_ns: u64,
-    /// The clock ticks of all cores, and those of them that the hypervisor withheld.
-    total_ticks: u64,
-    steal_ticks: u64,
-}
-
-impl Reading {
-    /// Without access to `/proc/stat`, there is no steal time.
-    fn from_kernel(read_at: Instant) -> Option<Self> {
-        let thread = Schedstat::from_file("/proc/thread-self/schedstat").ok()?;
-        let (total_ticks, steal_ticks) = KernelStats::current().map_or((0, 0), |stats| {
-            let CpuTime { user, nice, system, idle, iowait, irq, softirq, steal, .. } = stats.total;
-            let other_ticks: u64 = [iowait, irq, softirq, steal].into_iter().flatten().sum();
-            (user + nice + system + idle + other_ticks, steal.unwrap_or(0))
-        });
-        Some(Self {
-            read_at,
-            running_ns: thread.sum_exec_runtime,
-            queued_ns: thread.run_delay,
-            total_ticks,
-            steal_ticks,
-        })
-    }
-
-    /// The time on a run queue includes the steal time within it, so the two are combined as independent shares.
-    fn compute_load_since(&self, first: &Self) -> EventLoopLoad {
-        let to_share =
-            |duration_ns| Duration::from_nanos(duration_ns).div_duration_f64(self.read_at - first.read_at);
-        let queued_share = to_share(self.queued_ns.saturating_sub(first.queued_ns));
-        let total_ticks = self.total_ticks.saturating_sub(first.total_ticks);
-        let steal_share = self.steal_ticks.saturating_sub(first.steal_ticks).min(total_ticks) as f64
-            / total_ticks.max(1) as f64;
-        EventLoopLoad {
-            running_share: to_share(self.running_ns.saturating_sub(first.running_ns)),
-            waiting_share: queued_share + steal_share * (1.0 - queued_share),
-        }
-    }
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
-    readings: VecDeque<Reading>,
+    readings: VecDeque<(Instant, Schedstat)>,
 }
 
 impl LoadMeter {
     /// Returns the load of the calling thread, which must be the same in every call.
     pub fn measure_load(&mut self, now: Instant) -> Option<EventLoopLoad> {
-        if self.readings.back().is_none_or(|last| now - last.read_at >= READ_INTERVAL) {
-            self.add_reading(Reading::from_kernel(now)?);
+        if self.readings.back().is_none_or(|(read_at, _)| now - *read_at >= READ_INTERVAL) {
+            self.add_reading(now, Schedstat::from_file("/proc/thread-self/schedstat").ok()?);
         }
         self.compute_load()
     }
 
-    fn add_reading(&mut self, reading: Reading) {
-        self.readings.push_back(reading);
-        while self.readings.get(1).is_some_and(|second| reading.read_at - second.read_at >= WINDOW) {
+    fn add_reading(&mut self, now: Instant, reading: Schedstat) {
+        self.readings.push_back((now, reading));
+        while self.readings.get(1).is_some_and(|(read_at, _)| now - *read_at >= WINDOW) {
             self.readings.pop_front();
         }
     }
@@ -119,13 +74,22 @@ impl LoadMeter {
     /// Returns the waiting share between the last two readings, if the last one was made at `now`.
     pub fn get_new_waiting_share(&self, now: Instant) -> Option<f64> {
         let mut newest_first = self.readings.iter().rev();
-        let last = newest_first.next().filter(|last| last.read_at == now)?;
-        Some(last.compute_load_since(newest_first.next()?).waiting_share)
+        let (_, last) = newest_first.next().filter(|(read_at, _)| *read_at == now)?;
+        let (started_at, first) = newest_first.next()?;
+        Some(
+            Duration::from_nanos(last.run_delay.saturating_sub(first.run_delay))
+                .div_duration_f64(now - *started_at),
+        )
     }
 
     fn compute_load(&self) -> Option<EventLoopLoad> {
-        let (first, last) = (self.readings.front()?, self.readings.back()?);
-        (last.read_at - first.read_at >= MIN_PERIOD).then(|| last.compute_load_since(first))
+        let ((started_at, first), (ended_at, last)) = (self.readings.front()?, self.readings.back()?);
+        let period = Some(*ended_at - *started_at).filter(|period| *period >= MIN_PERIOD)?;
+        let to_share = |duration_ns| Duration::from_nanos(duration_ns).div_duration_f64(period);
+        Some(EventLoopLoad {
+            running_share: to_share(last.sum_exec_runtime.saturating_sub(first.sum_exec_runtime)),
+            waiting_share: to_share(last.run_delay.saturating_sub(first.run_delay)),
+        })
     }
 }
 
@@ -135,41 +99,16 @@ mod tests {
 
     #[test]
     fn reports_the_shares_of_the_last_window() {
-        let (mut meter, mut reading) = (LoadMeter::default(), Reading::default());
+        let (mut meter, mut reading) =
+            (LoadMeter::default(), Schedstat { sum_exec_runtime: 0, run_delay: 0, pcount: 0 });
         for second in 0..=30 {
             let (running_ms, waiting_ms) = if second <= 20 { (100, 0) } else { (250, 625) };
-            reading.running_ns += running_ms * 1_000_000;
-            reading.queued_ns += waiting_ms * 1_000_000;
-            meter.add_reading(Reading { read_at: Instant(0) + Duration::from_secs(second), ..reading });
+            reading.sum_exec_runtime += running_ms * 1_000_000;
+            reading.run_delay += waiting_ms * 1_000_000;
+            meter.add_reading(Instant(0) + Duration::from_secs(second), reading.clone());
             let expected = (second >= 3).then_some(second >= 30);
             assert_eq!(meter.compute_load().map(|load| load.is_saturated()), expected, "second={second}");
         }
         assert_eq!(meter.compute_load(), Some(EventLoopLoad { running_share: 0.25, waiting_share: 0.625 }));
-    }
-
-    #[test]
-    fn steal_time_counts_as_waiting_once() {
-        for (queued_ms, total_ticks, steal_ticks, expected) in [
-            (0, 100, 50, 0.5),
-            (500, 100, 50, 0.75),
-            (250, 400, 0, 0.25),
-            (250, 0, 0, 0.25),
-            (250, 100, 900, 1.0),
-        ] {
-            let (mut meter, read_at) = (LoadMeter::default(), Instant(0) + READ_INTERVAL);
-            meter.add_reading(Reading::default());
-            meter.add_reading(Reading {
-                read_at,
-                running_ns: 0,
-                queued_ns: queued_ms * 1_000_000,
-                total_ticks,
-                steal_ticks,
-            });
-            assert_eq!(
-                meter.get_new_waiting_share(read_at),
-                Some(expected),
-                "queued_ms={queued_ms}, steal_ticks={steal_ticks}"
-            );
-        }
     }
 }
