@@ -153,7 +153,7 @@ that cannot save drove the hosts from 52% to 100% busy, so the Rust client now p
 
 ## Sixty groups on 1,000 hosts (`b1a227b`)
 
-The run preceded the last fixes, and was not repeated. `docs/performance.md` has the table. All 1,000 hosts reported, with 85 million messages
+The run preceded the last fixes, and was not repeated. The table is at the end of this entry. All 1,000 hosts reported, with 85 million messages
 offered. No audit found a lost or reordered message, and nobody was sanctioned. Two honest leaders were replaced, at 131 and 135 s. All honest, the fleet behaved like the rehearsal.
 
 **What broke.** In 11 groups, messages were refused or timed out outside the partition. A group's p99 follows its busiest honest host:
@@ -201,3 +201,39 @@ So the defaults can stall a group on these hosts without a host failure. Runs 4 
 
 A 30-minute `mixed_attack` with 13 members (`b1a227b`) stopped saving after 764 s. Each replica had written 1,857 MiB and the host had 24 GB free, so the disk was
 very likely full; the replicas' stated reason was not recorded. That scenario needs about 60 GB for 13 members.
+
+## The figures of those runs
+
+### Sixty groups
+
+1,600 replicas in groups of 13 to 40, on one-core machines in four regions 30 to 140 ms apart, with 0.1% loss, an MTU of 1,500 and the
+[sized parameters](../docs/performance.md#sizing). Adversaries and load generators share those cores. This is one run of `b1a227b`; [testing](../docs/testing.md#many-hosts) has the commands.
+
+|Phase|Saved/s|p50, ms|p99, ms|Ratio|Median group: p99, ratio|Worst group|Unsaved|
+|---|---|---|---|---|---|---|---|
+|All honest|239,950|319|461||446|655|0|
+|`f` silent|238,803|385|1,028|**2.23**|532, 1.18|**Over 1% unsaved**|69,367|
+|Flooding, withholding, complaint abuse|236,983|422|3,949|**8.57**|811, **1.81**|**Over 1% unsaved**|108,013|
+|A region cut off|225,050||||||894,288|
+|After the heal|240,154|356|1,335|**2.90**|518, 1.15|**4,030**||
+|Filler|231,401|492|**Over 1% unsaved**||901, **2.07**|**Over 1% unsaved**|105,737|
+
+A replica used 0.10 to 0.12 core and at most 140 MiB. Measured from outside during the three failures, the median machine used 70% of its CPU and 10% of its memory.
+CPU pressure averaged 37 to 45%, and steal time 1 to 3%, with 44% on the worst host. Nobody was sanctioned; two honest leaders were replaced.
+
+**Promise 2 does not hold on this fleet.** Without `f` votes a block needs every honest member, so a group's p99 follows its busiest host.
+Saturated hosts also requested extra slices, which loaded them further. [That is fixed](fleet.md), but was measured again only on 100 hosts.
+
+### Small hosts
+
+160 replicas in six groups on 100 such machines, at `1202eca`. The figures are p99 in ms. The first three runs of each column lack two failed hosts' results, 5% of the messages.
+
+|Phase|Sized parameters|Defaults, seven runs|Target|
+|---|---|---|---|
+|All honest|434 (444)|453 (590)|550 and 1,000; the floor is 395|
+|`f` silent|**532 (541)**|**557 (unsaved)**|1.20 times|
+|Flooding, withholding, complaint abuse|**823 (881)**|**852 (10,945)**|1.20 times|
+|Filler|**827 (1,081)**|**1,778 (unsaved)**|1.20 times; the scenario fails only above 2.0|
+
+**With the defaults, two runs left 124,660 and 15,259 messages unsaved, and at least three replaced an honest leader** before any attack. The causes are not traced;
+only the first had a failed host. The sized runs saved every message. The lane path's all-honest p99 with the sized parameters was 6,226 ms.

@@ -72,6 +72,22 @@ one of which is to a correct member. A unit test has that case; it was not run o
 The remaining 300 ms stay. One slow host beside `f` hostile late voters sends the same frames as one liar beside `f` honest late voters, so a shorter allowance only moves the power to the liar.
 Hostile members can in any case vote at once until the slow host is behind, and then stop.
 
+## Steal time
+
+On 500 hosts, every group had an honest host that lost 20 to 65% of its time to the hypervisor. The run queue's delay includes only the steal time that falls into a wait, and none while the thread runs or its idle core wakes.
+`a644abd1` made the waiting share `w + s (1 - w)`, for the run queue's share `w` and the steal share `s` of all cores in `/proc/stat`. A sum would count the overlap twice.
+
+A host with `w` of 17% then asks for a longer interval from a steal share of 16%. Steal time that other tenants cause does not fall with the interval, so a group with over 30% on a third of its hosts stays at the longest one.
+
+Three alternating pairs of runs on 50 one-core hosts follow. The second build also had pathless symbols and the limit on the round trip, and the hosts' steal time varied between the runs.
+
+| ms | All honest, p50 | All honest, p99 | Three failures | Filler | Silent |
+|---|---|---|---|---|---|
+| Without steal time | 228, 254, 246 | 408, 705, 485 | 1,671, 7,242, 1,204 | 770, 2,245, 918 | 1,212, 2,114, 815 |
+| With it | 249, 258, 241 | 791, 532, 442 | 967, 1,171, 1,425 | 946, 1,188, over 1% unsaved | 623, 1,458, 7,242 |
+
+The group of 40 was overloaded in one run of each build, so these runs show neither a gain nor a loss, and the change was reverted.
+
 ## The pace oscillated
 
 On 50 one-core hosts with the defaults, the interval of a group of 27 changed between 60, 80 and 100 ms every one or two seconds. Batches are sealed a one-way delay ahead, so each shortening made them

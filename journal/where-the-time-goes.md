@@ -73,3 +73,55 @@ All 550 honest logs passed their audit: of 11 million messages, none with a rece
 So the hosts are busy, and the tail decides. The order of work is: no leader change for a slow follower, no room for filler on full hosts, and then fewer sends and bytes.
 
 Fifty hosts with groups of 13, 27 and 40 showed the same faults more mildly, with 4% of steal time instead of 14%: p99 was 365, 848, 8,126 and 3,441 ms, with six leader changes.
+
+## 50 hosts, change by change
+
+Groups of 13, 27 and 40, with the same phases. The hosts' steal time varies from minute to minute and dominates every figure, so only large differences mean anything.
+Each row is one run on one set of hosts, whose worst had 41 to 56% of steal time. Each build adds to the previous one.
+
+| Build | p99: honest / three failures / filler / silent | Unsaved | Leader changes |
+|---|---|---|---|
+| `7dde476b`, with [timely voters in the pace](host-pace.md) | 557 / 1,843 / unsaved / unsaved | 100,617 | 18 |
+| A first version of [shedding filler](allocation.md) | 5,734 / unsaved / unsaved / unsaved | 216,992 | 21 |
+| [A deadline that allows for a slow follower](leader-deadline.md) | 733 / 1,311 / 938 / 799 | 0 | 1 |
+| [Seal slots](seal-slots.md), and a steadier pace | 655 / 1,106 / 1,982 / 963 | 0 | 1 |
+
+The deadline ended the collapses. Shedding did not help while false leader changes installed the fillers; with the deadline, filler added up to about 30% to the bytes of the busiest hosts instead of 100%.
+
+## 50 hosts against the release
+
+Three runs of each build took turns on a further set of hosts, with 6 to 13% of steal time on average and 31 to 60% on the worst. Only the two newer builds recorded a timeline.
+
+| p99 in ms, each run | `96fea77` | `f6945bb6` | That, with pathless symbols and [steal time in the pace](host-pace.md#steal-time) | Required |
+|---|---|---|---|---|
+| All honest | 680, 594, 512 | 408, 705, 485 | 791, 532, 442 | 480 |
+| The three failures | 1,270, 1,098, 1,139 | 1,671, 7,242, 1,204 | 967, 1,171, 1,425 | 650 |
+| Filler | 1,278, 1,663, 1,081 | 770, 2,245, 918 | 946, 1,188, unsaved | 650 |
+| `f` silent | 713, 647, 1,057 | 1,212, 2,114, 815 | 623, 1,458, 7,242 | |
+| Unsaved messages | 0, 0, 0 | 0, 53, 0 | 0, 0, 43,439 | 0 |
+| Leader changes | 1, 1, 1 | 1, 5, 1 | 1, 3, 1 | |
+| All honest, p50 | 291, 272, 260 | 228, 254, 246 | 249, 258, 241 | |
+| Cores per replica | 0.126, 0.126, 0.127 | 0.109, 0.115, 0.116 | 0.107, 0.109, 0.119 | |
+
+**The newer builds use a tenth less CPU and have a lower median, but their tail under attack is no better than the release's, and two of their six runs were far worse.**
+In eight of the nine runs the group of 40 replaced its first leader within 15 s. In the one that was traced, the leader's own host was a second behind.
+
+The run of `f6945bb6` without a bad phase splits as follows, in ms with the limit in brackets:
+
+| | All honest | The three failures | Filler | `f` silent |
+|---|---|---|---|---|
+| p99 | 484 (170) | 1,188 (260) | 916 (260) | 814 (260) |
+| The typical message | 245 (123) | 411 (203) | 394 (205) | 357 (198) |
+| The slowest 1%: seal; proposal; prepares; sync; commits | 85; 314; 43; 38; 61 | 128; 580; 352; 71; 193 | 65; 394; 200; 11; 313 | 89; 458; 171; 7; 221 |
+| Commit vote of the median block: half, 90%, last | 85, 123, 144 (70) | 161, 199, 222 (130) | 153, 187, 204 (130) | 145, 170, 186 (130) |
+| The less busy 90% of the hosts, %: computing; kernel; disk; hypervisor | 22; 30; 1; 8 | 22; 28; 1; 5 | 20; 26; 1; 6 | 13; 16; 0; 7 |
+
+## What stands in the way
+
+The typical message is at about twice its limit, and p99 at three to five times.
+
+1. **Pauses of a needed host.** While `f` members do not vote, no protocol can finish a block without the slowest honest host, and the hypervisor stops some for half a second. Silence alone cost 647 to 2,114 ms
+   at p99, against a target of 650 under attack. These hosts were worse than those on which the floor of 452 to 492 ms was measured; the floor was not measured again.
+2. **A needed host that cannot carry the load.** In the run with 7,242 ms, a host with two replicas lost 40% to the hypervisor and was full. Its bodies went from 0.2 to 3.5 s late within 6 s, and longer intervals only made the blocks larger.
+   At the longest interval the cost is per byte. A member sends and receives about 2.0 bytes per body byte there, and the code needs 1.5.
+3. **Traffic that converges on a slow leader.** In the run with 43,439 unsaved messages, the leader's host received 22 MB/s under filler, where its peers received 12. It proposed one or two blocks a second, and stayed for 20 s.
