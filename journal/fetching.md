@@ -87,5 +87,6 @@ With 13 members and 1,500 messages/s, both partitions took 2 to 4 s.
 In the split no member can decode the blocks that the leader has proposed meanwhile, so the heal also costs a progress timeout and a view change.
 
 A model tester then ran `partitions.toml` once on an idle machine, and it missed the 10 s after both partitions. In each, one entry replica's p99 was still a round trip too high: 369 and 365 ms against 268 and 266.
-The probable cause is one reply with `is_late`, after which clients avoid a member for 30 s. With seven members, a stall of 1.4 s diverted the clients of two healthy members for that long.
-A member can be ready while it lags by 22 blocks, but five simulated returns of a slow member did not make it late, so readiness was left unchanged.
+Debug logs showed why: a member was ready while it still lagged and got no slices, so it found its own batches late, and clients then avoid it for 30 s.
+After a start or an outage, it now becomes ready only with a lag below 320 ms. On a busy machine, 5 of 13 returning members became late in one run before that change, and none in two runs after it.
+Five simulated returns of a slow member did not show the fault, so only that scenario covers it. With seven members, a stall of 1.4 s also diverted the clients of two healthy members for about 30 s. That remains.

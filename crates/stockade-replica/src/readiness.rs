@@ -116,8 +116,10 @@ impl Readiness {
     }
 
     /// `is_complete` tells that the replica has the retained history, and does not abstain from prepares.
-    pub fn record_progress(&mut self, final_sequence: u64, is_complete: bool) {
+    pub fn record_progress(&mut self, now: Instant, final_sequence: u64, is_complete: bool) {
+        // A returning replica gets no slices until its lag is small, so it would find its own batches late.
         self.has_caught_up = is_complete
+            && (self.has_been_ready || !self.may_be_skipped(now))
             && self
                 .barrier_sequence
                 .is_some_and(|barrier| final_sequence >= barrier || is_bug_planted("ready_without_barrier"));

@@ -61,7 +61,7 @@ impl Replica {
         }
         let final_sequence = self.orderer.get_final_tip(LaneId::main_of(self.group.id)).sequence;
         let is_complete = self.catch_up.has_retained_history() && !self.orderer.is_abstaining();
-        self.readiness.record_progress(final_sequence, is_complete);
+        self.readiness.record_progress(self.group.now.instant, final_sequence, is_complete);
         self.request_artifacts();
         self.handle_order_events();
     }
