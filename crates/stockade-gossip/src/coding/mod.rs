@@ -289,6 +289,22 @@ mod tests {
             let mut altered = first.frame.to_vec();
             *altered.last_mut().unwrap() ^= 1;
             assert_eq!(verify_paths(&[&Symbol::decode(altered.into()).unwrap(), first]), [false, true]);
+            for pathless in &symbols[..pathless_count] {
+                let verify_frame = |frame: Bytes, carrier: &Symbol| {
+                    let mut symbol = Symbol::decode(frame)?;
+                    symbol.adopt_hash(carrier);
+                    Some(verify_paths(&[&symbol])[0])
+                };
+                let (frame, mut altered) = (&pathless.frame, pathless.frame.to_vec());
+                *altered.last_mut().unwrap() ^= 1;
+                assert_eq!(verify_frame(frame.clone(), first), Some(true));
+                assert_eq!(verify_frame(frame.slice(..frame.len() - 1), first), None);
+                assert_eq!(verify_frame(altered.into(), first), Some(false));
+                // Neither a pathless symbol nor one of another slice carries its hash.
+                for carrier in [pathless, symbols.last().unwrap()] {
+                    assert_eq!(verify_frame(frame.clone(), carrier), Some(false));
+                }
+            }
             for _ in 0..2 {
                 assert!(decode_body(&symbols[..source_count]).unwrap() == body);
                 assert_eq!(decode_body(&symbols[..source_count - 1]), None);

@@ -71,7 +71,7 @@ impl Symbol {
         .then_some(Self { body, index, layout, frame, expected_hash })
     }
 
-    pub(crate) fn has_path(&self) -> bool {
+    pub fn has_path(&self) -> bool {
         self.layout.has_path(self.index.into())
     }
 

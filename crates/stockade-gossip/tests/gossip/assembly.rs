@@ -187,6 +187,17 @@ fn pathless_symbols_count_once_any_other_of_their_slice_arrives() {
 }
 
 #[test]
+fn pathless_symbols_count_toward_the_length_of_a_slice() {
+    for (copy_count, expected_body_count) in [(6, 1), (7, 0)] {
+        let (mut relay, body) = prepare_last_slice();
+        let slice = get_slice(&body, 7);
+        (0..copy_count).for_each(|_| receive_symbols(&mut relay, 7, &slice[..1]));
+        receive_symbols(&mut relay, 7, &slice[..4]);
+        assert_eq!(count_bodies(&mut relay), expected_body_count, "copy_count={copy_count}");
+    }
+}
+
+#[test]
 fn forged_pathless_symbols_are_rejected() {
     let (_, body) = prepare_last_slice();
     let frames: Vec<_> = get_slice(&body, 7)[..4].iter().map(|symbol| symbol.frame.to_vec()).collect();

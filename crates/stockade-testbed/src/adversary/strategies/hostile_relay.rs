@@ -31,7 +31,7 @@ pub(super) struct HostileRelay {
     mode: Mode,
     /// For `delay`. Defaults to 150.
     delay_ms: Option<u32>,
-    /// The first symbol of the newest slice.
+    /// The first symbol with a Merkle path in the newest slice. Receivers do not count copies of a pathless one.
     #[serde(skip)]
     first_symbol: Option<Symbol>,
     #[serde(skip)]
@@ -42,6 +42,7 @@ impl Strategy for HostileRelay {
     fn filter_incoming(&mut self, _context: &mut Context, peer: ReplicaId, frame: &Frame) -> bool {
         if let Frame::Symbol(symbol) = frame
             && symbol.body.source == peer
+            && symbol.has_path()
             && self.first_symbol.as_ref().is_none_or(|first| first.body != symbol.body)
         {
             self.first_symbol = Some(symbol.clone());

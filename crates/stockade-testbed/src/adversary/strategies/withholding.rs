@@ -146,7 +146,9 @@ impl Strategy for Withholding {
                 match self.get_mode() {
                     Mode::Stall | Mode::Mixed => {}
                     Mode::Trickle => {
-                        return usize::from(symbol.index).is_multiple_of(symbol.layout.slice_length);
+                        // The first symbol with a Merkle path: receivers do not count a pathless one alone.
+                        let position = usize::from(symbol.index) % symbol.layout.slice_length;
+                        return position == symbol.layout.pathless_count;
                     }
                     Mode::Corrupt | Mode::AlterSignatures => *symbol = corrupt_symbol(symbol),
                 }
