@@ -89,4 +89,7 @@ In the split no member can decode the blocks that the leader has proposed meanwh
 A model tester then ran `partitions.toml` once on an idle machine, and it missed the 10 s after both partitions. In each, one entry replica's p99 was still a round trip too high: 369 and 365 ms against 268 and 266.
 Debug logs showed why: a member was ready while it still lagged and got no slices, so it found its own batches late, and clients then avoid it for 30 s.
 After a start or an outage, it now becomes ready only with a lag below 320 ms. On a busy machine, 5 of 13 returning members became late in one run before that change, and none in two runs after it.
-Five simulated returns of a slow member did not show the fault, so only that scenario covers it. With seven members, a stall of 1.4 s also diverted the clients of two healthy members for about 30 s. That remains.
+A model tester compared both rules in about 85 simulated cases with four members, one run each: round trips of 330 ms to 2 s, packet loss, slow disks, uplinks and hosts, idle and loaded.
+Every member that became ready under the old rule also did under the new one. A distant member under load takes longer: 10.2 s instead of 5.7 at 700 ms, and 108 s instead of 57 at 1.2 s with 3% loss.
+On lossy paths, the earlier readiness of the old rule often lapsed again within 10 s. A host whose lag stays between 320 ms and 2.56 s now remains unready after an outage.
+With seven members, a stall of 1.4 s also diverted the clients of two healthy members for about 30 s. That remains.
