@@ -386,9 +386,9 @@ fn lists_the_recent_latency_rises_that_no_group_event_describes() {
     let (shared, later, old) = (("voting", 900_000), ("voting", 990_000), ("admission", 1_000));
     let lines = list_lines(&[shared, shared, shared, shared, later, ("sync", 900_000), old]);
     assert_eq!(lines, ["replica 4, 10 s ago: 4", "replica 5, 100 s ago: 5"]);
-    // The group's event has the text of the report that dates it, which is that of member 2.
-    let lines = list_lines(&[("voting", 901_000), ("voting", 905_000), shared]);
-    assert_eq!(lines, ["replica 0, 99 s ago: 0", "replica 1, 95 s ago: 1"]);
+    // The group's event has the text of the report that dates it, which is that of member 1.
+    let lines = list_lines(&[("voting", 901_000), shared, ("voting", 905_000)]);
+    assert_eq!(lines, ["replica 0, 99 s ago: 0", "replica 2, 95 s ago: 2"]);
 }
 
 #[test]

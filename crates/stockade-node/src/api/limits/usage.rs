@@ -100,8 +100,8 @@ pub struct UsageTable {
     entries: HashMap<ClientKey, Entry>,
     /// The highest saved amount per weight, for each resource.
     highest: Demand,
-    /// The heaviest submitter since the last decay, with its waiting messages, per weight. A client that starts to flood
-    /// has saved nothing yet.
+    /// The heaviest recent submitter, with its waiting messages, per weight. A client that starts to flood has saved
+    /// nothing yet, and may pause after its first refusals.
     heaviest_submitter: Option<(ClientKey, Demand)>,
     table_refused_at: Option<Instant>,
     decayed_at: Option<Instant>,
@@ -225,7 +225,7 @@ impl UsageTable {
             heaviest_readers: list_heaviest(|entry| entry.read_bytes),
         };
         self.highest = self.highest.scale(factor);
-        self.heaviest_submitter = None;
+        self.heaviest_submitter = self.heaviest_submitter.map(|(key, usage)| (key, usage.scale(factor)));
         self.entries.retain(|_, entry| {
             entry.saved = entry.saved.scale(factor);
             entry.read_bytes *= factor;
@@ -320,6 +320,18 @@ mod tests {
         assert_eq!(list_percents(&mut table, upload), [0, 95, 95].map(Precedence::from_percent));
         table.record_table_refusal(now);
         assert_eq!(list_percents(&mut table, MESSAGE), [96, 0, 0].map(Precedence::from_percent));
+    }
+
+    #[test]
+    fn light_client_has_precedence_while_a_flood_that_has_saved_nothing_pauses() {
+        let (mut table, now) = (UsageTable::default(), Instant::now());
+        let [light, greedy] = [0, 1].map(|host| create_identity(host, ClientPolicy::default()));
+        table.decay_usage(now);
+        table.compute_precedence(now, &greedy, MESSAGE, MESSAGE.scale(1_000.0));
+        let later = now + Duration::from_millis(500);
+        table.decay_usage(later);
+        let precedence = table.compute_precedence(later, &light, MESSAGE, Demand::default());
+        assert!(precedence >= Precedence::from_percent(95), "{precedence:?}");
     }
 
     #[test]
