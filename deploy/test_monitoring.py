@@ -255,7 +255,10 @@ def test_history_of_a_leader_change_and_a_stall(
     assert run_script("document.querySelector('#latency .bad').getAttribute('d')")
     replicas[3].send_signal(signal.SIGCONT)
     wait_for_verdict("Degraded", "no votes from member 0")
-    assert "no message could be saved" in read_text("events")
+    # The verdict before the stall was the same, so it does not show that the page is current.
+    wait_for_value(
+        lambda: read_text("events"), lambda text: "no message could be saved" in text
+    )
 
 
 def test_status_page_of_a_follower(group, browser, wait_for_verdict):

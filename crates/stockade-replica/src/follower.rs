@@ -268,6 +268,7 @@ impl Protocol for Follower {
             is_group_space_low: false,
             deduplication_used_percent: 0,
             clock_offset_ms: 0,
+            limit_bytes_per_s: None,
             block_interval_ms: delivered.epoch.parameters.block_interval_ms,
             ordered_bytes: 0,
             peers: Vec::new(),

@@ -95,6 +95,8 @@ pub struct ReplicaStatus {
     pub clock_offset_ms: i64,
     /// The parameter, or up to three times that while a third of the members are short of CPU.
     pub block_interval_ms: u64,
+    /// The limit of all main lanes, which is lower while hosts are short of CPU. Earlier releases omit it.
+    pub limit_bytes_per_s: Option<u64>,
     /// Charged bytes that the log has ordered from this replica's lanes.
     pub ordered_bytes: u64,
     pub peers: Vec<PeerStatus>,

@@ -43,11 +43,19 @@ pub(super) fn sum_rates(rates: &BTreeMap<ReplicaId, u64>) -> u64 {
     rates.values().fold(0, |sum, &rate| sum.saturating_add(rate))
 }
 
-/// Returns the members that have clearly more than an equal share, if the lanes use up the limit that their rates imply.
-pub(super) fn list_fillers(membership: &Membership, rates: &BTreeMap<ReplicaId, u64>) -> Vec<ReplicaId> {
+/// Returns the members that have clearly more than an equal share, if the lanes use up the limit that their rates imply,
+/// or the lower one that the members state.
+pub(super) fn list_fillers(
+    membership: &Membership,
+    rates: &BTreeMap<ReplicaId, u64>,
+    views: &Views,
+) -> Vec<ReplicaId> {
     let total_rate = sum_rates(rates);
+    let stated_limits = views.values().filter_map(|view| view.status.limit_bytes_per_s);
+    let stated_limit = select_attested(stated_limits, membership.thresholds.one_honest).unwrap_or(u64::MAX);
     // Slow hosts order less than the limit.
-    let is_used_up = total_rate >= compute_limit(rates.values().copied(), membership) / 5 * 4;
+    let is_used_up =
+        total_rate >= compute_limit(rates.values().copied(), membership).min(stated_limit) / 5 * 4;
     let heavy =
         rates.iter().filter(|&(_, &rate)| is_used_up && rate / 6 * 5 > total_rate / rates.len() as u64);
     heavy.map(|(&member, _)| member).collect()

@@ -137,7 +137,7 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
     let notes = after.iter().filter_map(|(&id, view)| Some((id, describe_own_state(view, height)?)));
     let has_warning = |view: &View| !view.warnings.is_empty() || view.damaged_block_count > 0;
     let ordered_bytes_per_s = measure_ordered_rates(membership, before, after);
-    let likely_fillers = list_fillers(membership, &ordered_bytes_per_s);
+    let likely_fillers = list_fillers(membership, &ordered_bytes_per_s, after);
     let busy_per_s = measure_busy_rates(before, after);
     let small_hosts = list_small_hosts(membership, after, height);
     let total_bytes_per_s = sum_rates(&ordered_bytes_per_s);

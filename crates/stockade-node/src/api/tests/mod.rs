@@ -90,6 +90,7 @@ fn create_node_status(group: &TestGroup, is_ready: bool) -> NodeStatus {
         deduplication_used_percent: 0,
         clock_offset_ms: 0,
         block_interval_ms: 40,
+        limit_bytes_per_s: None,
         ordered_bytes: 0,
         replica: REPLICA,
         role: Role::Voter,
