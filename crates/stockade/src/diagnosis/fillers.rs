@@ -2,7 +2,7 @@
 //!
 //! Valid filler cannot be told from a client's load, so this names who is heavy while the median member is not.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use stockade_consensus::compute_limit;
 use stockade_types::{Membership, ReplicaId};
@@ -51,8 +51,9 @@ pub(super) fn list_fillers(
     views: &Views,
 ) -> Vec<ReplicaId> {
     let total_rate = sum_rates(rates);
-    let stated_limits = views.values().filter_map(|view| view.status.limit_bytes_per_s);
-    let stated_limit = select_attested(stated_limits, membership.thresholds.one_honest).unwrap_or(u64::MAX);
+    let stated_limits = views.values().filter_map(|view| view.status.limit_bytes_per_s.map(Reverse));
+    let stated_limit =
+        select_attested(stated_limits, membership.thresholds.one_honest).map_or(u64::MAX, |limit| limit.0);
     // Slow hosts order less than the limit.
     let is_used_up =
         total_rate >= compute_limit(rates.values().copied(), membership).min(stated_limit) / 5 * 4;
