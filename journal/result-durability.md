@@ -55,6 +55,24 @@ Without the 2 s, a member replayed although its peers were about to repeat the b
 
 A block counts as missed only if it directly follows a stored result or starts the log. Otherwise a service without results would replay at each restart.
 
+### A service that also refuses an earlier height: a limit
+
+The Rust contract of `96fea77` restored snapshots only forward, so such a service follows it. Its only statement of a block's results is the response to the first `ApplyBlock`.
+Take any protocol, and crash each replica after its service has committed the block and before the response is stored. The restarted replica then gets no results from that service, and its disk
+is the same whatever they were. By induction no peer has them either, in any order of the members. A member that never applies the block learns nothing. So only a service with an empty state
+can compute them again, and the contract has no call that resets one. The old test injected exactly these crashes, so no replica could pass it.
+
+These options are reasoned, not built:
+
+| Option | Result |
+|---|---|
+| Half of the members apply a block only after the others have stored its results | It covers one simultaneous crash, but not one per half. Both halves need `f + 1` members for a proof, so silent members force a timeout before every proof. The handshake does not show whether a service goes back, so every service without repeatable blocks would pay |
+| Refuse such a service at the handshake | It stops services that `96fea77` allowed, where a restart erased all results anyway |
+| Give it no further block until an operator resets it | The whole group admits nothing meanwhile, for results that nobody has seen and that the log still determines |
+| **Continue, and recompute on request** (chosen) | `f + 1` members on new disks replay the log and prove the results, which needed no new code. A test shows it on processes. `stockade-service-check` now fails such a service |
+
+A group that has pruned block 1 everywhere cannot recompute them this way.
+
 ## The height to withdraw from
 
 With equal states and different results, all members sign a snapshot before they compare samples. A reset restored it, and `service_error` named height 24 instead of 15.

@@ -73,6 +73,8 @@ class MessageCounter:
         (request,) = requests
         if len(request.data) != request.size_bytes and self.defect != "accepts_truncated_snapshot":
             raise ValueError("the snapshot is truncated")
+        if request.height < self.height and self.defect == "refuses_earlier_height":
+            raise ValueError(f"height {request.height} is below {self.height}")
         self.height, self.count = request.height, int(request.data)
         return proto.RestoreSnapshotResponse()
 
@@ -116,6 +118,7 @@ def test_conforming_service_passes_every_check(start_instance, create_applicatio
         ("parses_query", "query"),
         ("accepts_truncated_snapshot", "truncated_snapshot"),
         ("is_nondeterministic", "second_instance"),
+        ("refuses_earlier_height", "missed_results"),
     ],
 )
 def test_defect_fails_its_check(start_instance, defect, expected_check):

@@ -30,11 +30,20 @@ class Counter(Service):
 
 run_service(Counter(), Path("service.sock"), Path("counter.db"))
 """
+# Precedes SERVICE, so that it neither repeats a block nor restores a snapshot.
+FORWARD_ONLY_PATCH = """
+from stockade_service.state import State
+
+State.count_repeatable_blocks = lambda self: 0
+del State.restore_snapshot
+"""
 
 
 class Group(Launcher):
+    service_source = SERVICE
+
     def start_service(self, replica, increment=1):
-        self.launch_process("service", replica, sys.executable, "-c", SERVICE, increment)
+        self.launch_process("service", replica, sys.executable, "-c", self.service_source, increment)
 
     def start_members(self, increments=(1, 1, 1, 1)):
         for replica in REPLICAS:
@@ -149,7 +158,8 @@ def test_results_survive_a_rolling_restart_and_a_kill_of_every_process(group):
     assert [group.read_results(index) for index in (0, 1)] == [["1"] * 4, ["2"] * 4], "no service runs"
 
 
-def test_result_survives_a_kill_of_every_replica_during_its_block(group):
+def kill_replicas_during_block(group):
+    """Return the index of a message that each service applies while its replica is down."""
     index = group.save_message("wait")
     wait_until("each service applies the block", lambda: all(group.get_path(i, "waiting").exists() for i in REPLICAS))
     for replica in REPLICAS:
@@ -157,7 +167,28 @@ def test_result_survives_a_kill_of_every_replica_during_its_block(group):
         group.get_path(replica, "resume").touch()
     for replica in REPLICAS:
         group.start_replica(replica)
-    assert group.read_results(index) == ["1"] * 4
+    return index
+
+
+def test_result_survives_a_kill_of_every_replica_during_its_block(group):
+    assert group.read_results(kill_replicas_during_block(group)) == ["1"] * 4
+
+
+def test_result_that_a_forward_only_service_cannot_repeat_is_recomputed_on_new_disks():
+    with Group("--set", "service.socket_path=service.sock") as group:
+        group.service_source = FORWARD_ONLY_PATCH + SERVICE
+        group.start_members()
+        index = kill_replicas_during_block(group)
+        assert group.read_results(index) == ["pruned"] * 4
+        assert group.read_results(group.save_message()) == ["2"] * 4
+        for replica in (0, 1):
+            run_command("drain", "--discard-disk", "--config", group.get_config_path(replica))
+            group.kill_process("replica", replica)
+            shutil.rmtree(group.get_path(replica, "data"))
+            group.restart_service(replica, increment=1, deletes_state=True)
+            group.start_replica(replica)
+            wait_until("the replica is ready", lambda replica=replica: group.call_api(replica, "/readyz")[0] == 200)
+        wait_until("every member has the result", lambda: group.read_results(index) == ["1"] * 4)
 
 
 def test_recovery_keeps_the_results_of_a_backup_and_serves_none_of_an_abandoned_block(group):

@@ -262,16 +262,29 @@ fn response_that_every_member_lost_is_recomputed_from_the_newest_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "no member has the result")]
-fn result_survives_a_lost_response_at_every_member_of_a_service_that_refuses_an_earlier_height() {
-    let counters = CounterGroup::start(|_| {});
+fn response_that_every_member_lost_is_pruned_until_f_plus_one_new_disks_replay_its_block() {
+    let mut counters = CounterGroup::start(|_| {});
     counters.save_with_result(0..4);
     for service in &counters.services {
         let mut state = service.lock_state();
         (state.loses_response, state.refuses_snapshots) = (true, true);
     }
     let index = &counters.group.save_message(0, "add")["index"];
-    assert!((0..4).any(|replica| counters.read_error(replica, index).is_null()), "no member has the result");
+    (0..4).for_each(|replica| assert_eq!(counters.read_error(replica, index)["code"], "pruned"));
+    assert_eq!(counters.group.wait_for_result(3, &counters.save_with_result(0..4)), "3");
+
+    for replica in 0..2 {
+        counters.nodes[replica] = None;
+        fs::remove_dir_all(&counters.group.configs[replica].data_directory).unwrap();
+        counters.reset_service(replica, 0);
+        counters.start_node(replica);
+        wait_until("the replica is ready", || counters.group.get(replica, "/readyz").0 == 200);
+    }
+    for replica in 0..4 {
+        counters.wait_for_held_result(replica, index);
+        assert_eq!(counters.group.wait_for_result(replica, index), "2");
+    }
+    counters.check_current_after_samples();
 }
 
 #[test]

@@ -66,7 +66,7 @@ class Checker:
         self._instance, self._second_instance, self._payloads = instance, second_instance, payloads
         # The applied blocks, from height 1.
         self._history: list[tuple[proto.ServiceBlock, proto.ApplyBlockResponse]] = []
-        # An early state, which the second instance restores.
+        # An early state, from which the history is replayed.
         self._first_state = 0, b""
 
     @functools.cached_property
@@ -214,13 +214,24 @@ class Checker:
         """An instance that restores an early snapshot and applies the later blocks gives the same answers."""
         if (second_instance := self._second_instance) is None:
             raise NotApplicableError("it needs --second-socket")
-        height, snapshot = self._first_state
-        second_instance.restore_snapshot(height, snapshot, len(snapshot))
-        require_condition(second_instance.read_state() == self._first_state, "the restored state has other bytes")
+        self._replay_history(second_instance)
+
+    def check_missed_results(self) -> None:
+        """A service with results repeats its newest 64 blocks, or restores a snapshot below its height."""
+        if not any(response.results for _, response in self._history):
+            raise NotApplicableError("the service has no results")
+        repeatable_count = self._instance.get_applied_height().repeatable_block_count
+        if repeatable_count < min(len(self._history), MAX_REPEATED_BLOCK_COUNT):
+            self._replay_history(self._instance)
+
+    def _replay_history(self, instance: Instance) -> None:
+        (height, snapshot), expected_state = self._first_state, self._instance.read_state()
+        instance.restore_snapshot(height, snapshot, len(snapshot))
+        require_condition(instance.read_state() == self._first_state, "the restored state has other bytes")
         for block, expected in self._history[height:]:
-            response = second_instance.apply_block(block)
+            response = instance.apply_block(block)
             require_condition(response == expected, f"block {block.height} has other results or another digest")
-        require_condition(second_instance.read_state() == self._instance.read_state(), "the last snapshots differ")
+        require_condition(instance.read_state() == expected_state, "the last snapshots differ")
 
     def run_checks(self) -> list[Report]:
         """A violation can leave the instance at an unexpected height, so it ends the checks."""
