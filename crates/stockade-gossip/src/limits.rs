@@ -110,6 +110,11 @@ impl Limits {
             },
         }
     }
+
+    /// Returns the size of the largest buffer into which a body is decoded. A body of any size can keep one allocated.
+    pub fn get_max_body_buffer_bytes(&self) -> u64 {
+        Layout::get_max_source_bytes(self.max_body_bytes as usize).next_power_of_two() as u64
+    }
 }
 
 impl ResponseLimit {

@@ -143,14 +143,14 @@ mod tests {
         );
     }
 
-    /// `docs/performance.md` states this sum. It exceeds the target of 768 MiB, so it has no margin for growth.
+    /// This sum exceeds the target of 768 MiB, so it has no margin for growth.
     #[test]
-    fn default_configuration_of_40_members_declares_1625_mib() {
+    fn default_configuration_of_40_members_declares_1640_mib() {
         let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
         let address = "127.0.0.1:1".parse().unwrap();
         let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
         let budget = MemoryBudget::from_config(&config, &membership);
-        assert_eq!(budget.get_total_bytes(), 1_704_091_086, "{budget:?}");
+        assert_eq!(budget.get_total_bytes(), 1_719_184_334, "{budget:?}");
     }
 
     #[test]

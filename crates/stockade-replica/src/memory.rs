@@ -25,9 +25,11 @@ pub fn get_max_data_path_bytes(membership: &Membership) -> u64 {
         + parameters.lane_window_bytes
         + BULK_WINDOW_BYTES
         + MAX_PENDING_LARGE_BYTES;
+    // Each early body and the newest one keep a decoding buffer, and a list of batches of half the body's size.
+    let body_bytes = limits.get_max_body_buffer_bytes() + limits.max_body_bytes / 2;
     LaneCollector::get_max_bytes(membership)
         + own_lane_bytes
         + (membership.thresholds.member_count as u64 - 1) * limits.symbol_buffer_bytes
-        + MAX_EARLY_BODIES as u64 * limits.max_body_bytes
+        + (MAX_EARLY_BODIES as u64 + 1) * body_bytes
         + get_decoded_bytes(get_max_held_bytes(parameters))
 }

@@ -203,6 +203,12 @@ impl Layout {
         self.get_leaf_offset(index) + usize::from(self.has_path(index)) * self.pathless_count * HASH_BYTES
     }
 
+    /// Returns a bound on [`Self::get_source_bytes`] for bodies of up to `body_bytes`.
+    pub(crate) fn get_max_source_bytes(body_bytes: usize) -> usize {
+        let source_count = body_bytes.div_ceil(STREAM_SYMBOL_BYTES) + MAX_MEMBERS;
+        body_bytes + source_count * SYMBOL_ALIGNMENT_BYTES
+    }
+
     /// Returns the size of the body with its padding.
     pub(super) fn get_source_bytes(&self) -> usize {
         self.source_count * self.symbol_bytes

@@ -338,6 +338,19 @@ mod tests {
         }
     }
 
+    #[test]
+    fn declared_source_bytes_cover_every_layout() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let max_body_bytes = crate::MAX_BODY_BYTES >> random.u8(..20);
+            let (relay_count, body_bytes) = (random.usize(3..128), random.usize(1..=max_body_bytes));
+            let link_profile = [LinkProfile::BEST, LinkProfile::WORST][random.usize(..2)];
+            let layout = Layout::for_coding(relay_count, body_bytes, link_profile, random.bool()).unwrap();
+            let max_source_bytes = Layout::get_max_source_bytes(body_bytes);
+            assert!(layout.get_source_bytes() <= max_source_bytes, "body_bytes={body_bytes}, {layout:?}");
+        }
+    }
+
     /// The author of a payload that becomes a symbol unchanged can prepare a collision of its hash in 2^32 steps.
     #[test]
     fn equal_payloads_share_no_symbol_after_different_proposals() {

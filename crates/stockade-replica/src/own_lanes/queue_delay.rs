@@ -80,14 +80,16 @@ impl QueueDelay {
         let earlier_bytes =
             self.inherited_bytes.max(self.limit_bytes).max(self.guaranteed_bytes).max(self.stall_bytes);
         self.limit_bytes = proposed_bytes.max(MIN_LIMIT_BYTES);
-        self.inherited_bytes =
-            if now < self.limited_until { earlier_bytes.min(waiting_bytes) } else { waiting_bytes };
+        self.inherited_bytes = earlier_bytes.min(waiting_bytes);
         let allowance = if now < self.limited_until { DELAY_ALLOWANCE / 3 } else { DELAY_ALLOWANCE };
         let mut overdue = self
             .samples
             .iter()
             .take_while(|sample| service_time - sample.service_time >= normal_wait + allowance);
         if overdue.any(|sample| proposed_offset < sample.admitted_offset) {
+            if now >= self.limited_until {
+                self.inherited_bytes = waiting_bytes;
+            }
             self.limited_until = now + LIMIT_LINGER;
         }
         let get_bytes = |duration: Duration| (guaranteed_rate as f64 * duration.as_secs_f64()) as u64;
@@ -117,10 +119,8 @@ impl QueueDelay {
 
     /// Returns the bytes that may wait for a proposal, which are at least `unmeasured_bytes` while the lane has no delay.
     pub fn get_limit(&self, now: Instant, unmeasured_bytes: u64, precedence: Precedence) -> u64 {
-        let limit_bytes = self.limit_bytes.max(self.guaranteed_bytes).max(self.stall_bytes);
-        if now >= self.limited_until {
-            return precedence.scale_soft_limit(limit_bytes.max(unmeasured_bytes));
-        }
+        let min_bytes = if now >= self.limited_until { unmeasured_bytes } else { 0 };
+        let limit_bytes = self.limit_bytes.max(self.guaranteed_bytes).max(self.stall_bytes).max(min_bytes);
         let excess_bytes = self.inherited_bytes.saturating_sub(limit_bytes);
         precedence.scale_soft_limit(limit_bytes + precedence.scale_soft_limit(excess_bytes) - excess_bytes)
     }
@@ -227,6 +227,23 @@ mod tests {
                 waiting_bytes < queue.get_limit(now, 100_000, Precedence::from_percent(80)),
                 "at {now:?}"
             );
+        }
+    }
+
+    /// A new leader's first block starts the allowance, and its second one finds the group at its capacity.
+    #[test]
+    fn light_client_is_admitted_if_the_stall_allowance_ends_before_the_lane_is_limited() {
+        let (mut queue, mut now) = (QueueDelay::default(), Instant::default() + INTERVAL);
+        queue.record_block(now, (0, 0), NORMAL_WAIT, INTERVAL, 1_000_000);
+        let mut waiting_bytes = queue.get_limit(now, 100_000, Precedence::default());
+        for index in 1..=30 {
+            now = now + INTERVAL;
+            waiting_bytes -= 40_000;
+            queue.record_block(now, (index * 40_000, waiting_bytes), NORMAL_WAIT, INTERVAL, 1_000_000);
+            queue.end_stall_allowance();
+            assert!(queue.get_limit(now, 100_000, Precedence::default()) <= 400_000, "index={index}");
+            let limit_bytes = queue.get_limit(now, 100_000, Precedence::from_percent(80));
+            assert!(waiting_bytes < limit_bytes, "index={index}, {waiting_bytes} bytes exceed {limit_bytes}");
         }
     }
 

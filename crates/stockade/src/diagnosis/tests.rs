@@ -241,6 +241,29 @@ fn names_fillers_but_not_the_hot_entry_replica_of_a_broad_load() {
 }
 
 #[test]
+fn names_fillers_within_a_lowered_limit_only_if_f_plus_one_members_state_it() {
+    let get_rate = |member| if member >= 5 { 1_000_000 } else { 100_000 };
+    // The lanes use 2.5 MB/s.
+    for (stating_count, limit_bytes_per_s, expected) in [
+        (0, 0, &[][..]),
+        (2, 0, &[]),
+        (3, 3_125_000, &[5, 6]),
+        (5, 3_125_000, &[5, 6]),
+        (MEMBER_COUNT, 3_200_000, &[]),
+    ] {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            view["block_timestamp_ms"] = json!(1000);
+            view["limit_bytes_per_s"] =
+                json!(if observer < stating_count { limit_bytes_per_s } else { u64::MAX });
+            view["ordered_bytes"] = json!(get_rate(observer));
+            (0..MEMBER_COUNT).for_each(|peer| view["peers"][peer]["ordered_bytes"] = json!(get_rate(peer)));
+        });
+        let fillers: Vec<_> = diagnose_views(&views).likely_fillers.iter().map(|id| id.to_index()).collect();
+        assert_eq!(fillers, expected, "stating_count={stating_count}, limit_bytes_per_s={limit_bytes_per_s}");
+    }
+}
+
+#[test]
 fn advises_a_recovery_only_if_too_many_members_must_rejoin() {
     for (observer_count, expected) in [(2, false), (3, true)] {
         let views = create_views(0..MEMBER_COUNT, 10, |observer, view| {

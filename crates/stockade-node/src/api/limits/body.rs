@@ -21,10 +21,11 @@ use tokio::time::{Instant, Sleep};
 use tonic::Status;
 
 use super::{
+    budget::{Budget, Charge},
     connection::Connection,
     error::ApiError,
     mutex::lock,
-    quota::{Budget, Charge, ClientQuota},
+    quota::ClientQuota,
     sizes::{REQUEST_OVERHEAD_BYTES, WAITER_PERCENT},
     unsent::PendingFrames,
 };

@@ -18,10 +18,10 @@ use std::{
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::{
+    budget::Charge,
     connection::Connection,
     frames::{DATA, FrameScanner, PREFACE},
     mutex::lock,
-    quota::Charge,
     sizes::{PREPAID_READ_BYTES, READ_BYTES_PER_TURN},
     stream_table::StreamTable,
 };

@@ -1,6 +1,7 @@
 //! What a client may do and hold: roles, quotas, and the bodies and connections that are charged to them.
 
 mod body;
+mod budget;
 mod config;
 mod connection;
 mod error;
@@ -17,13 +18,14 @@ mod unsent;
 mod usage;
 
 pub use body::{ActiveRequest, BodyMeter, MessageReader, RequestBody, ResponseBody};
+pub use budget::Charge;
 pub use config::{ApiConfig, ServeError, TlsConfig};
 pub use connection::{Connection, Phase};
 pub(crate) use error::ApiError;
 pub use identity::{ClientKey, ClientPolicy};
 pub use metered_stream::{MAX_PENDING_RESET_STREAMS, MeteredStream};
 pub use mutex::lock;
-pub use quota::{Charge, ClientQuota, Quotas};
+pub use quota::{ClientQuota, Quotas};
 pub use role::ClientRole;
 pub use sizes::{
     BUFFER_BYTES, MAX_CONCURRENT_STREAMS, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, QUERY_CHARGE_BYTES,

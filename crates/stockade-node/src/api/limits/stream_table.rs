@@ -10,9 +10,9 @@ use foldhash::HashSet;
 use tokio::time::Instant;
 
 use super::{
+    budget::{Budget, Charge},
     error::ApiError,
     frames::{DATA, FrameHeader, HEADERS, RST_STREAM},
-    quota::{Budget, Charge},
     sizes::{MAX_CONCURRENT_STREAMS, PREPAID_TABLE_BYTES, STREAM_BYTES},
 };
 

@@ -14,7 +14,7 @@ use hyper::body::Frame;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::{config::ApiConfig, error::ApiError, mutex::lock, quota::Budget};
+use super::{budget::Budget, config::ApiConfig, error::ApiError, mutex::lock};
 
 /// The frames of one response, oldest first.
 pub struct PendingFrames {

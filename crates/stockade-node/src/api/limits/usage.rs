@@ -14,6 +14,7 @@ use stockade_replica::Precedence;
 use tokio::time::Instant;
 
 use super::{
+    budget::{Budget, Charge},
     error::ApiError,
     identity::{ClientIdentity, ClientKey},
 };
@@ -65,6 +66,33 @@ impl std::ops::AddAssign for Demand {
     }
 }
 
+/// The bytes of one client's messages that have no reply yet. A clone shares the counts.
+#[derive(Clone)]
+pub struct WaitingBytes {
+    small: Arc<Budget>,
+    large: Arc<Budget>,
+}
+
+impl Default for WaitingBytes {
+    fn default() -> Self {
+        let create_counter = || Budget::new("waiting_bytes", usize::MAX, None);
+        Self { small: create_counter(), large: create_counter() }
+    }
+}
+
+impl WaitingBytes {
+    /// `demand` is that of one message, which is either small or large.
+    pub fn charge_demand(&self, demand: Demand) -> Charge {
+        let counter = if demand.large_bytes > 0.0 { &self.large } else { &self.small };
+        counter.force_charge(demand.get_bytes() as usize)
+    }
+
+    fn get_demand(&self) -> Demand {
+        let [small_bytes, large_bytes] = [&self.small, &self.large].map(|counter| counter.get_used() as f64);
+        Demand { small_bytes, large_bytes, table_ms: 0.0 }
+    }
+}
+
 struct Entry {
     identity: Arc<ClientIdentity>,
     saved: Demand,
@@ -100,9 +128,9 @@ pub struct UsageTable {
     entries: HashMap<ClientKey, Entry>,
     /// The highest saved amount per weight, for each resource.
     highest: Demand,
-    /// The heaviest recent submitter, with its waiting messages, per weight. A client that starts to flood has saved
-    /// nothing yet, and may pause after its first refusals.
-    heaviest_submitter: Option<(ClientKey, Demand)>,
+    /// A client that starts to flood has saved nothing yet, and may pause after its first refusals. Its usage is measured
+    /// again for each comparison, so a message ceases to count when it is refused.
+    heaviest_submitter: Option<(Arc<ClientIdentity>, WaitingBytes)>,
     table_refused_at: Option<Instant>,
     decayed_at: Option<Instant>,
     pub heaviest: HeaviestClients,
@@ -163,26 +191,32 @@ impl UsageTable {
         Ok(())
     }
 
-    /// Returns the precedence of `offered`, from the resource of which the client has the largest share. `waiting` is what
-    /// it has submitted earlier, without a result yet.
+    /// Returns the client's saved usage plus `unsaved`, per weight.
+    fn measure_usage(&self, identity: &ClientIdentity, unsaved: Demand) -> Demand {
+        let mut usage = self.entries.get(&identity.key).map(|entry| entry.saved).unwrap_or_default();
+        usage += unsaved;
+        usage.scale(1.0 / f64::from(identity.policy.weight))
+    }
+
+    /// Returns the precedence of `offered`, from the resource of which the client has the largest share. `waiting` includes
+    /// the bytes of `offered`.
     pub fn compute_precedence(
         &mut self,
         now: Instant,
-        identity: &ClientIdentity,
+        identity: &Arc<ClientIdentity>,
         offered: Demand,
-        waiting: Demand,
+        waiting: &WaitingBytes,
     ) -> Precedence {
-        let mut usage = self.entries.get(&identity.key).map(|entry| entry.saved).unwrap_or_default();
-        usage += waiting;
-        usage += offered;
-        let usage = usage.scale(1.0 / f64::from(identity.policy.weight));
-        let rival =
-            self.heaviest_submitter.filter(|(key, _)| *key != identity.key).unzip().1.unwrap_or_default();
-        if usage.get_bytes() > rival.get_bytes() {
-            self.heaviest_submitter = Some((identity.key, usage));
+        let usage =
+            self.measure_usage(identity, Demand { table_ms: offered.table_ms, ..waiting.get_demand() });
+        let other_usage = (self.heaviest_submitter.as_ref())
+            .filter(|(other, _)| other.key != identity.key)
+            .map_or_else(Demand::default, |(other, waiting)| self.measure_usage(other, waiting.get_demand()));
+        if usage.get_bytes() > other_usage.get_bytes() {
+            self.heaviest_submitter = Some((identity.clone(), waiting.clone()));
         }
         let shares =
-            usage.combine(self.highest.combine(rival, f64::max), |own, highest| own / highest.max(1.0));
+            usage.combine(self.highest.combine(other_usage, f64::max), |own, highest| own / highest.max(1.0));
         let is_table_contended = self.table_refused_at.is_some_and(|at| now - at < TABLE_CONTENTION_LIFETIME);
         let share = [
             (offered.small_bytes > 0.0, shares.small_bytes),
@@ -225,7 +259,6 @@ impl UsageTable {
             heaviest_readers: list_heaviest(|entry| entry.read_bytes),
         };
         self.highest = self.highest.scale(factor);
-        self.heaviest_submitter = self.heaviest_submitter.map(|(key, usage)| (key, usage.scale(factor)));
         self.entries.retain(|_, entry| {
             entry.saved = entry.saved.scale(factor);
             entry.read_bytes *= factor;
@@ -251,6 +284,19 @@ mod tests {
         })
     }
 
+    /// Returns the precedence of `offered` beside the earlier `waiting`, and the charge of both.
+    fn offer_demand(
+        table: &mut UsageTable,
+        now: Instant,
+        client: &Arc<ClientIdentity>,
+        offered: Demand,
+        waiting: Demand,
+    ) -> (Precedence, [Charge; 2]) {
+        let waiting_bytes = WaitingBytes::default();
+        let charges = [offered, waiting].map(|demand| waiting_bytes.charge_demand(demand));
+        (table.compute_precedence(now, client, offered, &waiting_bytes), charges)
+    }
+
     /// Models a replica that saves 5,000 messages/s, with a hard limit of 1,000 waiting ones. Each client has a weight and
     /// an offered rate. Returns the saved rates of the last 10 of 30 s.
     fn simulate_rates(clients: &[(u32, u32)]) -> Vec<u32> {
@@ -259,28 +305,27 @@ mod tests {
             .map(|(host, &(weight, _))| create_identity(host, ClientPolicy { weight, ..Default::default() }))
             .collect();
         let (mut table, mut now) = (UsageTable::default(), Instant::now());
-        let mut queue = std::collections::VecDeque::<usize>::new();
-        let (mut waiting_counts, mut saved_counts) = (vec![0; clients.len()], vec![0; clients.len()]);
+        let mut queue = std::collections::VecDeque::<(usize, Charge)>::new();
+        let waiting: Vec<_> = clients.iter().map(|_| WaitingBytes::default()).collect();
+        let mut saved_counts = vec![0; clients.len()];
         for tick in 0..3_000 {
             now += TICK;
             if tick % 50 == 0 {
                 table.decay_usage(now);
             }
-            for index in queue.drain(..queue.len().min(50)) {
+            for (index, _) in queue.drain(..queue.len().min(50)) {
                 table.record_saved(&identities[index], MESSAGE);
-                waiting_counts[index] -= 1;
                 saved_counts[index] += u32::from(tick >= 2_000);
             }
             for (index, &(_, rate)) in clients.iter().enumerate() {
                 let count = (tick + 1) * rate / 100 - tick * rate / 100;
-                let [offered, waiting] =
-                    [count, waiting_counts[index]].map(|count| MESSAGE.scale(count.into()));
+                let charges: Vec<_> =
+                    (0..count).map(|_| (index, waiting[index].charge_demand(MESSAGE))).collect();
                 let limit = table
-                    .compute_precedence(now, &identities[index], offered, waiting)
+                    .compute_precedence(now, &identities[index], MESSAGE.scale(count.into()), &waiting[index])
                     .scale_hard_limit(1_000);
                 let admitted_count = count.min((limit as u32).saturating_sub(queue.len() as u32));
-                queue.extend(std::iter::repeat_n(index, admitted_count as usize));
-                waiting_counts[index] += admitted_count;
+                queue.extend(charges.into_iter().take(admitted_count as usize));
             }
         }
         saved_counts.into_iter().map(|count| count / 10).collect()
@@ -314,7 +359,7 @@ mod tests {
         table.record_saved(&chatter, Demand { small_bytes: 1e6, ..MESSAGE.scale(20_000.0) });
         let list_percents = |table: &mut UsageTable, offered| {
             [&uploader, &streamer, &chatter]
-                .map(|client| table.compute_precedence(now, client, offered, Demand::default()))
+                .map(|client| offer_demand(table, now, client, offered, Demand::default()).0)
         };
         assert_eq!(list_percents(&mut table, MESSAGE), [100, 0, 84].map(Precedence::from_percent));
         assert_eq!(list_percents(&mut table, upload), [0, 95, 95].map(Precedence::from_percent));
@@ -327,10 +372,10 @@ mod tests {
         let (mut table, now) = (UsageTable::default(), Instant::now());
         let [light, greedy] = [0, 1].map(|host| create_identity(host, ClientPolicy::default()));
         table.decay_usage(now);
-        table.compute_precedence(now, &greedy, MESSAGE, MESSAGE.scale(1_000.0));
+        let _flood = offer_demand(&mut table, now, &greedy, MESSAGE, MESSAGE.scale(1_000.0));
         let later = now + Duration::from_millis(500);
         table.decay_usage(later);
-        let precedence = table.compute_precedence(later, &light, MESSAGE, Demand::default());
+        let (precedence, _) = offer_demand(&mut table, later, &light, MESSAGE, Demand::default());
         assert!(precedence >= Precedence::from_percent(95), "{precedence:?}");
     }
 
@@ -339,9 +384,10 @@ mod tests {
         let (mut table, now) = (UsageTable::default(), Instant::now());
         let [light, greedy] = [0, 1].map(|host| create_identity(host, ClientPolicy::default()));
         table.record_saved(&light, MESSAGE.scale(19.0));
-        let mut compute = |client, offered| table.compute_precedence(now, client, offered, Demand::default());
-        assert_eq!(compute(&greedy, MESSAGE.scale(2_000.0)), Precedence::default());
-        assert_eq!(compute(&light, MESSAGE), Precedence::from_percent(95));
+        let mut offer = |client, offered| offer_demand(&mut table, now, client, offered, Demand::default());
+        let (precedence, _charges) = offer(&greedy, MESSAGE.scale(2_000.0));
+        assert_eq!(precedence, Precedence::default());
+        assert_eq!(offer(&light, MESSAGE).0, Precedence::from_percent(95));
     }
 
     #[test]

@@ -131,3 +131,16 @@ fn zero_weight_or_rate_is_rejected() {
     let message = config.validate().unwrap_err().to_string();
     assert_eq!(message, r#"api.clients."billing".max_bytes_per_s is 0, but must be positive"#);
 }
+
+#[tokio::test]
+async fn refused_submission_of_a_second_client_does_not_raise_the_precedence_of_a_flood() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_delivering = false;
+    server.lock_replica().limit = Some((0, BusyCause::BulkRate));
+    let body = create_body(&vec![0; 2_000_000], 0, LATE_EXPIRY_MS);
+    assert_eq!(read_response(server.send_request(2, SUBMIT, &body).await).await.0, 429);
+    // The heaviest client gets seven eighths of the limit.
+    server.lock_replica().limit = Some((32, BusyCause::BulkRate));
+    let refusal = submit_batch(&mut server.create_stub(), create_batch(33, 40_000)).await.refusals.remove(0);
+    assert_eq!(refusal.tags.len(), 5);
+}

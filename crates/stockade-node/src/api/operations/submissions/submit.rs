@@ -111,7 +111,7 @@ impl Submissions {
         let (token, unix_ms) = (waiters.next_serial, get_unix_ms());
         let (mut new_waiters, mut admitted) =
             (Vec::with_capacity(messages.len()), Vec::with_capacity(messages.len()));
-        let (waiting, mut offered) = (measure_waiting_demand(client), Demand::default());
+        let mut offered = Demand::default();
         let (mut usage, mut refusal) = (lock(&client.usage), None);
         for (tag, message) in messages {
             let size_bytes = message.get_encoding().len() + WAITER_OVERHEAD_BYTES;
@@ -140,13 +140,13 @@ impl Submissions {
                 demand,
                 _charges: [
                     client.in_flight_bytes.force_charge(size_bytes),
-                    client.lane_bytes.force_charge(demand.small_bytes as usize),
+                    client.waiting_bytes.charge_demand(demand),
                 ],
             });
             admitted.push(message);
             offered += demand;
         }
-        let precedence = usage.compute_precedence(now, &client.identity, offered, waiting);
+        let precedence = usage.compute_precedence(now, &client.identity, offered, &client.waiting_bytes);
         drop(usage);
         if admitted.is_empty() {
             return;
@@ -332,13 +332,6 @@ fn measure_demand(message: &Message, unix_ms: u64, max_lifetime_ms: u64) -> Dema
         large_bytes: if is_small { 0.0 } else { charge_bytes },
         table_ms: message.get_expiry_ms().saturating_sub(unix_ms).min(max_lifetime_ms) as f64,
     }
-}
-
-/// Large messages dominate the bytes in flight wherever they matter.
-fn measure_waiting_demand(client: &ClientQuota) -> Demand {
-    let small_bytes = client.lane_bytes.get_used();
-    let large_bytes = client.in_flight_bytes.get_used().saturating_sub(small_bytes);
-    Demand { small_bytes: small_bytes as f64, large_bytes: large_bytes as f64, table_ms: 0.0 }
 }
 
 pub struct SavedMessage {
