@@ -30,7 +30,11 @@ The price is that every follower of a chain needs a route to the members. A sign
 - A follower's own service stored results that nobody compared, and a read without `proofs=true` served them. They now need a proof, and `f + 1` signatures of other results stop the service.
 - No digest covers where a lane's range starts, so an upstream could prepend batches of an earlier block, and the execution would differ from the summary. The follower checks each lane's sequence first, and blames the upstream.
 - A follower with `retention_s` whose disk filled within 512 blocks of its last checkpoint stayed `disk_full` after every block had expired, because only a new block caused a checkpoint. A model tester found it with
-  `max_disk_bytes` of 32 MiB. Low space now causes one. The blocks from the oldest message that is unexpired at the head still cannot be pruned; that would take a snapshot, as at a member.
+  `max_disk_bytes` of 32 MiB. Low space now causes one.
+- That checkpoint still replayed from the oldest message that was unexpired at the follower's head, whose time had stopped. A disk that one message lifetime filled stayed full for ever.
+  Dropping those entries would be wrong, since the next blocks are as old as the head and can repeat a message. A member's snapshot would do, but a group without an interval takes none.
+  Once the group's time has passed every expiry, the follower now writes a checkpoint that contains its table, 29 bytes per message, as a restored snapshot does. The table has no owner or
+  exact expiry per entry, so it writes equivalent ones; nobody signs these bytes.
 - A second Prometheus job broke the guide's step that appended the TLS settings to the file. The guide's test now checks both jobs.
 
 ## Measurements

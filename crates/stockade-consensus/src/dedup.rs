@@ -26,6 +26,7 @@ const BURST_DIVISOR: u64 = 8;
 const UNORDERED_POOL_DIVISOR: u64 = 4;
 
 const TABLES_PER_BUCKET: usize = 20;
+const _: () = assert!((BUCKET_MS as usize).is_multiple_of(TABLES_PER_BUCKET));
 
 #[derive(Debug)]
 struct Bucket {
@@ -283,6 +284,33 @@ impl DedupTable {
     pub fn get_first_height(&self) -> Option<u64> {
         self.buckets.values().map(|bucket| bucket.first_height).min()
     }
+
+    /// Makes [`Self::get_first_height`] return `height` until the present buckets have expired.
+    pub fn set_first_height(&mut self, height: u64) {
+        self.buckets.values_mut().for_each(|bucket| bucket.first_height = height);
+    }
+
+    /// Returns whether every entry has expired at `timestamp_ms`.
+    pub fn is_expired_at(&self, timestamp_ms: u64) -> bool {
+        self.buckets.range(timestamp_ms / BUCKET_MS..).next().is_none()
+    }
+
+    /// Returns entries whose insertion yields an equal table: the key, an expiry, an owner and the index's low 32 bits.
+    /// The table keeps only the range of an expiry and the counts per owner, so those two can differ from the message's.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Key, u64, ReplicaId, u32)> {
+        self.buckets.iter().flat_map(|(number, bucket)| {
+            let owners = (bucket.counts.iter().enumerate()).flat_map(|(index, &count)| {
+                std::iter::repeat_n(ReplicaId::from_index(index), count as usize)
+            });
+            let expiries = (number * BUCKET_MS..).step_by(BUCKET_MS as usize / TABLES_PER_BUCKET);
+            let entries = (bucket.indexes.iter().zip(expiries)).flat_map(|(table, expires_at_ms)| {
+                table.iter_entries().map(move |entry| (entry, expires_at_ms))
+            });
+            entries
+                .zip(owners)
+                .map(|(((key, index), expires_at_ms), owner)| (key, expires_at_ms, owner, index))
+        })
+    }
 }
 
 #[cfg(test)]
@@ -323,6 +351,25 @@ mod tests {
             }
         }
         counts
+    }
+
+    #[test]
+    fn listed_entries_rebuild_an_equal_table() {
+        let (mut table, mut rebuilt) = (DedupTable::new(), DedupTable::new());
+        for index in 0..3_000 {
+            let (id, owner) = (Digest::of_value("test", &index), ReplicaId::from_index(index as usize % 7));
+            table.insert_entry(
+                DedupEntry { id, expires_at_ms: 5_000 + index * index % 2_999, owner },
+                index,
+                1,
+            );
+        }
+        for (key, expires_at_ms, owner, index) in table.iter_entries() {
+            let id = Digest(std::array::from_fn(|position| key.get(position).copied().unwrap_or(0)));
+            assert!(rebuilt.insert_entry(DedupEntry { id, expires_at_ms, owner }, index.into(), 0));
+        }
+        assert!(rebuilt.has_same_live_entries(&table));
+        assert_eq!([7_999, 8_000].map(|timestamp_ms| table.is_expired_at(timestamp_ms)), [false, true]);
     }
 
     #[test]

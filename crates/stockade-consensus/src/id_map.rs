@@ -36,6 +36,10 @@ impl IdMap {
         Some(self.entries[*self.positions.find(self.hasher.hash_one(key), has_key)? as usize].1)
     }
 
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Key, u32)> {
+        self.entries.iter().copied()
+    }
+
     /// Returns whether `key` was absent. A key that is present keeps its value.
     pub fn insert_key(&mut self, key: Key, value: u32) -> bool {
         let Self { entries, positions, hasher } = self;

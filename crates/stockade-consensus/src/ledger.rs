@@ -167,6 +167,21 @@ impl Ledger {
         Ok(())
     }
 
+    /// Appends the deduplication table for [`Self::restore`] to `output`. Its entries then count as restored, so the
+    /// blocks that list them may be deleted. No executed block may await finality. Replicas can write different bytes.
+    pub fn export_entries(&mut self, output: &mut Vec<u8>) {
+        output.reserve_exact((self.dedup.get_live_count() * SNAPSHOT_ENTRY_BYTES) as usize);
+        for entry in self.dedup.iter_entries() {
+            SnapshotEntry::serialize(&entry, output).expect("writing to a Vec does not fail");
+        }
+        self.dedup.set_first_height(RESTORED_HEIGHT);
+    }
+
+    /// Returns whether every message in the deduplication table has expired at the block time `timestamp_ms`.
+    pub fn is_table_expired_at(&self, timestamp_ms: u64) -> bool {
+        self.dedup.is_expired_at(timestamp_ms)
+    }
+
     /// Returns whether the deduplication table still has entries from a snapshot, which no stored block lists.
     pub fn has_restored_entries(&self) -> bool {
         self.dedup.get_first_height() == Some(RESTORED_HEIGHT)

@@ -5,7 +5,7 @@
 //! - The read lease runs from the start of a quorum's confirmation, and only while the log is known to be a prefix of the
 //!   confirmed history: it agrees with each closing block, and has passed the newest recovery.
 //!
-//! Memory: the deduplication table, and the outputs of one block.
+//! Memory: the deduplication table, its encoding while the disk is full, and the outputs of one block.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -42,6 +42,9 @@ pub struct Follower {
     known_epochs: EpochChain,
     lease_expiry: Instant,
     confirmed_block: Option<DeliverySummary>,
+    confirmed_at: Instant,
+    /// Of the newest checkpoint. Storage prunes only below it.
+    replay_from_height: u64,
     snapshots: BTreeSet<SnapshotId>,
     catch_up: CatchUpStatus,
     needed_snapshot_height: Option<u64>,
@@ -56,6 +59,7 @@ impl Follower {
         mut recovered: RecoveredState,
         replay: impl Iterator<Item = Arc<FinalBlock>>,
     ) -> Result<Self, StartError> {
+        let replay_from_height = recovered.checkpoint.as_ref().map_or(1, |stored| stored.replay_from_height);
         let ReplayedLog { ledger, governance, epochs, .. } =
             replay_log(&known_epochs, &mut recovered, replay)?;
         Ok(Self {
@@ -66,6 +70,8 @@ impl Follower {
             known_epochs,
             lease_expiry: Instant::default(),
             confirmed_block: None,
+            confirmed_at: Instant::default(),
+            replay_from_height,
             snapshots: BTreeSet::new(),
             catch_up: CatchUpStatus::default(),
             needed_snapshot_height: None,
@@ -115,12 +121,35 @@ impl Follower {
         Ok(())
     }
 
-    /// Stores the state at the head. Storage prunes only below the replay range of the newest checkpoint.
-    pub fn append_checkpoint(&mut self) {
-        // Entries that came from a snapshot cannot be rebuilt from stored blocks, so its checkpoint stays the newest.
-        if self.ledger.get_head().height > 0 && !self.ledger.has_restored_entries() {
-            let checkpoint = Arc::new(create_checkpoint(&self.ledger, &self.governance));
-            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint)));
+    fn append_checkpoint(&mut self) {
+        // Restored entries cannot be rebuilt from stored blocks, so their checkpoint stays the newest.
+        if !self.ledger.has_restored_entries() {
+            self.store_checkpoint(create_checkpoint(&self.ledger, &self.governance));
+        }
+    }
+
+    fn store_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.replay_from_height = checkpoint.replay_from_height;
+        self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint.into())));
+    }
+
+    /// Lets storage prune below `expired_height`, as far as the messages there have expired. Call it repeatedly while the
+    /// disk is full, since no block then causes a checkpoint or removes an entry from the deduplication table.
+    pub fn release_expired_blocks(&mut self, now: Instant, expired_height: u64) {
+        if expired_height <= self.replay_from_height {
+            return;
+        }
+        let elapsed_ms = (now.max(self.confirmed_at) - self.confirmed_at).as_millis() as u64;
+        let group_time_ms =
+            self.confirmed_block.map_or(0, |block| block.timestamp_ms.saturating_add(elapsed_ms));
+        if self.ledger.get_replay_height() > self.replay_from_height {
+            self.append_checkpoint();
+        } else if self.ledger.is_table_expired_at(group_time_ms) {
+            // The next blocks are older than `group_time_ms`, so their execution still needs the table.
+            let Checkpoint { height, state, .. } = create_checkpoint(&self.ledger, &self.governance);
+            let mut state = Vec::from(state);
+            self.ledger.export_entries(&mut state);
+            self.store_checkpoint(Checkpoint { height, replay_from_height: height + 1, state: state.into() });
         }
     }
 
@@ -139,6 +168,7 @@ impl Follower {
         let (first_index, epoch_proofs) =
             (ledger.get_head().message_count, self.delivered_epochs.get_proofs().to_vec());
         (self.ledger, self.governance) = (ledger, Arc::new(governance));
+        self.replay_from_height = checkpoint.replay_from_height;
         let output =
             ServiceOutput::InstallCheckpoint { checkpoint: checkpoint.into(), epoch_proofs, first_index };
         self.outputs.extend([Output::SetEpochs(self.delivered_epochs.clone()), Output::Service(output)]);
@@ -154,7 +184,7 @@ impl Follower {
         block: Option<DeliverySummary>,
     ) -> Result<(), StartError> {
         self.check_history(&epochs)?;
-        (self.known_epochs, self.confirmed_block) = (epochs, block);
+        (self.known_epochs, self.confirmed_block, self.confirmed_at) = (epochs, block, started_at);
         self.lease_expiry = compute_lease_expiry(started_at);
         Ok(())
     }

@@ -128,13 +128,7 @@ impl EventLoop {
         match notification {
             Notification::Stop(result) => return result.map(std::ops::ControlFlow::Break),
             Notification::Storage(StorageEvent::Failed(error)) => return Err(error.into()),
-            Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => {
-                self.is_space_low = is_space_low;
-                // No block is stored from now on, so no periodic checkpoint would let storage prune the expired ones.
-                if is_space_low {
-                    self.follower.append_checkpoint();
-                }
-            }
+            Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => self.is_space_low = is_space_low,
             Notification::Service(notification) => {
                 let now = self.upstream.clock.get_now();
                 self.service.handle_notification(
@@ -267,6 +261,10 @@ impl EventLoop {
         replace_if_changed(&self.upstream.needed_snapshot_height, self.follower.get_needed_snapshot_height());
         let height = service.service_applied_height.map_or(u64::MAX, |height| height.saturating_add(1));
         self.service.execute_output(ServiceOutput::AllowPruning { height }, &self.writer);
+        if self.is_space_low {
+            // Its checkpoint is appended only after the status below has told the API that entries are restored.
+            self.follower.release_expired_blocks(now.instant, service.expired_height.min(height));
+        }
 
         let (status, epochs) = (self.follower.get_status(now), self.follower.get_delivered_epochs().clone());
         let mut node_status = NodeStatus {

@@ -374,7 +374,6 @@ fn follower_with_retention_prunes_a_disk_that_is_full_of_expired_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn follower_with_retention_prunes_a_full_disk_once_its_newest_messages_have_expired() {
     let group = start_group_with_small_follower();
     let expires_at = SystemTime::now() + Duration::from_secs(30);
@@ -389,7 +388,45 @@ fn follower_with_retention_prunes_a_full_disk_once_its_newest_messages_have_expi
     std::thread::sleep(
         expires_at.duration_since(SystemTime::now()).unwrap_or_default() + Duration::from_secs(5),
     );
-    assert!(!is_disk_full(), "known issue: the follower has not pruned 5 s after expires_at_ms");
+    assert!(!is_disk_full(), "the follower has not pruned 5 s after expires_at_ms");
+}
+
+#[test]
+fn follower_that_has_pruned_a_full_disk_restarts_with_its_deduplication_table() {
+    let mut group = start_group_with_small_follower();
+    let expires_at = SystemTime::now() + Duration::from_secs(25);
+    let expires_at_ms = expires_at.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let mut replies = Vec::new();
+    for byte in 0..12 {
+        let mut request = create_request(&vec![byte; 1 << 20]);
+        request["expires_at_ms"] = expires_at_ms.into();
+        replies.push(group.save_message(0, &request));
+    }
+    wait_until("the follower's disk is full", || {
+        group.get(FOLLOWER, "/readyz").1["error"]["cause"] == "disk_full"
+    });
+    let full_height = fetch_status_number(&group, FOLLOWER, "height");
+    // Without members, it stays at the height of its checkpoint.
+    stop_all(&mut group);
+    wait_until("the follower has pruned", || fetch_status_number(&group, FOLLOWER, "first_index") > 0);
+    assert!(SystemTime::now() + Duration::from_secs(1) > expires_at, "it has pruned unexpired messages");
+    let lookup = group.get(
+        FOLLOWER,
+        &format!("{}?allow_stale=true&expires_at_ms={expires_at_ms}", format_lookup(&replies[0])),
+    );
+    assert_eq!(lookup.1["error"]["code"], "pruned", "{lookup:?}");
+    let live_message_count = fetch_status_number(&group, FOLLOWER, "live_message_count");
+    group.stop_replica(FOLLOWER, Signal::SIGKILL);
+    group.launch_follower(FOLLOWER, "--config settings.toml");
+    wait_until("the follower has started", || group.get(FOLLOWER, "/v1/status").0 == 200);
+    assert!(fetch_status_number(&group, FOLLOWER, "height") >= full_height);
+    assert_eq!(fetch_status_number(&group, FOLLOWER, "live_message_count"), live_message_count);
+    assert!(live_message_count > 0);
+
+    group.start_all();
+    let reply = group.save_message(0, &create_request(b"after the restart"));
+    assert_eq!(reply["index"], replies.len());
+    wait_until_served(&group, FOLLOWER, &reply);
 }
 
 #[test]
