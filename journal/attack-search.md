@@ -1,7 +1,7 @@
 # Searching for worse attacks
 
 Three rounds of leader rules had each passed the scenarios that they were written against. The rules that judge the leader by outcome needed a check by
-somebody who wrote none of them, against attacks that nobody had chosen. A model tester built `stockade-testbed search` and `table` for that.
+a model that wrote none of them, against attacks that nobody had chosen. A model tester built `stockade-testbed search` and `table` for that.
 [The testbed's README](../crates/stockade-testbed/README.md#targets) defines the figures.
 
 ## Decisions

@@ -14,7 +14,7 @@ Two models ran the twelve schedules below, once per commit, with up to eight gro
 | `withholding_bursts` | Held | **Failed** promise 2: up to 1.25, and 1.35 at the worst entry replica. Host contention and a regression were not separated |
 | The other ten | Held | Held |
 | Upgrade from `cc4f143` by drain, by SIGKILL, and with the change of `lane_window_bytes` | Held. After its SIGKILL, one honest member was demoted for slow leading for 20 s; the cause is not known | Not run |
-| `faults.toml`, `time_scale=0.25` | Interrupted in its last fault, without a verdict. [The author's run](lane-path-figures.md#faults) had one violation | Not run |
+| `faults.toml`, `time_scale=0.25` | Interrupted in its last fault, without a verdict. [The earlier run](lane-path-figures.md#faults) had one violation | Not run |
 
 ## Check of `cc4f143`
 

@@ -1,6 +1,6 @@
 # Review of checks that were loosened for the coded data path
 
-Five checks had been changed by the authors of the code that they test. Each was compared with the promises by someone who had not changed it.
+Five checks had been changed by the models that wrote the code that they test. Each was compared with the promises by a model that had not changed it.
 
 | Check | What it let through | Decision |
 |---|---|---|

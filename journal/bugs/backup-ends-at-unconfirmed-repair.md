@@ -1,6 +1,6 @@
 # A backup ended below an unconfirmed repair without an error
 
-Found by a model tester of this round's fixes. After a repair from a single holder, `backup create` succeeded with 34 of 212 blocks, and a recovery dropped the others.
+Found by a model tester of the fixes. After a repair from a single holder, `backup create` succeeded with 34 of 212 blocks, and a recovery dropped the others.
 
 **Cause.** Rebuilding a record needed the block's proposal, which a catch-up does not store. The report listed only unreadable records as damage.
 

@@ -1,6 +1,6 @@
 # A backup lacked a block that its member had pruned and fetched again
 
-Found by a model tester of this round's fixes. Each backup of an intact archive reported a damaged block, whose messages a restore lost.
+Found by a model tester of the fixes. Each backup of an intact archive reported a damaged block, whose messages a restore lost.
 
 **Cause.** Pruning deletes whole segments, so the main log keeps records of pruned heights whose batches are deleted. A copy and a rebuild of the height index treated them as repairs of the earlier log.
 

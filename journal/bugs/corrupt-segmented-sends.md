@@ -1,6 +1,6 @@
 # A member whose segmented sends were corrupted did not vote
 
-Found by a model helper, and shown with the test relay. Handshakes and keep-alives are single packets, so its links started.
+Found by a model developer, and shown with the test relay. Handshakes and keep-alives are single packets, so its links started.
 
 **Cause.** Segmentation ended only if the kernel refused it. A device with a faulty checksum offload reports nothing.
 

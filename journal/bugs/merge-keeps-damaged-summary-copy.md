@@ -1,6 +1,6 @@
 # A merged backup kept a damaged copy of a summary
 
-Found by a model that followed a tester's lead about the `summaries` file. Damage to that file alone has no effect. But if every backup had lost a block's record, and the first had a damaged copy of its summary,
+Found by a model that followed a model tester's lead about the `summaries` file. Damage to that file alone has no effect. But if every backup had lost a block's record, and the first had a damaged copy of its summary,
 the merged backup could prove no range across that block, although another backup had the summary.
 
 **Cause.** The merge took the first copy that stated the right height.

@@ -1,6 +1,6 @@
 # A paused replica had no room for the snapshot that it needed
 
-Recorded by a model helper as a remainder of `full-disk-never-pruned.md`.
+Recorded by a model developer as a remainder of `full-disk-never-pruned.md`.
 
 **Cause.** The replica kept its two obsolete snapshots until the download was confirmed. The failed download also stayed on the disk, and
 kept it completely full.

@@ -1,6 +1,6 @@
 # A recovery kept an unconfirmed record, which no service applies
 
-Found by a model tester of this round's fixes. Two survivors had each repaired one block from the other. After the recovery, three of four services never started.
+Found by a model tester of the fixes. Two survivors had each repaired one block from the other. After the recovery, three of four services never started.
 
 **Cause.** A backup's report did not list unconfirmed records, so the plan neither merged the confirmed copy nor named the block.
 

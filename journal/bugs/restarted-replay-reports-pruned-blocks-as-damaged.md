@@ -1,6 +1,6 @@
 # A restart during a replay from height 0 reported pruned blocks as damaged
 
-Found by a model tester of this round's fixes. A pruned replica that damage had set back to height 0 repaired its block, began to replay from an archive, and was restarted. Reads of its pruned heights and lookups of absent ids then got 503 until it pruned again.
+Found by a model tester of the fixes. A pruned replica that damage had set back to height 0 repaired its block, began to replay from an archive, and was restarted. Reads of its pruned heights and lookups of absent ids then got 503 until it pruned again.
 
 **Cause.** Appending block 1 sets the manifest's first height to 1, but keeps the checkpoints. The next start uses the repaired checkpoint above the gap.
 

@@ -7,7 +7,7 @@ So the cause below fits those runs, but was shown only in the simulator.
 **Cause.** A member that is far behind still answers statuses, so the others have a responsive quorum that cannot vote. They reported `no_progress`, and kept
 admitting until their lanes were full. An admitted message waited 25 s for that member.
 
-**Fix.** After 5 s without a block, a replica answers `unavailable`. This reverses a decision of [health.md](health.md). Records and the batches of barriers
+**Fix.** After 5 s without a block, a replica answers `unavailable`. This reverses a decision of [health.md](../health.md). Records and the batches of barriers
 are not refused, and an idle leader proposes every second, so the end of a stall needs no message.
 
 **Cost.** A message that arrives more than 5 s into a view change is retried by its client instead of queued.

@@ -1,6 +1,6 @@
 # A stranger's flood blocked dials from unadvertised addresses
 
-Found by a model helper, and shown in the transport's tests. Members at their advertised addresses, and existing links, have their own sockets and were not affected.
+Found by a model developer, and shown in the transport's tests. Members at their advertised addresses, and existing links, have their own sockets and were not affected.
 
 **Cause.** All other sources shared the listen socket's queue and quota, one quota of handshakes, and one handshake slot per member.
 

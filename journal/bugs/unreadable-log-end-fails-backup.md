@@ -1,6 +1,6 @@
 # A bad sector in the newest signing state or after the last block fails a backup
 
-Recorded by a model helper as the remainder of `unreadable-sector-fails-backup.md`. `backup create` named the unreadable file and wrote no usable backup, so a group could not be recovered from its only surviving disk.
+Recorded by a model developer as the remainder of `unreadable-sector-fails-backup.md`. `backup create` named the unreadable file and wrote no usable backup, so a group could not be recovered from its only surviving disk.
 
 **Cause.** The commit area has the segment's synced length and the prepared certificate. Without it, or without a readable block after the sector, the copy cannot tell which blocks it lacks, and the description could not say so.
 

@@ -1,6 +1,6 @@
 # One unreadable sector failed every start
 
-Recorded by a model helper as the cost of `read-error-discards-data.md`.
+Recorded by a model developer as the cost of `read-error-discards-data.md`.
 
 **Cause.** A start scans the newest segment, and any failed read ended it.
 

@@ -1,6 +1,6 @@
 # A backup with an unchecked checkpoint was verified and restored
 
-Found by a model tester of this round's fixes. A hostile member marked block 1 as unconfirmed and removed the live messages from its checkpoint. `backup verify` and `restore` succeeded, and a retry halted the group or got a second receipt.
+Found by a model tester of the fixes. A hostile member marked block 1 as unconfirmed and removed the live messages from its checkpoint. `backup verify` and `restore` succeeded, and a retry halted the group or got a second receipt.
 
 **Cause.** The replay ended at an unconfirmed record, and only `recovery plan` read `is_state_verified`. `restore` also accepted a replay that damage or pruning had prevented. The replay trusted the unchecked record of a block with a damaged batch and the message locations of an unmarked record, and compared only the number of live messages.
 
