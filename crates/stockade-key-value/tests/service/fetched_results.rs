@@ -11,6 +11,7 @@ use std::{
     },
 };
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use stockade_node::MAX_RESULT_BYTES;
 use stockade_replica::{
@@ -18,6 +19,7 @@ use stockade_replica::{
     wire::{Artifact, Frame},
 };
 use stockade_results::ResultStore;
+use stockade_types::ResultProof;
 
 use crate::{
     counter::CounterGroup,
@@ -38,6 +40,16 @@ impl CounterGroup {
             })
         });
         (counters, index)
+    }
+
+    /// Starts a group that keeps its further blocks, and in which a new disk must restore a snapshot.
+    fn start_with_pruned_log() -> Self {
+        let mut counters = Self::start(enable_retention);
+        counters.group.write_until_pruned(0..4, 0);
+        counters.nodes = Default::default();
+        counters.group.configs.iter_mut().for_each(|config| config.snapshots.retention_s = Some(3_600));
+        (0..4).for_each(|replica| counters.start_node(replica));
+        counters
     }
 
     /// Waits until a certified snapshot of each of `replicas` includes every message so far.
@@ -88,6 +100,30 @@ fn member_that_restored_a_snapshot_fetches_the_results_of_the_retained_blocks() 
 }
 
 #[test]
+fn quorum_signs_a_result_that_only_f_plus_one_services_have_computed() {
+    let mut counters = CounterGroup::start_with_pruned_log();
+    counters.save_with_result(0..4);
+    counters.services[2..].iter().for_each(|service| service.lock_state().is_down = true);
+    let index = counters.save_with_result(0..2);
+    counters.wait_for_snapshots_above_results(0..2);
+    counters.nodes[3] = None;
+    fs::remove_dir_all(&counters.group.configs[3].data_directory).unwrap();
+    counters.reset_service(3, 0);
+    counters.start_node(3);
+    for replica in [0, 1, 3] {
+        wait_until(&format!("replica {replica} has the proof of a quorum"), || {
+            let reply = counters.group.get(replica, &format!("/v1/results/{index}")).1;
+            reply["result_proof"].as_str().is_some_and(|encoding| {
+                let proof: ResultProof =
+                    borsh::from_slice(&BASE64_STANDARD.decode(encoding).unwrap()).unwrap();
+                proof.proof.certificate.signatures.len() == 3
+            })
+        });
+    }
+    assert!(!counters.list_result_files(3, "inserted").is_empty(), "the service has replayed the block");
+}
+
+#[test]
 fn members_fetch_the_results_from_the_only_holder_without_a_read() {
     let (mut counters, index) = CounterGroup::start_with_old_result();
     wait_until("replica 0 has stored a certificate", || {
@@ -122,11 +158,7 @@ fn results_survive_the_replacement_of_every_disk_on_readiness_alone() {
 /// The store is pruned once per second, here also while the log starts above the restored snapshot.
 #[test]
 fn member_with_retention_fetches_the_results_of_blocks_that_it_backfills_late() {
-    let mut counters = CounterGroup::start(enable_retention);
-    counters.group.write_until_pruned(0..4, 0);
-    counters.nodes = Default::default();
-    counters.group.configs.iter_mut().for_each(|config| config.snapshots.retention_s = Some(3_600));
-    (0..4).for_each(|replica| counters.start_node(replica));
+    let mut counters = CounterGroup::start_with_pruned_log();
     let index = counters.save_with_result(0..4);
     counters.wait_for_snapshots_above_results(0..4);
     counters.save_with_result(0..4);

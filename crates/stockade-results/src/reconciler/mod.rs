@@ -1,4 +1,4 @@
-//! Obtains what the store lacks below the service's height: certificates with current keys, and results.
+//! Obtains what the store lacks below the service's height: certificates with a quorum of current keys, and results.
 //!
 //! Invariants:
 //! - Only results that a certificate with `f + 1` current keys proves are stored, so any one holder can supply them.
@@ -229,6 +229,12 @@ impl ResultReconciler {
         self.jobs.iter().filter(|job| job.priority == priority).count()
     }
 
+    fn has_quorum_of_signers(&self, claims: &ResultClaims) -> bool {
+        let signers: MemberSet = claims.keys().copied().chain(self.prover.get_signer()).collect();
+        let epochs = self.prover.get_epochs();
+        (signers & epochs.get_newest().members).len() >= epochs.get_newest().thresholds.quorum
+    }
+
     fn update_queues(&mut self, context: &ReconcilerContext) {
         let (now, keys) = (context.now, Some(list_keys(&self.prover.get_epochs())));
         if self.keys != keys {
@@ -307,8 +313,16 @@ impl ResultReconciler {
         priority: Priority,
         start_height: u64,
     ) -> io::Result<u64> {
-        let targets = Targets::inspect_window(&self.prover, context, heights.clone(), &self.suspect_heights)
-            .inspect_err(|_| self.failed_heights.insert_range(heights.clone()))?;
+        // A client's read needs only `f + 1` signatures.
+        let seeks_quorum = priority == Priority::Background && self.has_quorum_of_signers(context.claims);
+        let targets = Targets::inspect_window(
+            &self.prover,
+            context,
+            heights.clone(),
+            &self.suspect_heights,
+            seeks_quorum,
+        )
+        .inspect_err(|_| self.failed_heights.insert_range(heights.clone()))?;
         self.suspect_heights.remove_range(heights);
         let read_bytes = targets.read_bytes;
         let mut job = Job::new(targets, priority, start_height);

@@ -81,8 +81,8 @@ impl SigningRound {
             .filter(move |candidate| candidate.certificate.signatures.len() >= required)
     }
 
-    /// Returns whether `f + 1` members have signed the same results of `target`, in any statements. They would sign one
-    /// statement for a shorter range.
+    /// Returns whether `f + 1` members, or the quorum that `target` seeks, have signed the same results of it, in any
+    /// statements. They would sign one statement for a shorter range.
     pub fn has_agreement(&self, target: &Target) -> bool {
         let mut signer_counts = BTreeMap::new();
         for candidate in self.candidates.values() {
@@ -90,7 +90,8 @@ impl SigningRound {
                 *signer_counts.entry(block).or_insert(0) += candidate.certificate.signatures.len();
             }
         }
-        let required = self.membership.thresholds.one_honest;
+        let thresholds = &self.membership.thresholds;
+        let required = if target.seeks_quorum { thresholds.quorum } else { thresholds.one_honest };
         signer_counts
             .iter()
             .any(|(block, &signer_count)| signer_count >= required && target.accepts_block(block))

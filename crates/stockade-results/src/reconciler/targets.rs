@@ -11,7 +11,7 @@ use stockade_types::{BlockResults, DeliverySummary, EpochChain, HeightRanges, Me
 use super::{ReconcilerContext, ResultClaims};
 use crate::{ResultProver, certificates::CertifiedBlocks, prover::covers_height, segment::StoredBlock};
 
-/// A block with messages whose results are missing, damaged or not certified by current keys.
+/// A block with messages whose results are missing, damaged or not certified by a quorum of current keys.
 pub(super) struct Target {
     pub summary: DeliverySummary,
     /// The stored entry. No other results may replace it.
@@ -21,9 +21,17 @@ pub(super) struct Target {
     pub certified: Option<BlockResults>,
     /// Whether a stored certificate proves it, possibly with retired keys.
     has_certificate: bool,
+    /// Whether a stored certificate has a quorum of current keys.
+    has_quorum: bool,
+    /// Whether it was readable and certified at the inspection, so that the job only adds signatures.
+    pub seeks_quorum: bool,
 }
 
 impl Target {
+    fn needs_signatures(&self) -> bool {
+        self.certified.is_none() || (self.seeks_quorum && !self.has_quorum)
+    }
+
     /// Returns whether `block` can be the results of this block at this replica.
     pub fn accepts_block(&self, block: &BlockResults) -> bool {
         self.stored
@@ -64,12 +72,14 @@ fn is_current(certified: &CertifiedBlocks, epochs: &EpochChain, height: u64) -> 
 }
 
 impl Targets {
-    /// Reads the bodies at `suspect_heights`, and the log's summaries only if something is lacking.
+    /// Reads the bodies at `suspect_heights`, and the log's summaries only if something is lacking. Unless `seeks_quorum`,
+    /// blocks that lack only the signatures of a quorum are deferred.
     pub fn inspect_window(
         prover: &ResultProver,
         context: &ReconcilerContext,
         heights: RangeInclusive<u64>,
         suspect_heights: &HeightRanges,
+        seeks_quorum: bool,
     ) -> io::Result<Self> {
         let (mut targets, epochs) = (Self::default(), prover.get_epochs());
         targets.heights.extend(context.has_quorum_claims.then(|| heights.clone()));
@@ -81,18 +91,7 @@ impl Targets {
             targets.damaged_heights.extend((!block.has_intact_body()).then(|| block.entry.get_height()));
         }
         let certificates = prover.store.list_certificates(&heights);
-        let current = Vec::from_iter(
-            certificates.iter().filter(|certified| !certified.certificate.rests_on_retired_keys(&epochs)),
-        );
-        let is_complete = |block: &&StoredBlock| {
-            let block = block.entry.to_block_results();
-            !targets.damaged_heights.contains(&block.height)
-                && current.iter().any(|certified| {
-                    certified.blocks.binary_search(&block).is_ok()
-                        && covers_height(&certified.certificate, &epochs, block.height)
-                })
-        };
-        let complete_blocks = Vec::from_iter(own_blocks.iter().filter(is_complete));
+        let complete_blocks = targets.list_complete_blocks(&own_blocks, &certificates, &epochs, seeks_quorum);
         let [first, last] = [heights.start(), heights.end()].map(|&height| prover.log.read_summary(height));
         if let Some((first, last)) = first.zip(last) {
             let result_count: u64 =
@@ -117,18 +116,57 @@ impl Targets {
                     if !find_holders(context.claims, &summary, &summary).is_empty()
                         && (is_readable || !context.is_space_low) =>
                 {
-                    let target =
-                        Target { summary, stored, is_readable, certified: None, has_certificate: false };
+                    let target = Target {
+                        summary,
+                        stored,
+                        is_readable,
+                        certified: None,
+                        has_certificate: false,
+                        has_quorum: false,
+                        seeks_quorum: false,
+                    };
                     targets.blocks.insert(height, target);
                 }
                 _ => targets.deferred_heights.insert_range(height..=height),
             }
         }
         certificates.iter().for_each(|certified| targets.apply_certificate(certified, &epochs));
+        for target in targets.blocks.values_mut() {
+            target.seeks_quorum = seeks_quorum && target.is_readable && target.certified.is_some();
+        }
         Ok(targets)
     }
 
+    /// Returns those of `own_blocks` that need no job now, and defers the ones among them that lack a quorum.
+    fn list_complete_blocks<'a>(
+        &mut self,
+        own_blocks: &'a [StoredBlock],
+        certificates: &[Arc<CertifiedBlocks>],
+        epochs: &EpochChain,
+        seeks_quorum: bool,
+    ) -> Vec<&'a StoredBlock> {
+        let signer_counts = Vec::from_iter(
+            certificates.iter().map(|certified| certified.certificate.list_current_signers(epochs).len()),
+        );
+        let thresholds = &epochs.get_newest().thresholds;
+        let is_complete = |stored: &&StoredBlock| {
+            let block = stored.entry.to_block_results();
+            let covering = certificates.iter().zip(&signer_counts).filter(|(certified, _)| {
+                certified.blocks.binary_search(&block).is_ok()
+                    && covers_height(&certified.certificate, epochs, block.height)
+            });
+            let signer_count = covering.map(|(_, &signer_count)| signer_count).max().unwrap_or(0);
+            let is_deferred =
+                !seeks_quorum && (thresholds.one_honest..thresholds.quorum).contains(&signer_count);
+            self.deferred_heights.extend(is_deferred.then_some(block.height..=block.height));
+            !self.damaged_heights.contains(&block.height)
+                && (is_deferred || signer_count >= thresholds.quorum)
+        };
+        own_blocks.iter().filter(is_complete).collect()
+    }
+
     fn apply_certificate(&mut self, certified: &CertifiedBlocks, epochs: &EpochChain) {
+        let has_quorum = certified.certificate.has_current_quorum(epochs);
         for block in certified
             .blocks
             .iter()
@@ -138,6 +176,7 @@ impl Targets {
                 self.blocks.get_mut(&block.height).filter(|target| target.accepts_block(block))
             {
                 target.has_certificate = true;
+                target.has_quorum |= has_quorum;
                 target.certified =
                     target.certified.or(is_current(certified, epochs, block.height).then_some(*block));
             }
@@ -147,10 +186,11 @@ impl Targets {
     /// Returns whether `certified`, if it is valid, proves more than the stored certificates. One with retired keys can
     /// only prove results that this member already has.
     pub fn is_improved_by(&self, certified: &CertifiedBlocks, epochs: &EpochChain) -> bool {
+        let has_quorum = certified.certificate.has_current_quorum(epochs);
         certified.blocks.iter().any(|block| {
             self.blocks.get(&block.height).is_some_and(|target| {
                 let is_first = target.stored.is_some() && !target.has_certificate;
-                target.certified.is_none()
+                (target.certified.is_none() || (has_quorum && !target.has_quorum))
                     && target.accepts_block(block)
                     && covers_height(&certified.certificate, epochs, block.height)
                     && (is_first || is_current(certified, epochs, block.height))
@@ -181,9 +221,9 @@ impl Targets {
         self.blocks.values().filter(|target| !target.is_readable)
     }
 
-    /// Yields the targets at `heights` that lack a certificate with current keys.
+    /// Yields the targets at `heights` that lack a certificate with current keys, or the quorum that they seek.
     pub fn iter_uncertified(&self, heights: RangeInclusive<u64>) -> impl DoubleEndedIterator<Item = &Target> {
-        self.blocks.range(heights).map(|(_, target)| target).filter(|target| target.certified.is_none())
+        self.blocks.range(heights).map(|(_, target)| target).filter(|target| target.needs_signatures())
     }
 
     /// Returns the summaries of the first and the last of those.
@@ -198,8 +238,7 @@ impl Targets {
 
     /// Returns the heights from the first to the last one that still lacks something.
     pub fn get_incomplete_heights(&self) -> Option<RangeInclusive<u64>> {
-        let incomplete =
-            self.blocks.iter().filter(|(_, target)| !target.is_readable || target.certified.is_none());
+        let incomplete = self.blocks.iter().filter(|(_, target)| !target.is_readable || !target.has_quorum);
         let heights = HeightRanges::from_iter(incomplete.map(|(&height, _)| height))
             .compute_union(&self.deferred_heights);
         Some(heights.get_first_height()?..=heights.get_last_height()?)

@@ -276,6 +276,18 @@ impl Group {
         };
         summaries.iter().filter(is_proven).map(|block| block.height).collect()
     }
+
+    /// Returns those of [`Self::list_proven_heights`] whose proofs have a quorum of current keys.
+    fn list_quorum_heights(&self, index: usize) -> Vec<u64> {
+        let has_quorum = |&height: &u64| {
+            let block = self.log.read_summary(height).unwrap();
+            matches!(
+                self.members[index].prover.prove_block(&block, SignerGoal::OneHonest).unwrap(),
+                ResultLookup::Found(Some(proven)) if proven.proof.certificate.has_current_quorum(&self.keys.epochs)
+            )
+        };
+        self.list_proven_heights(index).into_iter().filter(has_quorum).collect()
+    }
 }
 
 fn list_result_heights() -> Vec<u64> {
@@ -529,17 +541,37 @@ fn cached_proof_of_f_plus_one_signers_is_replaced_by_a_stored_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "no member has the proof of a quorum")]
 fn quorum_signs_the_results_that_it_has_fetched_from_f_plus_one_holders() {
     let mut group = Group::new(|index, _| (index < 3).then_some(0));
     group.run_for(120);
-    let block = group.log.read_summary(39).unwrap();
-    let has_quorum = |member: &Member| match member.prover.prove_block(&block, SignerGoal::OneHonest).unwrap()
-    {
-        ResultLookup::Found(Some(proven)) => proven.proof.certificate.has_current_quorum(&group.keys.epochs),
-        lookup => panic!("the block at height 39 has no proof: {lookup:?}"),
-    };
-    assert!(group.members.iter().any(has_quorum), "no member has the proof of a quorum");
+    (0..MEMBER_COUNT).for_each(|index| assert_eq!(group.list_quorum_heights(index), list_result_heights()));
+    let request_count = group.request_count;
+    group.run_for(120);
+    assert_eq!(group.request_count, request_count);
+}
+
+#[test]
+fn quorum_signs_fetched_results_whatever_f_members_answer() {
+    for behavior in [Behavior::Silent, Behavior::FalseService, Behavior::FalseBodies, Behavior::RandomBytes] {
+        let mut group = Group::new(|index, _| {
+            (!(3..5).contains(&index)).then_some(u8::from(index > 4 && behavior == Behavior::FalseService))
+        });
+        group.members[5..].iter_mut().for_each(|member| member.behavior = behavior);
+        group.run_for(120);
+        (0..5).for_each(|index| {
+            assert_eq!(group.list_quorum_heights(index), list_result_heights(), "{behavior:?}")
+        });
+    }
+}
+
+#[test]
+fn members_sign_again_once_a_certificate_has_less_than_a_quorum_of_current_keys() {
+    let mut group = Group::new(|_, _| Some(0));
+    group.run_for(5);
+    group.start_epoch(&[0, 1, 2], 0);
+    assert_eq!(group.list_quorum_heights(0), [0; 0]);
+    group.run_for(5);
+    assert_eq!(group.list_quorum_heights(0), list_result_heights());
 }
 
 #[test]
