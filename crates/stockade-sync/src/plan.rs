@@ -47,7 +47,7 @@ pub(crate) enum BlockedReason {
 }
 
 impl Mode {
-    /// Panics unless the state diagram in `docs/architecture.md` has the transition. No input can cause that.
+    /// Panics unless the state diagram in the crate's `README.md` has the transition. No input can cause that.
     pub fn enter_mode(&mut self, next: Self) {
         use {BlockedReason::*, Mode::*};
         let is_allowed = match next {
