@@ -29,6 +29,7 @@ and none beside eight. Its socket buffers held only 400 kB of each page, so `TCP
 New slow requests could take the room as it was released, and a replica cannot tell them from correct clients on slow links. A message that does not fit is now sent from a window of half the client's capacity,
 which is 128 KiB within the reserve, and is read again for each window. Spilling to a file was rejected, since it needs descriptors and disk space. An unread response is now cancelled alone, without its connection.
 
-**Cost.** Up to about 20 reads of a message of 2 MiB while the limit is contended. By arithmetic, some 40 stalled clients still fill the reserve until `send_timeout_ms`.
+**Cost.** Up to about 20 reads of a message of 2 MiB while the limit is contended. The chunks that the HTTP library holds still fill the limit until `send_timeout_ms`. Arithmetic suggested that 40 stalled
+clients suffice. Against the test server with the default limit, 40 addresses with up to 24 requests each blocked no other client, and 248 addresses with two each did.
 
 **Test.** `client_reads_a_large_message_while_unsent_pages_of_others_fill_the_limit` and `large_message_is_read_and_subscribed_to_beside_twenty_slow_readers`.

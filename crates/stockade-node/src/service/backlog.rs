@@ -155,4 +155,29 @@ mod tests {
         assert!(refused_count > 0 && max_waiting_count <= 3_200, "max_waiting_count={max_waiting_count}");
         assert!(applied_count >= (500 - ORDERING_STEPS) * COUNT_PER_STEP, "applied_count={applied_count}");
     }
+
+    #[test]
+    #[should_panic(expected = "the service cannot begin the burst within max_wait")]
+    fn burst_before_the_first_applied_message_waits_at_most_max_wait() {
+        let (_, _, max_waiting_count) = run_steps(&[vec![250 * COUNT_PER_STEP], vec![0; 50]].concat());
+        assert!(
+            max_waiting_count <= 3_200,
+            "the service cannot begin the burst within max_wait: {max_waiting_count}"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the service cannot begin the burst within max_wait")]
+    fn simultaneous_bursts_at_four_replicas_wait_at_most_max_wait() {
+        let admit_burst = |_| {
+            let mut backlog = Backlog::default();
+            backlog.record_applied_block(&create_summary(0, COUNT_PER_STEP), STEP);
+            backlog.admit_messages(Instant::now(), 10_000, MAX_WAIT)
+        };
+        let admitted_count: usize = (0..4).map(admit_burst).sum();
+        assert!(
+            admitted_count <= 3_200,
+            "the service cannot begin the burst within max_wait: {admitted_count}"
+        );
+    }
 }

@@ -95,10 +95,9 @@ mod tests {
         assert!(queue.pop_query(start + duration * 2, 5).is_some());
     }
 
-    #[test]
-    fn queries_that_waited_for_a_height_run_at_it_within_a_bounded_debt() {
-        let (mut queue, mut now, duration) =
-            (QueryQueue::default(), Instant::now(), Duration::from_millis(50));
+    /// Returns how many of 100 queries that wait for one height are answered at it, if each takes `duration`.
+    fn count_exact_answers(duration: Duration) -> usize {
+        let (mut queue, mut now) = (QueryQueue::default(), Instant::now());
         assert!(queue.pop_query(now, 4).is_none());
         let push_query = |_| {
             let (reply, receiver) = oneshot::channel();
@@ -113,7 +112,12 @@ mod tests {
             queue.charge_time(now, duration);
             (now, answer_count) = (now + duration, answer_count + 1);
         }
-        assert_eq!(answer_count, 21);
+        answer_count
+    }
+
+    #[test]
+    fn queries_that_waited_for_a_height_run_at_it_within_a_bounded_debt() {
+        assert_eq!(count_exact_answers(Duration::from_millis(50)), 21);
     }
 
     #[test]
@@ -130,5 +134,12 @@ mod tests {
         let later = start + Duration::from_secs(4);
         assert!(queue.pop_query(later, 6).is_some_and(|query| !query.is_exact));
         assert_eq!(exact_receiver.try_recv(), Ok(Err(ServiceCallError::HeightPassed { min_height: 5 })));
+    }
+
+    /// Separate clients share no limit on their queries for exact heights.
+    #[test]
+    #[should_panic(expected = "queries missed their exact height")]
+    fn answers_the_exact_queries_of_100_clients_that_take_20_ms_each() {
+        assert_eq!(count_exact_answers(Duration::from_millis(20)), 100, "queries missed their exact height");
     }
 }

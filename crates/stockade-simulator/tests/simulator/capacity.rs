@@ -1,7 +1,8 @@
 //! The division of the capacity among honest bursts and filler. The capacity is 3 MB/s. All times are simulated.
 
-use std::time::Duration;
+use std::{iter::repeat_n, time::Duration};
 
+use stockade_replica::Admission;
 use stockade_simulator::{Fault, HostId, Simulation, Violation};
 
 use crate::script::*;
@@ -107,4 +108,24 @@ fn hosts_that_are_short_of_cpu_shed_filler_and_keep_their_leader() -> TestResult
     assert!(latency < Duration::from_millis(600), "latency={latency:?} after the crash");
     assert_eq!(get_highest_view(&simulation), view);
     Ok(())
+}
+
+/// The load is within the default capacity.
+#[test]
+fn admits_a_jump_from_idle_to_50_000_messages_per_second() {
+    let mut config = create_wide_area_config(4);
+    config.parameters = stockade_types::Parameters::for_new_group();
+    config.network.round_trip = Duration::from_millis(2)..=Duration::from_millis(2);
+    let mut simulation = start_steady_group(config).unwrap();
+    let mut refused_count = 0;
+    for _ in 0..1_000 {
+        for entry in
+            [(0, 6), (1, 24), (2, 12), (3, 8)].into_iter().flat_map(|(entry, count)| repeat_n(entry, count))
+        {
+            let message = simulation.create_message(512, Duration::from_secs(30));
+            refused_count += usize::from(simulation.offer_message(entry, message) != Admission::Admitted);
+        }
+        simulation.run_for(Duration::from_millis(1)).unwrap();
+    }
+    assert_eq!(refused_count, 0, "messages within the capacity were refused");
 }

@@ -274,3 +274,18 @@ fn three_percent_loss_beside_f_silent_members_causes_few_repairs_and_no_view_cha
     assert!(repair_count <= 2 && get_highest_view(&simulation) == 0, "repair_count={repair_count}");
     Ok(())
 }
+
+/// The leader codes for the loss of its own paths, which lose nothing here.
+#[test]
+#[should_panic(expected = "blocks need repairs")]
+fn five_percent_loss_between_followers_beside_f_silent_members_causes_few_repairs() {
+    let mut simulation = start_steady_group(create_wide_area_config(13)).unwrap();
+    (9..13).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host))).unwrap();
+    let mut random = fastrand::Rng::with_seed(1);
+    let frames = FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        sender == 0 || receiver == 0 || !matches!(frame, Frame::Symbol(_)) || random.f64() >= 0.05
+    });
+    run_load(&mut simulation, &[1, 2, 3, 4, 5], 9_000, 150).unwrap();
+    let repair_count = frames.list_frames().iter().filter(|frame| is_repair_request(frame)).count();
+    assert!(repair_count <= 2, "blocks need repairs: repair_count={repair_count}");
+}

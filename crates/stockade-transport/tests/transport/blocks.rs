@@ -146,6 +146,22 @@ fn slices_arrive_again_after_the_path_mtu_shrinks() {
     assert_eq!(group.replicas[0].link_numbers[1], link_number);
 }
 
+/// The sender suspects the MTU only after 16 large packets, however long their sends take.
+#[test]
+#[should_panic(expected = "three slices in sequence were lost")]
+fn one_of_the_first_three_slices_arrives_after_the_path_mtu_shrinks() {
+    let limits = Limits { max_udp_payload_bytes: 1472, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], Some(Conditions::default()));
+    wait_for_mtu(&mut group, 1472);
+    group.relay.as_ref().unwrap().lock_state().conditions.max_payload_bytes = Some(1300);
+    for _ in 0..3 {
+        queue_slice(&mut group, 0, 1, 4);
+        group.run_for(Duration::from_millis(40), |_| {});
+    }
+    let frame_count = group.replicas[1].frames.len();
+    assert!(frame_count >= 5, "three slices in sequence were lost: frame_count={frame_count}");
+}
+
 #[test]
 fn link_ends_when_the_path_carries_only_small_packets() {
     let limits = Limits { idle_timeout: Duration::from_secs(1), ..Limits::default() };

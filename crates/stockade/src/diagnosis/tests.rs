@@ -394,6 +394,24 @@ fn lists_only_the_events_of_f_plus_one_members_and_names_the_authors_of_the_text
     assert_eq!(lines, ["5 s ago: true (seen by 5 members; as stated by 2, 3, 4)"]);
 }
 
+/// Only the entry replica's text names the client.
+#[test]
+#[should_panic(expected = "the diagnosis omits the entry replica's text")]
+fn prints_the_text_of_a_greedy_clients_entry_replica_if_the_latency_rises_at_every_member() {
+    let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+        let writer = if observer == 0 { "greedy at 9000000" } else { "light at 500" };
+        let message = format!(
+            "p99 rose from 300 to {} ms; the heaviest writer here was {writer} bytes/s",
+            900 - observer
+        );
+        view["events"] = json!([{"kind": "latency_rise", "cause": "voting", "message": message,
+                                 "first_unix_ms": 0, "last_unix_ms": observer}]);
+    });
+    let text = diagnose_views(&views).to_string();
+    assert!(text.contains("p99 rose"), "{text}");
+    assert!(text.contains("greedy"), "the diagnosis omits the entry replica's text: {text}");
+}
+
 #[test]
 fn lists_the_recent_latency_rises_that_no_group_event_describes() {
     let list_lines = |rises: &[(&str, u64)]| -> Vec<String> {

@@ -4,7 +4,9 @@ use stockade_proto as proto;
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 use super::{
-    http2::{GOAWAY, PREFACE, SETTINGS, encode_frame, read_frame},
+    http2::{
+        ACK, END_STREAM_AND_HEADERS, GOAWAY, HEADERS, PING, PREFACE, SETTINGS, encode_frame, read_frame,
+    },
     *,
 };
 
@@ -123,19 +125,41 @@ async fn idle_http2_connection_ends_with_a_graceful_goaway() {
     stream.read_to_end(&mut Vec::new()).await.unwrap();
 }
 
+/// Returns a connection that has got its first GOAWAY, and the payload of the ping whose acknowledgement causes the last one.
+async fn wait_for_closing_ping(server: &TestServer) -> (TcpStream, Vec<u8>) {
+    let mut stream = server.connect_from(1).await;
+    stream.write_all(&[PREFACE, &encode_frame(SETTINGS, 0, 0, &[])].concat()).await.unwrap();
+    loop {
+        if let (PING, _, payload) = read_frame(&mut stream).await {
+            return (stream, payload);
+        }
+    }
+}
+
+/// An idle connection gets the same GOAWAY frames as one near `client_max_in_flight_bytes`.
+#[tokio::test]
+#[should_panic(expected = "the call got no reply")]
+async fn call_that_crosses_the_last_goaway_gets_a_reply() {
+    let server = TestServer::start(ApiConfig { request_timeout_ms: 3_000, ..ApiConfig::default() });
+    let (mut stream, payload) = wait_for_closing_ping(&server).await;
+    let call = encode_frame(HEADERS, END_STREAM_AND_HEADERS, 1, b"\x82\x86\x04\x06/livez");
+    stream.write_all(&[encode_frame(PING, ACK, 0, &payload), call].concat()).await.unwrap();
+    let mut replies = Vec::new();
+    stream.read_to_end(&mut replies).await.unwrap();
+    let mut unread = &replies[..];
+    while !unread.is_empty() {
+        if let (HEADERS, 1, _) = read_frame(&mut unread).await {
+            return;
+        }
+    }
+    panic!("the call got no reply");
+}
+
 /// A closed socket answers data with a TCP reset, which discards the replies that the client has not received.
 #[tokio::test]
 async fn frames_that_cross_the_last_goaway_cause_no_tcp_reset() {
-    const PING: u8 = 6;
-    const ACK: u8 = 1;
     let server = TestServer::start(ApiConfig { request_timeout_ms: 3_000, ..ApiConfig::default() });
-    let mut stream = server.connect_from(1).await;
-    stream.write_all(&[PREFACE, &encode_frame(SETTINGS, 0, 0, &[])].concat()).await.unwrap();
-    let payload = loop {
-        if let (PING, _, payload) = read_frame(&mut stream).await {
-            break payload;
-        }
-    };
+    let (mut stream, payload) = wait_for_closing_ping(&server).await;
     stream.write_all(&encode_frame(PING, ACK, 0, &payload)).await.unwrap();
     stream.read_to_end(&mut Vec::new()).await.unwrap();
     let mut write_frame = async || {

@@ -347,6 +347,25 @@ async fn large_message_is_read_and_subscribed_to_beside_twenty_slow_readers() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "unread responses block the read of another client")]
+async fn client_reads_a_large_message_beside_hundreds_of_unread_pages() {
+    let config = ApiConfig { max_unsent_bytes: 4 << 20, send_timeout_ms: 3_600_000, ..ApiConfig::default() };
+    let server = start_server_with_largest_message(config).await;
+    let mut stalled_connections = Vec::new();
+    for _ in 0..8 {
+        for host in 2..66 {
+            stalled_connections.push(server.send_request(host, READ_FIRST_MESSAGE, "").await);
+            stalled_connections.last().unwrap().peek(&mut [0]).await.unwrap();
+        }
+        // The windows of unread pages are evicted after a second, but not the chunks that the HTTP library holds.
+        tokio::time::sleep(Duration::from_millis(1_500)).await;
+        let (status, _) = server.call_json(READ_FIRST_MESSAGE, "").await;
+        assert_ne!(status, 429, "unread responses block the read of another client");
+        assert_eq!(status, 200);
+    }
+}
+
+#[tokio::test]
 async fn queued_reads_end_as_unavailable_while_storage_lacks_a_delivered_block() {
     let server = TestServer::start(ApiConfig::default());
     assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);

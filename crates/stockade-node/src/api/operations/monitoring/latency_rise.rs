@@ -20,7 +20,7 @@ const MAX_SYNCS_PER_MESSAGE: f64 = 4.0;
 /// The name and the description of each element of [`LatencySample::stages_ms`].
 const STAGES: [(&str, &str); 4] = [
     ("admission", "the admission at this replica and its service"),
-    ("to_leader", "the wait for the leader's proposal"),
+    ("to_leader", "the transfer to the leader and the wait for its proposal"),
     ("voting", "the votes of a quorum"),
     ("sync", "this replica's disk"),
 ];
