@@ -35,6 +35,11 @@ The price is that every follower of a chain needs a route to the members. A sign
   Dropping those entries would be wrong, since the next blocks are as old as the head and can repeat a message. A member's snapshot would do, but a group without an interval takes none.
   Once the group's time has passed every expiry, the follower now writes a checkpoint that contains its table, 29 bytes per message, as a restored snapshot does. The table has no owner or
   exact expiry per entry, so it writes equivalent ones; nobody signs these bytes.
+- In a group without a service, a read of a result waited 10 s and failed as `unavailable`, or as `pruned` for an older block. Empty claims cannot tell that from services that are down, so each member's
+  inventory now states the indexes without results. It takes a quorum, because archives may run no service and then `f + 1` would not exclude a proof.
+- A follower that could store no result reported no problem. It is now `degraded` by the results that `f + 1` members or an upstream claim. Every gap between its stored results would have been simpler,
+  but a service may omit results, and a group that gained them in an upgrade has none for its first blocks.
+- A follower that missed the change of every member's address never asked its upstream for epochs, because it copies nothing without a confirmation. Epoch proofs need none. It also reads a changed group file, as a member does.
 - A second Prometheus job broke the guide's step that appended the TLS settings to the file. The guide's test now checks both jobs.
 
 ## Measurements

@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use stockade_types::{DeliverySummary, Digest, EpochChain, HeightRanges, ReplicaId, ResultRequest, encode};
+use stockade_types::{
+    DeliverySummary, Digest, EpochChain, EpochChainError, HeightRanges, ReplicaId, ResultRequest, encode,
+};
 use tonic::{Response, Status};
 
 use crate::{Client, ClientError, ReplicaFailure, connections::ReplicationStub, group::Group, proto};
@@ -26,6 +28,8 @@ pub struct Inventory {
     pub intact_heights: HeightRanges,
     /// The messages with results. A range that ends at `u64::MAX` includes future ones.
     pub result_indexes: HeightRanges,
+    /// The messages for which the service gave no result, or all if the source is a member without a service.
+    pub resultless_indexes: HeightRanges,
     /// A Borsh list of `SnapshotOffer`.
     pub snapshot_offers: Bytes,
 }
@@ -63,6 +67,16 @@ impl Client {
         }
     }
 
+    /// Appends those of `epochs` that continue the known ones.
+    pub fn append_epochs(&self, epochs: &EpochChain) -> Result<(), EpochChainError> {
+        epochs.get_proofs().iter().try_for_each(|proof| self.group.append_epoch((**proof).clone()))
+    }
+
+    /// Appends the epochs that `source` can prove, which may name addresses at which the members answer.
+    pub async fn fetch_epochs(&self, source: ReplicaId) -> Result<(), ReplicaFailure> {
+        self.group.fetch_epochs(source).await
+    }
+
     /// `source` is a member or one of [`Self::list_followers`], as in the following methods.
     pub async fn get_inventory(&self, source: ReplicaId) -> Result<Inventory, ReplicaFailure> {
         let call = async |mut stub: ReplicationStub| stub.get_inventory(proto::InventoryRequest {}).await;
@@ -75,6 +89,7 @@ impl Client {
         Ok(Inventory {
             intact_heights: decode_ranges(&response.intact_heights)?,
             result_indexes: decode_ranges(&response.result_indexes)?,
+            resultless_indexes: decode_ranges(&response.resultless_indexes)?,
             snapshot_offers: response.snapshot_offers,
         })
     }

@@ -4,7 +4,7 @@
 //! Memory: per member, four times [`MAX_STATED_RANGES`] ranges and [`MAX_OFFERS`] offers, with at most one
 //! signature per member in each.
 
-use std::{collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
@@ -242,7 +242,7 @@ impl PeerInventory {
     pub fn find_claimed_heights(&self, peers: MemberSet, peer_count: usize) -> HeightRanges {
         let ranges =
             peers.iter().filter_map(|peer| self.get_held_ranges(peer)).flat_map(HeightRanges::iter_ranges);
-        find_common_heights(ranges, peer_count)
+        HeightRanges::from_overlaps(ranges, peer_count)
     }
 
     /// Returns the heights from `min_height` on at which at least `peer_count` peers lack the block.
@@ -259,30 +259,4 @@ impl PeerInventory {
     pub fn get_snapshot_holders(&self, id: SnapshotId) -> MemberSet {
         self.select_peers(|inventory| inventory.offers.iter().any(|offer| offer.id == id))
     }
-}
-
-/// Returns the heights that are in at least `min_count` of `ranges`.
-pub(crate) fn find_common_heights(
-    ranges: impl Iterator<Item = RangeInclusive<u64>>,
-    min_count: usize,
-) -> HeightRanges {
-    // At equal heights, starts sort before ends, since both are inclusive.
-    let mut bounds: Vec<_> =
-        ranges.flat_map(|range| [(*range.start(), false), (*range.end(), true)]).collect();
-    bounds.sort_unstable();
-    let (mut heights, mut count, mut first_height) = (HeightRanges::default(), 0, 0);
-    for (height, is_end) in bounds {
-        if is_end {
-            if count == min_count {
-                heights.insert_range(first_height..=height);
-            }
-            count -= 1;
-        } else {
-            count += 1;
-            if count == min_count {
-                first_height = height;
-            }
-        }
-    }
-    heights
 }

@@ -24,6 +24,29 @@ pub struct InvalidHeightRange {
 }
 
 impl HeightRanges {
+    /// Returns the heights that are in at least `min_count` of `ranges`.
+    pub fn from_overlaps(ranges: impl Iterator<Item = RangeInclusive<u64>>, min_count: usize) -> Self {
+        // At equal heights, starts sort before ends, since both are inclusive.
+        let mut bounds: Vec<_> =
+            ranges.flat_map(|range| [(*range.start(), false), (*range.end(), true)]).collect();
+        bounds.sort_unstable();
+        let (mut heights, mut count, mut first_height) = (Self::default(), 0, 0);
+        for (height, is_end) in bounds {
+            if is_end {
+                if count == min_count {
+                    heights.insert_range(first_height..=height);
+                }
+                count -= 1;
+            } else {
+                count += 1;
+                if count == min_count {
+                    first_height = height;
+                }
+            }
+        }
+        heights
+    }
+
     /// Adds `heights`. An empty range changes nothing.
     pub fn insert_range(&mut self, heights: RangeInclusive<u64>) {
         if !heights.is_empty() {

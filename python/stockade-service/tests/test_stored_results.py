@@ -12,6 +12,7 @@ import pytest
 from stockade_test_support import BINARY, Launcher, run_command, wait_until
 
 REPLICAS = range(4)
+FOLLOWER = 8
 # Each message adds argv[1] to the count, which is its result. A message "wait" lasts until the file "resume" exists.
 SERVICE = """
 import sys, time
@@ -37,6 +38,18 @@ from stockade_service.state import State
 State.count_repeatable_blocks = lambda self: 0
 del State.restore_snapshot
 """
+# Precedes SERVICE, so that it gives no result for the log's first message.
+FIRST_RESULT_PATCH = """
+from stockade_service.server import Application
+
+def apply_block(self, block, context, apply_block=Application.apply_block):
+    response = apply_block(self, block, context)
+    if block.first_index == 0:
+        response.ClearField("results")
+    return response
+
+Application.apply_block = apply_block
+"""
 
 
 class Group(Launcher):
@@ -51,6 +64,12 @@ class Group(Launcher):
             self.start_service(replica, increments[replica])
         for replica in REPLICAS:
             wait_until("the replica is ready", lambda replica=replica: self.call_api(replica, "/readyz")[0] == 200)
+
+    def start_follower(self):
+        self.get_path(FOLLOWER, "").mkdir()
+        options = ["--data-directory", "data", "--listen", f"127.0.0.1:{self.base_port + FOLLOWER}"]
+        self.launch_process("follower", FOLLOWER, BINARY, "follow", "--group", self.group_file, *options)
+        wait_until("the follower is ready", lambda: self.call_api(FOLLOWER, "/readyz")[0] == 200)
 
     def restart_service(self, replica, increment, deletes_state):
         self.kill_process("service", replica)
@@ -340,3 +359,31 @@ def test_learner_has_the_results_before_it_replaces_a_member():
             group.kill_process("replica", replica)
         status, reply = group.call_api(4, "/v1/results/0?allow_stale=true")
         assert (status, reply.get("result")) == (200, "MQ=="), reply
+
+
+def test_follower_is_degraded_while_it_lacks_results_that_the_members_have(group):
+    def find_status(is_degraded):
+        status = group.call_api(FOLLOWER, "/v1/status")[1]
+        return (status["verdict"]["state"] == "degraded") == is_degraded and status
+
+    group.start_follower()
+    path = group.get_path(FOLLOWER, "data/results")
+    path.write_text("a file instead of the directory")
+    assert group.read_results(group.save_message()) == ["1"] * 4
+    status = wait_until("the follower is degraded", lambda: find_status(is_degraded=True))
+    assert status["follower"]["missing_result_ranges"] == [[0, 0]], status
+    assert "the results at indexes 0" in json.dumps(status["verdict"]), status
+    path.unlink()
+    wait_until("the follower has copied the result", lambda: find_status(is_degraded=False))
+    assert group.read_result(FOLLOWER, 0) == "1"
+
+
+def test_follower_denies_only_the_results_that_the_services_omit():
+    with Group("--set", "service.socket_path=service.sock") as group:
+        group.service_source = FIRST_RESULT_PATCH + SERVICE
+        group.start_members()
+        group.start_follower()
+        assert group.read_results(group.save_message()) == ["not_found"] * 4
+        assert group.read_result(FOLLOWER, 0) == "not_found"
+        assert group.read_result(FOLLOWER, group.save_message()) == "2"
+        assert group.read_result(FOLLOWER, 0) == "not_found"

@@ -5,7 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep_until, timeout_at};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::upstream::{Report, Upstream};
 
@@ -24,5 +25,16 @@ pub async fn confirm_periodically(upstream: Arc<Upstream>) {
         upstream.send_report(Report::Confirmation { token, started_at, result }).await;
         sleep_until(round_start + MIN_INTERVAL).await;
         timeout_at(round_start + interval, tokens.changed()).await.ok();
+    }
+}
+
+/// While no quorum answers, asks the configured upstreams for later epochs, since the members' addresses may have changed.
+pub async fn search_later_epochs(upstream: Arc<Upstream>) {
+    let client = &upstream.client;
+    loop {
+        sleep(RENEWAL_INTERVAL).await;
+        if !upstream.is_confirmed() {
+            join_all(client.list_followers().into_iter().map(|source| client.fetch_epochs(source))).await;
+        }
     }
 }

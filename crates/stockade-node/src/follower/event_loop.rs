@@ -18,6 +18,7 @@ use tokio::{sync::watch, time::Instant};
 
 use super::{
     FollowerStatus,
+    missing_results::MissingResults,
     upstream::{Inputs, LogInput, Report, Upstream},
 };
 use crate::{
@@ -40,6 +41,7 @@ pub struct EventLoop {
     status: FollowerStatus,
     health: Health,
     result_claims: ResultClaims,
+    missing_results: MissingResults,
     is_space_low: bool,
     delivered_at: Timestamp,
     status_deadline: Instant,
@@ -75,6 +77,7 @@ impl EventLoop {
             status: FollowerStatus::default(),
             health: Health::default(),
             result_claims: ResultClaims::new(),
+            missing_results: MissingResults::default(),
             is_space_low: false,
             delivered_at: Timestamp::now(),
             status_deadline: Instant::now(),
@@ -129,6 +132,11 @@ impl EventLoop {
             Notification::Stop(result) => return result.map(std::ops::ControlFlow::Break),
             Notification::Storage(StorageEvent::Failed(error)) => return Err(error.into()),
             Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => self.is_space_low = is_space_low,
+            Notification::GroupFile(epochs) => {
+                if let Err(error) = self.upstream.client.append_epochs(&epochs) {
+                    tracing::warn!(%error, "ignoring the changed group file");
+                }
+            }
             Notification::Service(notification) => {
                 let now = self.upstream.clock.get_now();
                 self.service.handle_notification(
@@ -202,9 +210,11 @@ impl EventLoop {
                 .into());
             }
             Report::ResultClaims(claims) => {
+                self.missing_results.set_claims(self.upstream.client.get_epochs().get_newest(), &claims);
                 self.result_claims = claims;
                 self.publish_result_group();
             }
+            Report::ResultlessIndexes(indexes) => self.service.set_resultless_indexes(indexes),
             // Without a confirmation, the reconciler may not know which keys are retired.
             Report::ResultResponse { .. } if !self.upstream.is_confirmed() => {}
             Report::ResultResponse { holder, request, body } => self
@@ -253,6 +263,16 @@ impl EventLoop {
         let retained_heights = HeightRanges::from(service.expired_height.max(1)..=final_height);
         self.status.missing_ranges = retained_heights.compute_difference(&reader.get_held_ranges());
         service.missing_retained_block_count = self.status.missing_ranges.count_heights();
+        if let Some(held) = &service.held_results {
+            let first_index = reader.get_lowest_index().max(held.expired_end_index);
+            let retained_indexes =
+                reader.get_message_count().checked_sub(1).map(|last_index| first_index..=last_index);
+            self.status.missing_result_ranges = self.missing_results.update_overdue_indexes(
+                now.instant,
+                &retained_indexes.into_iter().collect(),
+                &held.index_ranges,
+            );
+        }
         let damaged_heights = reader.get_damaged_ranges().compute_intersection(&retained_heights);
         replace_if_changed(
             &self.upstream.needed_heights,

@@ -19,6 +19,8 @@ pub(crate) struct FollowerStatus {
     pub confirmation_error: Option<String>,
     /// The retained heights below the head that are not stored.
     pub missing_ranges: HeightRanges,
+    /// The retained messages whose results the sources claim, and that are overdue.
+    pub missing_result_ranges: HeightRanges,
 }
 
 impl FollowerStatus {
@@ -28,7 +30,10 @@ impl FollowerStatus {
         });
         let damage = (node_status.damaged_block_count > 0)
             .then(|| format!("{} stored blocks are damaged", node_status.damaged_block_count));
-        gap.into_iter().chain(damage).collect()
+        let indexes = &self.missing_result_ranges;
+        let results = (!indexes.is_empty())
+            .then(|| format!("the results at indexes {indexes} are missing, although sources claim them"));
+        gap.into_iter().chain(damage).chain(results).collect()
     }
 
     pub fn find_cause(&self, node_status: &NodeStatus) -> Option<(Cause, String)> {

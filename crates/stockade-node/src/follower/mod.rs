@@ -17,6 +17,7 @@ mod confirmation;
 mod event_loop;
 mod head;
 mod health;
+mod missing_results;
 mod results;
 mod snapshots;
 mod upstream;
@@ -43,6 +44,7 @@ use crate::{
     api::ApiResources,
     descriptors::limit_connections,
     driver::{Clock, Notifier},
+    group_file_monitor::start_group_file_monitor,
     handle::create_handles,
     latency::StageLatencies,
     memory::get_max_event_bytes,
@@ -116,6 +118,7 @@ fn start_and_follow(
         reader: reader.clone(),
         latencies: notifier.latencies.clone(),
     };
+    let _group_file_monitor = start_group_file_monitor(follower_config.group_file.clone(), notifier.clone())?;
     spawn_api_server(&api_runtime, config, resources, notifier);
     let mut event_loop = EventLoop::new(follower, (service, writer, api), upstream.clone());
     let result = upstream_runtime.block_on(async {
@@ -151,6 +154,7 @@ fn start_client(config: &FollowerConfig, epochs: EpochChain) -> Result<(Runtime,
 fn start_tasks(upstream: &Arc<Upstream>) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
     tasks.spawn(confirmation::confirm_periodically(upstream.clone()));
+    tasks.spawn(confirmation::search_later_epochs(upstream.clone()));
     tasks.spawn(head::follow_head(upstream.clone()));
     tasks.spawn(backfill::fill_gaps(upstream.clone()));
     tasks.spawn(snapshots::supply_service(upstream.clone()));

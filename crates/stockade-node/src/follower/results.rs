@@ -13,7 +13,7 @@ use std::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
 use stockade_results::ResultClaims;
-use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId, ResultRequest};
+use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, Membership, ReplicaId, ResultRequest};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::upstream::{Report, Upstream};
@@ -38,7 +38,8 @@ pub async fn exchange_results(upstream: Arc<Upstream>) {
 
 /// A source that does not answer loses its claim, so that no round of signatures waits for it.
 async fn poll_claims(upstream: &Upstream) {
-    let mut claims = ResultClaims::new();
+    let (mut claims, mut denials) = (ResultClaims::new(), ResultClaims::new());
+    let mut resultless_indexes = HeightRanges::default();
     loop {
         upstream.wait_for_confirmation().await;
         let (pause, holders) = (tokio::time::sleep(CLAIM_INTERVAL), list_holders(upstream));
@@ -46,21 +47,38 @@ async fn poll_claims(upstream: &Upstream) {
         let fetch_claim = async |(holder, source)| (holder, upstream.client.get_inventory(source).await);
         let mut calls = FuturesUnordered::from_iter(holders.into_iter().map(fetch_claim));
         while let Some((holder, inventory)) = calls.next().await {
-            let claim = inventory
-                .ok()
-                .map(|inventory| inventory.result_indexes)
-                .filter(|indexes| !indexes.is_empty());
+            let (claim, denial) = inventory
+                .map(|inventory| (inventory.result_indexes, inventory.resultless_indexes))
+                .unwrap_or_default();
             let previous = claims.remove(&holder);
-            claims.extend(claim.map(|mut indexes| {
+            claims.extend(Some(claim).filter(|indexes| !indexes.is_empty()).map(|mut indexes| {
                 indexes.merge_smallest_gaps(MAX_CLAIMED_RANGES);
                 (holder, indexes)
             }));
+            denials.insert(holder, denial.iter_ranges().rev().take(MAX_CLAIMED_RANGES).collect());
+            let indexes =
+                find_resultless_indexes(upstream.client.get_epochs().get_newest(), &claims, &denials);
+            if indexes != resultless_indexes {
+                resultless_indexes.clone_from(&indexes);
+                upstream.send_report(Report::ResultlessIndexes(indexes)).await;
+            }
             if claims.get(&holder) != previous.as_ref() {
                 upstream.send_report(Report::ResultClaims(claims.clone())).await;
             }
         }
         pause.await;
     }
+}
+
+/// With a quorum of `denials`, too few members remain to sign a result.
+fn find_resultless_indexes(
+    membership: &Membership,
+    claims: &ResultClaims,
+    denials: &ResultClaims,
+) -> HeightRanges {
+    let denied = membership.members.iter().filter_map(|member| denials.get(&member));
+    HeightRanges::from_overlaps(denied.flat_map(HeightRanges::iter_ranges), membership.thresholds.quorum)
+        .compute_difference(&claims.values().flat_map(HeightRanges::iter_ranges).collect())
 }
 
 /// Keeps one call open per need. A failed call yields an empty response, after which the reconciler asks another holder.
@@ -101,4 +119,21 @@ fn choose_holder(holders: MemberSet, sources: &BTreeMap<ReplicaId, ReplicaId>) -
     let known = || holders.iter().filter(|holder| sources.contains_key(holder));
     let upstreams = known().filter(|holder| sources[holder] != *holder);
     upstreams.min_by_key(|holder| sources[holder]).or_else(|| known().choose(&mut rand::rng()))
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+
+    #[test]
+    fn only_a_quorum_of_members_without_a_contrary_claim_denies_a_result() {
+        let to_claims = |ends: &[(usize, u64)]| {
+            ends.iter().map(|&(holder, end)| (ReplicaId::from_index(holder), (0..=end).into())).collect()
+        };
+        let denials = to_claims(&[(0, u64::MAX), (1, 20), (2, 10), (MAX_MEMBERS - 1, u64::MAX)]);
+        let indexes = find_resultless_indexes(&TestGroup::new(4).membership, &to_claims(&[(3, 4)]), &denials);
+        assert_eq!(indexes, (5..=10).into());
+    }
 }

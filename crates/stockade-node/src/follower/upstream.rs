@@ -53,6 +53,8 @@ pub enum Report {
         height: u64,
     },
     ResultClaims(ResultClaims),
+    /// A quorum states that these messages have no results, and no source claims any.
+    ResultlessIndexes(HeightRanges),
     ResultResponse {
         holder: ReplicaId,
         request: ResultRequest,

@@ -5,7 +5,7 @@
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use stockade_types::ResultRequest;
+use stockade_types::{HeightRanges, ResultRequest};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -128,6 +128,10 @@ impl ServiceGateway {
     /// Blocks on the disk. Answers a follower like a peer.
     pub fn serve_request(&self, request: ResultRequest) -> Vec<u8> {
         self.results.serve_request(request)
+    }
+
+    pub fn list_resultless_indexes(&self) -> HeightRanges {
+        self.results.list_resultless_indexes()
     }
 
     /// A follower can have a block before the members have its results.

@@ -9,7 +9,8 @@ use stockade_replica::{
 };
 use stockade_storage::{Reader, Writer};
 use stockade_types::{
-    BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now, ResultRequest, SecretKey,
+    BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HeightRanges, HistoryReader, Now,
+    ResultRequest, SecretKey,
 };
 
 use super::{
@@ -160,6 +161,13 @@ impl ServiceHost {
     fn get_results(&self) -> Option<&Arc<Results>> {
         let mirrored = self.mirror.as_ref().map(|mirror| &mirror.results);
         self.attachment.as_ref().map(|attachment| &attachment.results).or(mirrored)
+    }
+
+    /// `indexes` have no results at a quorum. An own service decides that itself.
+    pub fn set_resultless_indexes(&self, indexes: HeightRanges) {
+        if let Some(mirror) = &self.mirror {
+            mirror.results.set_resultless_indexes(indexes);
+        }
     }
 
     pub fn get_snapshot_store(&self) -> Arc<SnapshotStore> {

@@ -293,6 +293,54 @@ fn follower_passes_key_rotations_with_its_old_group_file() {
 }
 
 #[test]
+fn follower_of_a_group_without_a_service_denies_results_like_a_member() {
+    let mut group = Group::start("");
+    group.start_follower(FOLLOWER, "");
+    let index = &group.save_message(0, &create_request(b"saved"))["index"];
+    for path in [format!("/v1/results/{index}"), "/v1/messages?results=true".into()] {
+        for id in [0, FOLLOWER] {
+            let (_, reply) = group.get(id, &path);
+            assert_eq!(reply["error"]["code"], "not_found", "id={id}, path={path}: {reply}");
+        }
+    }
+}
+
+#[test]
+fn follower_that_missed_the_change_of_every_address_continues_with_an_upstream_or_a_new_group_file() {
+    const FIRST_MOVED_ID: usize = 10;
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    for id in [FOLLOWER, SECOND_FOLLOWER] {
+        group.start_follower(id, "");
+        assert!(group.stop_replica(id, Signal::SIGTERM));
+    }
+    let epochs = group.read_epochs();
+    let changes = epochs.get_newest().epoch.members.iter().enumerate().map(|(replica, member)| {
+        format!("--address {replica},{},{}", member.peer_address, group.get_address(FIRST_MOVED_ID + replica))
+    });
+    group.adopt_changes(&Vec::from_iter(changes).join(" "), 3);
+    stop_all(&mut group);
+    for replica in 0..REPLICA_COUNT {
+        let path = group.get_path().join(format!("replica-{replica}/config.toml"));
+        let [old, new] = [replica, FIRST_MOVED_ID + replica].map(|id| group.get_address(id));
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
+        group.start_replica(replica);
+    }
+    wait_until("a moved member is ready", || group.get(FIRST_MOVED_ID, "/readyz").0 == 200);
+    let reply = group.save_message(FIRST_MOVED_ID, &create_request(b"after the move"));
+
+    group.launch_follower(FOLLOWER, "");
+    wait_until("the follower names the cause", || {
+        group.get(FOLLOWER, "/readyz").1["error"]["cause"] == "no_quorum"
+            && group.get_follower_status(FOLLOWER)["confirmation_error"].is_string()
+    });
+    run_command(group.get_path(), "group update --group follower-8.toml --config replica-0/config.toml");
+    wait_until_served(&group, FOLLOWER, &reply);
+
+    group.start_follower(SECOND_FOLLOWER, &format!("--upstream {}", group.get_address(FOLLOWER)));
+    wait_until_served(&group, SECOND_FOLLOWER, &reply);
+}
+
+#[test]
 fn follower_keeps_what_the_members_prune_and_returns_it_through_a_backup() {
     let mut group = Group::start(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
     group.start_follower(FOLLOWER, "");

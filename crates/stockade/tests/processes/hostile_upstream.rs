@@ -90,7 +90,8 @@ impl Replication for MockUpstream {
         let all = encode(&HeightRanges::from(0..=u64::MAX));
         let response = proto::InventoryResponse {
             intact_heights: all.clone().into(),
-            result_indexes: all.into(),
+            result_indexes: all.clone().into(),
+            resultless_indexes: all.into(),
             snapshot_offers: vec![255; 40].into(),
         };
         Ok(Response::new(response))

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stockade_proto::{self as proto, ErrorCode, replication_server::Replication};
-use stockade_types::{Digest, encode};
+use stockade_types::{Digest, HeightRanges, encode};
 use tonic::{Request, Response, Status};
 
 use super::caller::{Caller, StreamOutput, encode_stream_message, split_request};
@@ -103,11 +103,18 @@ impl Replication for ReplicationService {
         let read = move |History { reader, .. }: &History, _| {
             let service = &node_status.service;
             let result_indexes = service.held_results.as_ref().map(|results| results.list_claimed_indexes());
+            let resultless_indexes = match &service.gateway {
+                Some(gateway) => gateway.list_resultless_indexes(),
+                None if node_status.get_health().problem.is_none() => (0..=u64::MAX).into(),
+                // A replica that is starting has not published its service yet.
+                None => HeightRanges::default(),
+            };
             let offers = service.snapshot_store.as_ref().map(|store| store.read_offers());
             let intact_heights = reader.get_held_ranges().compute_difference(&reader.get_damaged_ranges());
             Ok(proto::InventoryResponse {
                 intact_heights: encode(&intact_heights).into(),
                 result_indexes: encode(&result_indexes.unwrap_or_default()).into(),
+                resultless_indexes: encode(&resultless_indexes).into(),
                 snapshot_offers: Bytes::from(encode(&offers.unwrap_or_default())),
             })
         };

@@ -1,6 +1,7 @@
 //! Reads results with their proofs, and says what a client must wait for if they are lacking.
 //!
-//! Invariant: `Unsupported` is said only of a block to which this process saw the service return no results.
+//! Invariant: `Unsupported` is said only of a block to which this process saw the service return no results, or, at a
+//! follower without a service, of which a quorum states that.
 
 use std::{ops::Range, sync::Arc};
 
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use stockade_replica::ServiceInput;
 use stockade_results::{ProvenResults, ResultLookup};
 use stockade_storage::ReadError;
-use stockade_types::{DeliverySummary, MAX_RESULT_BYTES};
+use stockade_types::{DeliverySummary, HeightRanges, MAX_RESULT_BYTES};
 
 use super::Results;
 use crate::service::{ProofNeed, ServiceCallError, lock};
@@ -80,6 +81,15 @@ impl Results {
             })),
             Err(error) => ResultState::Answered(Err(ServiceCallError::Unavailable(error.to_string()))),
         }
+    }
+
+    pub fn list_resultless_indexes(&self) -> HeightRanges {
+        lock(&self.resultless_indexes).clone()
+    }
+
+    /// For a follower without a service.
+    pub fn set_resultless_indexes(&self, indexes: HeightRanges) {
+        *lock(&self.resultless_indexes) = indexes;
     }
 
     /// Returns whether the results at `height` may be served only with a proof: a follower's own service may have

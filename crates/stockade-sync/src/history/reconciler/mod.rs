@@ -32,8 +32,7 @@ use super::StoredHistory;
 #[cfg(doc)]
 use crate::tuning::reconciler::MAX_UNSTORED_BYTES;
 use crate::{
-    CatchUpContext, CatchUpEvent, CatchUpRequest, PeerInventory, inventory::find_common_heights,
-    tuning::reconciler::UPDATE_INTERVAL,
+    CatchUpContext, CatchUpEvent, CatchUpRequest, PeerInventory, tuning::reconciler::UPDATE_INTERVAL,
 };
 
 #[derive(Debug)]
@@ -229,7 +228,7 @@ fn find_confirmable_heights(
     let find_confirmed =
         |peer| Some(peers.get_held_ranges(peer)?.compute_difference(peers.get_unconfirmed_ranges(peer)?));
     let claims: Vec<_> = linked.iter().filter_map(find_confirmed).collect();
-    unconfirmed.compute_intersection(&find_common_heights(
+    unconfirmed.compute_intersection(&HeightRanges::from_overlaps(
         claims.iter().flat_map(HeightRanges::iter_ranges),
         one_honest,
     ))
