@@ -19,3 +19,18 @@ hostile owners can impose on it. With 13 members, of which four drop every fragm
 
 **Tests.** `burst_of_large_messages_leaves_a_queue_of_a_few_seconds`, `refuses_large_messages_without_a_link_to_the_leader` and
 `sustained_hedges_of_large_messages_are_about_half_of_their_load`.
+
+## The share of the capacity was too large
+
+Found by a model tester's record check. With 12 MB/s of large messages and 8 MB/s of small ones at 6 of 13 members, 140 of 169 admitted large messages
+ended as `outcome_unknown` after 10 s. They were saved later.
+
+**Cause.** The allocation orders bulk lanes at half of the limit, 2.25 MB/s by default, but admission still assumed the capacity of 32 MB/s.
+
+**Options.** An equal share of the bulk rate always holds, but refuses a burst at one replica of an idle group from 280 kB with 40 members. The chosen share
+counts only the bulk lanes that the final blocks have advanced in the last seconds, so such a burst is admitted as before.
+
+**Result.** In simulation, 11 of 100 admitted messages were late before, and none after
+(`overload_of_both_lanes_admits_only_the_large_messages_that_are_saved_within_10_seconds`). On real processes that were short of CPU, 116 still timed out:
+the first blocks did not yet show the other lanes, and bulk was then ordered at 0.3 MB/s. That remains a known issue. The members' statuses name their newest
+batches, and would show the other lanes after one link's delay.

@@ -44,10 +44,16 @@ fn get_unmeasured_limit(context: &Context) -> u64 {
         .max(MAX_BATCH_BODY_BYTES as u64)
 }
 
-/// Returns what the bulk lane may hold before any delay is measured: its share of the capacity for [`MAX_BULK_BURST`].
+/// Returns what the bulk lane may hold before any delay is measured: its share, among the bulk lanes that are in use, of
+/// what a correct leader orders in [`MAX_BULK_BURST`]. The final blocks do not yet show lanes that start at the same
+/// time, so it is at most an equal share of the capacity.
 fn get_unmeasured_bulk_limit(context: &Context) -> u64 {
-    let group_bytes = context.get_parameters().capacity_bytes_per_s * MAX_BULK_BURST.as_secs();
-    group_bytes / context.membership.thresholds.member_count as u64
+    let (allocation, members) = (&context.allocation, context.membership.members);
+    let is_active = |member| member == context.id || allocation.get_ordered_rate(LaneId::bulk_of(member)) > 0;
+    let active_count = members.iter().filter(|&member| is_active(member)).count().max(1);
+    let bytes_per_s = (allocation.get_bulk_rate() / active_count as u64)
+        .min(context.get_parameters().capacity_bytes_per_s / members.len() as u64);
+    bytes_per_s * MAX_BULK_BURST.as_secs()
 }
 
 /// Returns how far after the replica's clock an admitted message may expire.

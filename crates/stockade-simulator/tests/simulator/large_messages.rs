@@ -82,6 +82,44 @@ fn burst_of_large_messages_leaves_a_queue_of_a_few_seconds() -> TestResult {
 }
 
 #[test]
+fn overload_of_both_lanes_admits_only_the_large_messages_that_are_saved_within_10_seconds() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(13))?;
+    let mut admitted_messages = Vec::new();
+    for step in 0..100 {
+        for entry in [1 + 2 * step % 6, 2 + 2 * step % 6] {
+            let message = simulation.create_message(240_000, LIFETIME);
+            if simulation.offer_message(entry, message.clone()) == Admission::Admitted && step < 50 {
+                admitted_messages.push(message);
+            }
+        }
+        for entry in (1..7).flat_map(|entry| [entry; 3]) {
+            offer_payload(&mut simulation, entry, 16_000);
+        }
+        simulation.run_for(STEP)?;
+    }
+    offer_load(&mut simulation, 1..7, (3, 16_000), 6)?;
+    assert!(admitted_messages.len() > 40, "admitted_count={}", admitted_messages.len());
+    assert_eq!(count_saved_messages(&simulation, &admitted_messages), admitted_messages.len());
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "large messages are not saved within 10 s")]
+fn simultaneous_bursts_admit_only_the_large_messages_that_are_saved_within_10_seconds() {
+    let mut simulation = start_steady_group(create_wide_area_config(7)).unwrap();
+    let mut messages = Vec::new();
+    for entry in (0..7).flat_map(|entry| [entry; 10]) {
+        let message = simulation.create_message(1_000_000, LIFETIME);
+        if simulation.offer_message(entry, message.clone()) == Admission::Admitted {
+            messages.push(message);
+        }
+    }
+    offer_load(&mut simulation, 0..2, (6, 16_000), 10).unwrap();
+    let unsaved_count = messages.len() - count_saved_messages(&simulation, &messages);
+    assert_eq!(unsaved_count, 0, "large messages are not saved within 10 s");
+}
+
+#[test]
 fn saves_a_large_message_within_10_seconds_after_the_sync_latency_has_risen() {
     let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
     offer_load(&mut simulation, 0..4, (1, 100), 3).unwrap();
