@@ -12,6 +12,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Serving members that the leader starves](recoded-slices.md) | |
 | [Fetching from holders that may withhold](fetching.md) | |
 | [One sync on a message's path](signing-reservation.md) | |
+| [The signing reservation under real power cuts](power-cuts.md) | |
 | [The wait above four hops, and three slots per block](seal-slots.md) | |
 | [Batches of a replica that restarts from a stale disk](stale-disk-batches.md) | Continued by [signing-reservation](signing-reservation.md) |
 | [Fewer tuning constants in dissemination](tuning-constants.md) | |

@@ -6,6 +6,10 @@ One machine with 32 cores cannot answer these. Its packets cost a few microsecon
 
 1. On 50 one-core hosts: which step of a block exceeds its limit, on which hosts, and do their CPUs compute, send or wait? Do the new rules replace honest leaders there?
 2. On 1,000 hosts: the same for all 60 groups. The slowest of 1,000 hosts decide the fleet's p99, and 100 hosts have hidden a fault before.
+3. On 50 hosts, after the [relays to a slow leader](bugs/overdue-relays-overload-slow-leader.md) are bounded: is every message saved under filler, and is the tail under attack
+   still worse than the release's? The overload needs a leader whose core is full of packet processing, which one machine has not reproduced. The answer decides whether the fleet is worth running.
+4. On 1,000 hosts, once, with `fleet.toml` and the default parameters: do 60 groups save every message and stay within 800 ms under the three failures, and do they recover from the loss of a region?
+   No smaller run has the fleet's slowest hosts, and the current code has never been cut off from a region on real hosts.
 
 ## Method
 
