@@ -108,3 +108,5 @@ Judging the leader by outcome, the new credit and the new packet layout raised t
 the replica's fell from 16 to 12. Those designs were meant to lower it. The script's limit was raised to the new count, so it now only prevents further growth.
 
 The count is now 80. One constant went with the base rate of symbol credit, which a refill at each change of the leader replaced. Each remaining one of the credit bounds a separate kind of frame.
+
+[Offers of overdue chains](bugs/overdue-relays-overload-slow-leader.md) added the interval of answers and the quota of chains without an offer, so the limit rose from 79 to 81.

@@ -54,6 +54,10 @@ impl LaneSender {
         }
     }
 
+    pub fn get_acknowledged_sequence(&self) -> u64 {
+        self.acknowledged_sequence
+    }
+
     /// Passes the due batches to `send_batch`, which returns `false` without credit. Returns when to call again.
     ///
     /// `timeout` is the time within which the leader normally acknowledges a batch. After it, the unacknowledged

@@ -57,6 +57,7 @@ mod memory;
 mod misbehavior;
 mod outbox;
 mod overdue;
+mod overdue_offers;
 mod own_lanes;
 mod proposal_latency;
 mod protocol;

@@ -4,9 +4,14 @@
 //! leader that still omits any of them. The leader prefers them to whatever the owner sent it directly. They travel as
 //! one chain of about a batch's size, so that a leader which orders nothing else still orders that much per interval.
 //!
-//! Invariant: an honest leader can always propose a chain that an honest member hands to it, or has proposed or holds a
-//! chain that reaches its sequence. So a hostile owner cannot get an honest leader suspected. Only the last signature
-//! of a chain is verified, so the leader orders it whole.
+//! A member first offers its chain by the last sequence. It sends the batches if the leader requests them, or keeps
+//! proposing without an answer. Chains within a small quota are sent in place of the offer, which saves a round trip.
+//!
+//! Invariants:
+//! - A member's timer starts only when it has sent the batches, or the leader has stated that it holds them.
+//! - An honest leader can always propose a chain that an honest member sends it, or has proposed or holds a chain that
+//!   reaches its sequence. So a hostile owner cannot get an honest leader suspected. Only the last signature of a chain
+//!   is verified, so the leader orders it whole.
 //!
 //! An owner whose batches do not reach the leader also sends those after the chain, and the fragments of its large
 //! messages, each to one member. That member only forwards it, and suspects nobody.
@@ -16,13 +21,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_consensus::{Context, Orderer};
-use stockade_gossip::CheckPurpose;
+use stockade_gossip::{CheckPurpose, LaneCollector, TokenBucket};
 use stockade_types::{
     BATCH_CHARGE_BYTES, Batch, Channel, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, MAX_MEMBERS,
     ReplicaId, encode, is_bug_planted,
 };
 
-use crate::{tuning::*, wire::Gossip};
+use crate::{
+    overdue_offers::{LaneHoldings, OverdueOffers},
+    tuning::*,
+    wire::{Control, Gossip, OverdueAnswer},
+};
 
 /// The charge of a correct owner's largest batch, which fits every lane window.
 const MAX_CHAIN_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES;
@@ -36,6 +45,10 @@ pub(crate) fn select_chain<'a>(
         charged_bytes += batch.charge_bytes;
         charged_bytes <= MAX_CHAIN_BYTES
     })
+}
+
+fn count_encoded_bytes(batches: &[Arc<Batch>]) -> usize {
+    batches.iter().map(|batch| batch.encoding.len()).sum()
 }
 
 /// Returns the content of an overdue frame: a `Vec<Bytes>` of the first of `batches` that fit, in ascending order.
@@ -54,18 +67,67 @@ pub(crate) fn get_chain_interval(size_bytes: usize) -> Duration {
         .max(OVERDUE_INTERVAL / MAX_CHAINS_PER_INTERVAL)
 }
 
+/// Returns the time within which a running leader answers an offer, or gets the chain that it has requested.
+fn get_answer_timeout(context: &Context, leader: ReplicaId) -> Duration {
+    let round_trip = context.timing.round_trip.max(context.get_round_trip(leader));
+    // The round trip of statuses includes the leader's queue. The leader controls both of its round trips.
+    let limit = context.timing.round_trip + OVERDUE_INTERVAL / 2;
+    round_trip.max(context.peers[leader].status_round_trip).min(limit) + 2 * OFFER_ANSWER_INTERVAL
+}
+
+/// What a member does next with a chain, once that is due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RelayStep {
+    Offer,
+    /// The next proposal shows that the leader has had the offer. Time alone does not, because the leader may be slow.
+    AwaitOfferReceipt,
+    /// The next proposal shows that the leader has had the time to get the chain from another member.
+    AwaitAnswer,
+    Send,
+    /// This replica may be the only one that holds the chain, so an unacknowledged one is repeated on a stream.
+    Repeat,
+    Done,
+}
+
 #[derive(Debug)]
 struct OverdueChain {
     batches: Vec<Arc<Batch>>,
-    /// When the chain is next sent to the leader. `None` after the second time.
-    relay_at: Option<Instant>,
-    is_sent_on_link: bool,
+    step: RelayStep,
+    due_at: Instant,
     lacks_credit: bool,
     /// Since when the leader has had the chain, or has refused the credit for it. A new link does not restart it.
     relayed_at: Option<Instant>,
 }
 
 impl OverdueChain {
+    fn get_last_sequence(&self) -> u64 {
+        self.batches.last().map_or(0, |batch| batch.header.sequence)
+    }
+
+    fn start_timer(&mut self, now: Instant) {
+        self.relayed_at = Some(self.relayed_at.map_or(now, |relayed_at| relayed_at.min(now)));
+    }
+
+    /// Takes the step [`RelayStep::Send`] or [`RelayStep::Repeat`], if the credit and the quota allow it.
+    fn send_batches(&mut self, context: &Context, gossip: &mut Gossip, leader: ReplicaId) {
+        let (now, encoding) = (context.now.instant, encode_chain(&self.batches));
+        let (channel, next_step) = match self.step {
+            RelayStep::Repeat => (Channel::Batch, RelayStep::Done),
+            _ => (Channel::Protected, RelayStep::Repeat),
+        };
+        self.lacks_credit = !gossip.has_batch_credit(leader, &encoding);
+        // The leader drops a chain beyond this replica's quota, so relays take at most half of an equal quota.
+        if self.lacks_credit {
+            // A correct leader grants more credit with its next status.
+            self.relayed_at.get_or_insert(now + context.timing.round_trip + OVERDUE_INTERVAL);
+        } else if gossip.charge_signature_checks(now, context.id, CheckPurpose::Relay, 2 * CHECKS_PER_CHAIN)
+            && gossip.send_batch(leader, channel, &encoding, true)
+        {
+            self.start_timer(now);
+            (self.step, self.due_at) = (next_step, now + OVERDUE_INTERVAL);
+        }
+    }
+
     /// Returns the batches above `tip`; none if `tip` is not on the chain.
     fn get_batches_after(&self, tip: LaneTip) -> &[Arc<Batch>] {
         let index = self.batches.iter().position(|batch| batch.to_parent_tip() == tip);
@@ -77,16 +139,25 @@ impl OverdueChain {
 pub(crate) struct OverdueBatches {
     /// By owner.
     chains: BTreeMap<ReplicaId, OverdueChain>,
-    /// When each owner's next chain is accepted; indexed by replica id.
+    /// When each owner's next chain is accepted, or taken from the leader's collector; indexed by replica id.
     next_chain_at: [Instant; MAX_MEMBERS],
     /// The same for the next forwarded batch of its main lane, and of its bulk lane.
     next_forward_at: [[Instant; MAX_MEMBERS]; 2],
+    /// The bytes of the chains that are sent without an offer.
+    unoffered_bytes: TokenBucket,
+    offers: OverdueOffers,
 }
 
 impl OverdueBatches {
     pub fn new() -> Self {
         let times = [Instant::default(); MAX_MEMBERS];
-        Self { chains: BTreeMap::new(), next_chain_at: times, next_forward_at: [times; 2] }
+        Self {
+            chains: BTreeMap::new(),
+            next_chain_at: times,
+            next_forward_at: [times; 2],
+            unoffered_bytes: TokenBucket::new(UNOFFERED_BYTES_PER_S, UNOFFERED_BYTES_PER_S),
+            offers: OverdueOffers::default(),
+        }
     }
 
     /// Handles a chain from its owner or, at the leader, from any member. Nothing is blamable, because the sender may
@@ -108,17 +179,22 @@ impl OverdueBatches {
             return self.forward_batch(context, orderer, gossip, (peer, last.lane), encodings.pop()?);
         }
         self.drop_proposed_batches(context, orderer);
+        if peer != owner {
+            // The answer cancels the repetition.
+            self.handle_offer(context, orderer, peer, (owner, last.sequence));
+        }
         let proposed = orderer.get_proposed_tip(last.lane);
-        let held = self.chains.get(&owner).and_then(|chain| chain.batches.last());
         let is_leader = orderer.get_leader(membership) == context.id;
-        let is_expected = last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
+        let is_expected = last.sequence > self.get_held_sequence(orderer, owner)
             && (context.peers.members - context.limited_members).contains(owner)
             && membership
                 .epoch
                 .get_member(owner)
                 .is_some_and(|member| member.incarnation == last.incarnation)
             && (is_leader
-                || (peer == owner && held.is_none() && now >= self.next_chain_at[owner.to_index()]));
+                || (peer == owner
+                    && !self.chains.contains_key(&owner)
+                    && now >= self.next_chain_at[owner.to_index()]));
         let purpose = if is_leader { CheckPurpose::Relay } else { CheckPurpose::Evidence };
         if !is_expected || !gossip.charge_signature_checks(now, peer, purpose, CHECKS_PER_CHAIN) {
             return None;
@@ -140,21 +216,118 @@ impl OverdueBatches {
             let member_count = membership.thresholds.member_count;
             let share =
                 (rank % member_count * encoding.len()) as f64 / (member_count * MAX_BATCH_BODY_BYTES) as f64;
-            let relay_at = Some(now + OVERDUE_INTERVAL.mul_f64(share));
-            self.next_chain_at[owner.to_index()] =
-                now + get_chain_interval(encoding.len()).mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE);
-            self.chains.insert(
-                owner,
-                OverdueChain {
-                    batches,
-                    relay_at,
-                    is_sent_on_link: false,
-                    lacks_credit: false,
-                    relayed_at: None,
-                },
-            );
+            self.insert_chain(now, owner, batches, OVERDUE_INTERVAL.mul_f64(share));
         }
         None
+    }
+
+    /// Stores a verified chain, which a member that does not lead offers after `delay`.
+    fn insert_chain(&mut self, now: Instant, owner: ReplicaId, batches: Vec<Arc<Batch>>, delay: Duration) {
+        self.next_chain_at[owner.to_index()] =
+            now + get_chain_interval(count_encoded_bytes(&batches)).mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE);
+        let (step, due_at) = (RelayStep::Offer, now + delay);
+        self.chains
+            .insert(owner, OverdueChain { batches, step, due_at, lacks_credit: false, relayed_at: None });
+    }
+
+    /// At the leader, records that `peer` holds a chain of `owner` up to `sequence`. The claim is not verified.
+    pub fn handle_offer(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        peer: ReplicaId,
+        (owner, sequence): (ReplicaId, u64),
+    ) {
+        if orderer.get_leader(context.membership) == context.id
+            && context.peers.members.contains(peer)
+            && (context.peers.members - context.limited_members).contains(owner)
+        {
+            self.offers.record_offer(peer, owner, sequence);
+        }
+    }
+
+    /// Handles an answer from the leader of the current view.
+    pub fn handle_answer(&mut self, now: Instant, answer: &OverdueAnswer) {
+        for (owner, chain) in &mut self.chains {
+            if answer.held.iter().any(|held| held.0 == *owner && held.1 >= chain.get_last_sequence()) {
+                chain.start_timer(now);
+                (chain.step, chain.lacks_credit) = (RelayStep::Done, false);
+            } else if answer.requested.contains(*owner)
+                && matches!(chain.step, RelayStep::AwaitOfferReceipt | RelayStep::AwaitAnswer)
+            {
+                (chain.step, chain.due_at) = (RelayStep::Send, now);
+            }
+        }
+    }
+
+    /// Call it for each new block.
+    pub fn record_proposal(&mut self, context: &Context, orderer: &Orderer, collector: &LaneCollector) {
+        let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
+        if leader == context.id {
+            return self.adopt_collected_chains(context, orderer, collector);
+        }
+        for chain in self.chains.values_mut().filter(|chain| chain.due_at <= now) {
+            if chain.step == RelayStep::AwaitOfferReceipt {
+                (chain.step, chain.due_at) =
+                    (RelayStep::AwaitAnswer, now + get_answer_timeout(context, leader));
+            } else if chain.step == RelayStep::AwaitAnswer {
+                chain.step = RelayStep::Send;
+            }
+        }
+    }
+
+    /// Takes the offered chains from the batches that the leader's last block has left waiting.
+    ///
+    /// The next block orders nothing else of such a lane, and an offer can be false. So the chain is the longest one,
+    /// and follows the previous one no sooner than an owner's would.
+    fn adopt_collected_chains(&mut self, context: &Context, orderer: &Orderer, collector: &LaneCollector) {
+        let now = context.now.instant;
+        self.drop_proposed_batches(context, orderer);
+        for (owner, offered_sequence) in self.offers.record_proposal() {
+            let held_sequence = self.get_held_sequence(orderer, owner);
+            if offered_sequence <= held_sequence || now < self.next_chain_at[owner.to_index()] {
+                continue;
+            }
+            let proposed = orderer.get_proposed_tip(LaneId::main_of(owner));
+            let batches: Vec<_> = select_chain(collector.get_chain(proposed)).cloned().collect();
+            if batches.last().is_some_and(|batch| {
+                batch.header.sequence > held_sequence && batch.verify_signature(context.membership)
+            }) {
+                self.insert_chain(now, owner, batches, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Returns the end of `owner`'s chain, or its proposed sequence. Call [`Self::drop_proposed_batches`] first.
+    fn get_held_sequence(&self, orderer: &Orderer, owner: ReplicaId) -> u64 {
+        let proposed_sequence = orderer.get_proposed_tip(LaneId::main_of(owner)).sequence;
+        self.chains.get(&owner).map_or(proposed_sequence, OverdueChain::get_last_sequence)
+    }
+
+    /// At the leader, sends the due answers to offers. After a lost answer, the member sends its chain.
+    pub fn answer_offers(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        collector: &mut LaneCollector,
+    ) {
+        self.drop_proposed_batches(context, orderer);
+        let mut offers = std::mem::take(&mut self.offers);
+        let answers = offers.take_answers(context, |owner| {
+            let proposed = orderer.get_proposed_tip(LaneId::main_of(owner));
+            LaneHoldings {
+                proposed_sequence: proposed.sequence,
+                held_sequence: self.get_held_sequence(orderer, owner),
+                collected_sequence: collector.acknowledge_batches(proposed),
+            }
+        });
+        self.offers = offers;
+        let (epoch, view) = (context.membership.epoch.number, orderer.get_view());
+        for (peer, answer) in answers {
+            let body = Control::OverdueAnswer { epoch, view, answer };
+            gossip.send_control(context.now.instant, peer, Channel::Control, &body);
+        }
     }
 
     /// Forwards a batch from its owner to the leader. The leader verifies it, since it blames the owner for a forgery.
@@ -196,7 +369,7 @@ impl OverdueBatches {
         });
     }
 
-    /// Hands the due chains to the leader. Returns when it was handed the oldest one that it still omits.
+    /// Offers or sends the due chains to the leader. Returns when it was handed the oldest one that it still omits.
     pub fn relay_batches(
         &mut self,
         context: &Context,
@@ -205,33 +378,29 @@ impl OverdueBatches {
     ) -> Option<Instant> {
         self.drop_proposed_batches(context, orderer);
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
-        let mut due_chains: Vec<_> = self
-            .chains
-            .values_mut()
-            .filter(|chain| leader != context.id && chain.relay_at.is_some_and(|due_at| due_at <= now))
-            .collect();
-        due_chains.sort_by_key(|chain| chain.relay_at);
-        for chain in due_chains {
-            // This replica may be the only one that holds the chain, so a lost relay is repeated on a stream.
-            let is_repeated = chain.is_sent_on_link;
-            let channel = if is_repeated { Channel::Batch } else { Channel::Protected };
-            let encoding = encode_chain(&chain.batches);
-            chain.lacks_credit = !gossip.has_batch_credit(leader, &encoding);
-            // The leader drops a chain beyond this replica's quota, so relays take at most half of an equal quota.
-            if chain.lacks_credit {
-                // A correct leader grants more credit with its next status.
-                chain.relayed_at.get_or_insert(now + context.timing.round_trip + OVERDUE_INTERVAL);
-            } else if gossip.charge_signature_checks(
-                now,
-                context.id,
-                CheckPurpose::Relay,
-                2 * CHECKS_PER_CHAIN,
-            ) && gossip.send_batch(leader, channel, &encoding, true)
-            {
-                chain.relayed_at = Some(chain.relayed_at.map_or(now, |relayed_at| relayed_at.min(now)));
-                chain.is_sent_on_link = true;
-                chain.relay_at = (!is_repeated).then_some(now + OVERDUE_INTERVAL);
+        let is_due = |chain: &OverdueChain| {
+            chain.due_at <= now
+                && matches!(chain.step, RelayStep::Offer | RelayStep::Send | RelayStep::Repeat)
+        };
+        let mut due_chains: Vec<_> =
+            self.chains.iter_mut().filter(|(_, chain)| leader != context.id && is_due(chain)).collect();
+        due_chains.sort_by_key(|(_, chain)| chain.due_at);
+        let mut offers = Vec::new();
+        for (&owner, chain) in due_chains {
+            if chain.step == RelayStep::Offer {
+                if !self.unoffered_bytes.try_consume(now, count_encoded_bytes(&chain.batches) as u64) {
+                    offers.push((owner, chain.get_last_sequence()));
+                    (chain.step, chain.due_at) =
+                        (RelayStep::AwaitOfferReceipt, now + get_answer_timeout(context, leader));
+                    continue;
+                }
+                chain.step = RelayStep::Send;
             }
+            chain.send_batches(context, gossip, leader);
+        }
+        if !offers.is_empty() {
+            // An offer for which the leader has granted no credit remains unanswered.
+            gossip.send_control(now, leader, Channel::Control, &Control::OverdueOffer(offers));
         }
         self.chains
             .values()
@@ -250,16 +419,18 @@ impl OverdueBatches {
         self.chains.values().any(|chain| chain.lacks_credit)
     }
 
-    /// Call it when the link to the leader changes, which may have lost a relay.
+    /// Call it when the link to the leader changes, which may have lost a relay, or restarted without its chains.
     pub fn repeat_relays(&mut self, now: Instant) {
-        for chain in self.chains.values_mut().filter(|chain| chain.is_sent_on_link) {
-            chain.is_sent_on_link = false;
-            chain.relay_at = Some(now);
+        let is_relayed =
+            |chain: &&mut OverdueChain| matches!(chain.step, RelayStep::Repeat | RelayStep::Done);
+        for chain in self.chains.values_mut().filter(is_relayed) {
+            (chain.step, chain.due_at) = (RelayStep::Send, now);
         }
     }
 
     /// Call it when the leader changes.
     pub fn clear_batches(&mut self) {
         self.chains.clear();
+        self.offers = OverdueOffers::default();
     }
 }

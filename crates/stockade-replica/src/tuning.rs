@@ -42,13 +42,18 @@ pub(crate) const LIFETIME_PER_CLOCK_MARGIN: u64 = 6;
 pub(crate) const MIN_RETRY_DELAY: Duration = from_ms(50);
 /// Added to the round trip and two block intervals, the time within which a lane's first batch is normally proposed.
 pub(crate) const FIRST_PROPOSAL_MARGIN: Duration = from_ms(100);
-/// An owner shows the members at most one full batch in this time. The members spread their relays of a full batch over the same time,
-/// and of a smaller one in proportion, so that an honest leader gets only the first few copies of a large batch.
+/// An owner shows the members at most one full batch in this time. The members spread their offers of a full batch over the same time,
+/// and of a smaller one in proportion, so that an honest leader gets only the first few before it proposes the batch.
 pub(crate) const OVERDUE_INTERVAL: Duration = from_ms(800);
 /// Smaller chains may follow each other sooner, up to this many in that time.
 pub(crate) const MAX_CHAINS_PER_INTERVAL: u32 = 4;
 /// A member enforces only this share of the time between two chains, because the first may have been delayed.
 pub(crate) const ENFORCED_CHAIN_INTERVAL_SHARE: f64 = 0.75;
+/// The leader answers offers of overdue chains at most this often, which stays within a link's base rate of frames.
+pub(crate) const OFFER_ANSWER_INTERVAL: Duration = from_ms(50);
+/// A member sends the leader this many bytes of chains per second without an offer. That covers the first batch of a
+/// censored lane under ordinary load, and costs a leader of 40 members at most 0.3 MB/s.
+pub(crate) const UNOFFERED_BYTES_PER_S: u64 = 8 << 10;
 /// Hashing an overdue chain costs about as much as this many signature checks.
 pub(crate) const CHECKS_PER_CHAIN: usize = 4;
 

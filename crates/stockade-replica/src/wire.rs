@@ -9,7 +9,7 @@ use stockade_consensus::{NewView, Report, VOTES_PER_PHASE, Vote};
 pub use stockade_gossip::MalformedFrame;
 use stockade_sync::{CatchUpFrame, CatchUpRequest};
 use stockade_types::{
-    BatchStatement, Certificate, CommitStatement, Digest, PrepareStatement, ReplicaId, Signature,
+    BatchStatement, Certificate, CommitStatement, Digest, MemberSet, PrepareStatement, ReplicaId, Signature,
 };
 
 pub type Frame = stockade_gossip::Frame<Control, Artifact>;
@@ -61,6 +61,15 @@ pub struct NewestStatements {
     pub batches: [Option<(BatchStatement, Signature)>; 2],
 }
 
+/// What the leader tells a member that has offered or sent it overdue chains.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OverdueAnswer {
+    /// Owners, each with the sequence up to which the leader holds a verified chain of its main lane.
+    pub held: Vec<(ReplicaId, u64)>,
+    /// The owners whose chains the receiver is to send.
+    pub requested: MemberSet,
+}
+
 /// The frames that spend frame credit, apart from requests.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Control {
@@ -101,6 +110,13 @@ pub enum Control {
     HeightAnswer {
         nonce: u64,
         voted_height: u64,
+    },
+    /// To the leader: owners, each with the last sequence of the overdue chain that the sender holds.
+    OverdueOffer(Vec<(ReplicaId, u64)>),
+    OverdueAnswer {
+        epoch: u64,
+        view: u64,
+        answer: OverdueAnswer,
     },
 }
 

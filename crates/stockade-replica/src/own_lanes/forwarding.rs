@@ -3,7 +3,7 @@
 //! Invariant: a published batch is kept until it is final.
 //! Memory: the bounds of the lane senders.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use stockade_consensus::{Context, LaneWait, Orderer};
 use stockade_gossip::LaneSender;
@@ -89,10 +89,14 @@ impl LaneForwarder {
         let leader = Some(orderer.get_leader(context.membership)).filter(|&leader| leader != context.id)?;
         let interval = orderer.get_paced_interval(context);
         // The acknowledgement leaves with the leader's next status.
+        let margin = 2 * get_tolerance(interval) + 2 * context.timing.processing_delay;
+        let status_timeout = interval.max(context.get_leader_heartbeat()) + margin;
+        // Only a status shows that a batch is lost. Without statuses the leader is slow, and a copy would add to its queue.
+        let is_leader_heard = context.peers[leader].is_heard_within(context.now.instant, status_timeout);
         let timeout = context.get_round_trip(leader).max(context.peers[leader].status_round_trip)
             + interval
-            + 2 * get_tolerance(interval)
-            + 2 * context.timing.processing_delay;
+            + margin
+            + if is_leader_heard { Duration::ZERO } else { OVERDUE_INTERVAL };
         let send_batches = |sender: &mut LaneSender| {
             sender.send_batches(context.now.instant, timeout, |channel, batch| {
                 gossip.send_batch(leader, channel, &batch.encoding, false)
@@ -210,7 +214,11 @@ impl LaneForwarder {
         if now >= self.next_overdue_at {
             self.show_overdue_chain(context, gossip, tip.sequence);
         }
-        if now >= self.relay_cursors[0].due_at {
+        // A leader that holds the lane's next batch needs no copies of the further ones. Without a link it may have
+        // evicted what it acknowledged.
+        let is_next_batch_held =
+            self.senders[0].get_acknowledged_sequence() > tip.sequence && has_leader_link(context, orderer);
+        if now >= self.relay_cursors[0].due_at && !is_next_batch_held {
             self.send_batches_to_relays(context, orderer, gossip, tip.lane);
             self.indirect_sequences.end = self.indirect_sequences.end.max(self.relay_cursors[0].sequence + 1);
         }

@@ -93,6 +93,7 @@ impl Replica {
                         &mut self.gossip,
                         self.monitor.get_lane_wait(),
                     );
+                    self.overdue.record_proposal(&context, &self.orderer, &self.collector);
                     relay_proposal(&context, &self.orderer, &mut self.gossip, &proposal);
                 }
                 OrderEvent::Certified { height } => {

@@ -119,6 +119,7 @@ impl Replica {
         let view =
             self.orderer.observe_view(&context, fragments.last().map_or(0, |batch| batch.header.sequence));
         self.own_lanes.forwarder.relay_backlog(&context, &self.orderer, &mut self.gossip);
+        self.overdue.answer_offers(&context, &self.orderer, &mut self.gossip, &mut self.collector);
         let replica = ReplicaObservation {
             is_current: !self.is_lagging(),
             has_been_ready: self.readiness.has_been_ready(),

@@ -238,14 +238,17 @@ fn relays_twice_a_small_signed_chain_from_its_owner_and_no_other() -> TestResult
 }
 
 #[test]
-fn members_relay_a_large_chain_one_after_another() -> TestResult {
+fn members_offer_a_large_chain_one_after_another() -> TestResult {
     let (mut simulation, frames) = start_omitting_group()?;
     let chain = seal_overdue_chain(&mut simulation, OWNER, &[30_000, 30_000]);
     (1..OWNER).for_each(|host| simulation.inject_frame(OWNER, host, create_overdue_frame(&chain).encode()));
-    // The turns are 112 ms apart, and a relay leaves with the first tick of its turn.
-    for relay_count in 1..=3 {
+    // The turns are 112 ms apart, and an offer leaves with the first tick of its turn.
+    for offer_count in 1..=3 {
         simulation.run_for(Duration::from_millis(110))?;
-        assert_eq!(list_relays(&frames).len(), relay_count);
+        let is_offer =
+            |sent: &&SentFrame| matches!(sent.frame, Frame::Control { body: Control::OverdueOffer(_), .. });
+        assert_eq!(frames.borrow().iter().filter(is_offer).count(), offer_count);
+        assert!(list_relays(&frames).len() <= offer_count);
     }
     Ok(())
 }

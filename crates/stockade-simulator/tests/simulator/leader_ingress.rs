@@ -104,7 +104,7 @@ fn punctual_leader_receives_at_most_twice_the_distinct_batch_bytes() -> TestResu
 
 /// The leader is paused for 400 of every 450 ms, so it proposes about two blocks per second.
 #[test]
-#[should_panic(expected = "duplicate bytes exceed distinct bytes")]
-fn slow_leader_receives_at_most_twice_the_distinct_batch_bytes() {
-    assert_bounded_duplicates(&measure_ingress(9).unwrap());
+fn slow_leader_receives_at_most_twice_the_distinct_batch_bytes() -> TestResult {
+    assert_bounded_duplicates(&measure_ingress(9)?);
+    Ok(())
 }
