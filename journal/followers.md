@@ -37,6 +37,8 @@ The price is that every follower of a chain needs a route to the members. A sign
   exact expiry per entry, so it writes equivalent ones; nobody signs these bytes.
 - In a group without a service, a read of a result waited 10 s and failed as `unavailable`, or as `pruned` for an older block. Empty claims cannot tell that from services that are down, so each member's
   inventory now states the indexes without results. It takes a quorum, because archives may run no service and then `f + 1` would not exclude a proof.
+- One failed fetch made a follower answer `pruned` for a block that was 64 blocks old, although the members had its results and were only down. A model tester's record of client calls showed it.
+  The inventory now states how far the service has got, and only a quorum that has passed the message, with no claim beside it, makes the answer `pruned`.
 - A follower that could store no result reported no problem. It is now `degraded` by the results that `f + 1` members or an upstream claim. Every gap between its stored results would have been simpler,
   but a service may omit results, and a group that gained them in an upgrade has none for its first blocks.
 - A follower that missed the change of every member's address never asked its upstream for epochs, because it copies nothing without a confirmation. Epoch proofs need none. It also reads a changed group file, as a member does.

@@ -30,6 +30,8 @@ pub struct Inventory {
     pub result_indexes: HeightRanges,
     /// The messages for which the service gave no result, or all if the source is a member without a service.
     pub resultless_indexes: HeightRanges,
+    /// The service has passed the messages below this index. 0 if that is unknown.
+    pub passed_end_index: u64,
     /// A Borsh list of `SnapshotOffer`.
     pub snapshot_offers: Bytes,
 }
@@ -90,6 +92,7 @@ impl Client {
             intact_heights: decode_ranges(&response.intact_heights)?,
             result_indexes: decode_ranges(&response.result_indexes)?,
             resultless_indexes: decode_ranges(&response.resultless_indexes)?,
+            passed_end_index: response.passed_end_index,
             snapshot_offers: response.snapshot_offers,
         })
     }

@@ -200,6 +200,8 @@ def test_result_that_a_forward_only_service_cannot_repeat_is_recomputed_on_new_d
         index = kill_replicas_during_block(group)
         assert group.read_results(index) == ["pruned"] * 4
         assert group.read_results(group.save_message()) == ["2"] * 4
+        group.start_follower()
+        assert group.read_result(FOLLOWER, index) == "pruned"
         for replica in (0, 1):
             run_command("drain", "--discard-disk", "--config", group.get_config_path(replica))
             group.kill_process("replica", replica)
@@ -387,3 +389,24 @@ def test_follower_denies_only_the_results_that_the_services_omit():
         assert group.read_result(FOLLOWER, 0) == "not_found"
         assert group.read_result(FOLLOWER, group.save_message()) == "2"
         assert group.read_result(FOLLOWER, 0) == "not_found"
+
+
+def test_follower_does_not_deny_an_old_result_that_it_has_yet_to_copy(group):
+    group.start_follower()
+    path = group.get_path(FOLLOWER, "data/results")
+    path.write_text("a file instead of the directory")
+    assert group.read_results(group.save_message()) == ["1"] * 4
+
+    def has_later_blocks():
+        group.call_api(0, "/v1/messages", {"payload": "YWRk"})
+        return group.call_api(FOLLOWER, "/v1/status")[1]["message_count"] > 100
+
+    wait_until("the follower has 100 later blocks", has_later_blocks)
+    for replica in REPLICAS:
+        group.kill_process("replica", replica)
+    path.unlink()
+    status, reply = group.call_api(FOLLOWER, "/v1/results/0")
+    assert (status, reply["error"]["code"]) == (503, "unavailable"), reply
+    for replica in REPLICAS:
+        group.start_replica(replica)
+    assert group.read_result(FOLLOWER, 0) == "1"

@@ -214,7 +214,9 @@ impl EventLoop {
                 self.result_claims = claims;
                 self.publish_result_group();
             }
-            Report::ResultlessIndexes(indexes) => self.service.set_resultless_indexes(indexes),
+            Report::AbsentResults(absent) => {
+                self.service.set_absent_results(absent.resultless_indexes, absent.passed_indexes)
+            }
             // Without a confirmation, the reconciler may not know which keys are retired.
             Report::ResultResponse { .. } if !self.upstream.is_confirmed() => {}
             Report::ResultResponse { holder, request, body } => self

@@ -12,6 +12,7 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
+use stockade_client::Inventory;
 use stockade_results::ResultClaims;
 use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, Membership, ReplicaId, ResultRequest};
 use tokio::task::{AbortHandle, JoinSet};
@@ -36,10 +37,51 @@ pub async fn exchange_results(upstream: Arc<Upstream>) {
     tokio::join!(poll_claims(&upstream), send_requests(&upstream));
 }
 
+/// The messages whose results a source will not add to its claim.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AbsentResults {
+    /// Its service gave no results for them.
+    pub resultless_indexes: HeightRanges,
+    /// Its service has applied or skipped them. They include `resultless_indexes`.
+    pub passed_indexes: HeightRanges,
+}
+
+impl AbsentResults {
+    fn from_inventory(inventory: &Inventory) -> Self {
+        let resultless_indexes: HeightRanges =
+            inventory.resultless_indexes.iter_ranges().rev().take(MAX_CLAIMED_RANGES).collect();
+        let mut passed_indexes = resultless_indexes.clone();
+        passed_indexes.extend(inventory.passed_end_index.checked_sub(1).map(|last_index| 0..=last_index));
+        Self { resultless_indexes, passed_indexes }
+    }
+
+    /// Returns what a quorum states and no source claims. Too few members then remain to sign a result.
+    fn from_statements(
+        membership: &Membership,
+        claims: &ResultClaims,
+        statements: &BTreeMap<ReplicaId, Self>,
+    ) -> Self {
+        let claimed_indexes = claims.values().flat_map(HeightRanges::iter_ranges).collect();
+        let select_indexes = |get_indexes: fn(&Self) -> &HeightRanges| {
+            let stated =
+                membership.members.iter().filter_map(|member| statements.get(&member)).map(get_indexes);
+            HeightRanges::from_overlaps(
+                stated.flat_map(HeightRanges::iter_ranges),
+                membership.thresholds.quorum,
+            )
+            .compute_difference(&claimed_indexes)
+        };
+        Self {
+            resultless_indexes: select_indexes(|absent| &absent.resultless_indexes),
+            passed_indexes: select_indexes(|absent| &absent.passed_indexes),
+        }
+    }
+}
+
 /// A source that does not answer loses its claim, so that no round of signatures waits for it.
 async fn poll_claims(upstream: &Upstream) {
-    let (mut claims, mut denials) = (ResultClaims::new(), ResultClaims::new());
-    let mut resultless_indexes = HeightRanges::default();
+    let (mut claims, mut statements, mut reported) =
+        (ResultClaims::new(), BTreeMap::new(), AbsentResults::default());
     loop {
         upstream.wait_for_confirmation().await;
         let (pause, holders) = (tokio::time::sleep(CLAIM_INTERVAL), list_holders(upstream));
@@ -47,38 +89,32 @@ async fn poll_claims(upstream: &Upstream) {
         let fetch_claim = async |(holder, source)| (holder, upstream.client.get_inventory(source).await);
         let mut calls = FuturesUnordered::from_iter(holders.into_iter().map(fetch_claim));
         while let Some((holder, inventory)) = calls.next().await {
-            let (claim, denial) = inventory
-                .map(|inventory| (inventory.result_indexes, inventory.resultless_indexes))
-                .unwrap_or_default();
+            statements
+                .insert(holder, inventory.as_ref().map(AbsentResults::from_inventory).unwrap_or_default());
+            let claim = inventory
+                .ok()
+                .map(|inventory| inventory.result_indexes)
+                .filter(|indexes| !indexes.is_empty());
             let previous = claims.remove(&holder);
-            claims.extend(Some(claim).filter(|indexes| !indexes.is_empty()).map(|mut indexes| {
+            claims.extend(claim.map(|mut indexes| {
                 indexes.merge_smallest_gaps(MAX_CLAIMED_RANGES);
                 (holder, indexes)
             }));
-            denials.insert(holder, denial.iter_ranges().rev().take(MAX_CLAIMED_RANGES).collect());
-            let indexes =
-                find_resultless_indexes(upstream.client.get_epochs().get_newest(), &claims, &denials);
-            if indexes != resultless_indexes {
-                resultless_indexes.clone_from(&indexes);
-                upstream.send_report(Report::ResultlessIndexes(indexes)).await;
-            }
             if claims.get(&holder) != previous.as_ref() {
                 upstream.send_report(Report::ResultClaims(claims.clone())).await;
+            }
+            let absent = AbsentResults::from_statements(
+                upstream.client.get_epochs().get_newest(),
+                &claims,
+                &statements,
+            );
+            if absent != reported {
+                reported.clone_from(&absent);
+                upstream.send_report(Report::AbsentResults(absent)).await;
             }
         }
         pause.await;
     }
-}
-
-/// With a quorum of `denials`, too few members remain to sign a result.
-fn find_resultless_indexes(
-    membership: &Membership,
-    claims: &ResultClaims,
-    denials: &ResultClaims,
-) -> HeightRanges {
-    let denied = membership.members.iter().filter_map(|member| denials.get(&member));
-    HeightRanges::from_overlaps(denied.flat_map(HeightRanges::iter_ranges), membership.thresholds.quorum)
-        .compute_difference(&claims.values().flat_map(HeightRanges::iter_ranges).collect())
 }
 
 /// Keeps one call open per need. A failed call yields an empty response, after which the reconciler asks another holder.
@@ -129,11 +165,20 @@ mod tests {
 
     #[test]
     fn only_a_quorum_of_members_without_a_contrary_claim_denies_a_result() {
-        let to_claims = |ends: &[(usize, u64)]| {
-            ends.iter().map(|&(holder, end)| (ReplicaId::from_index(holder), (0..=end).into())).collect()
+        let to_statement = |(holder, resultless_end, passed_end): (usize, u64, u64)| {
+            let (resultless_indexes, passed_indexes) = ((0..=resultless_end).into(), (0..=passed_end).into());
+            (ReplicaId::from_index(holder), AbsentResults { resultless_indexes, passed_indexes })
         };
-        let denials = to_claims(&[(0, u64::MAX), (1, 20), (2, 10), (MAX_MEMBERS - 1, u64::MAX)]);
-        let indexes = find_resultless_indexes(&TestGroup::new(4).membership, &to_claims(&[(3, 4)]), &denials);
-        assert_eq!(indexes, (5..=10).into());
+        let statements =
+            [(0, u64::MAX, u64::MAX), (1, 20, 30), (2, 10, 40), (MAX_MEMBERS - 1, u64::MAX, u64::MAX)];
+        let claims = [(ReplicaId::from_index(3), (0..=4).into())].into();
+        assert_eq!(
+            AbsentResults::from_statements(
+                &TestGroup::new(4).membership,
+                &claims,
+                &statements.map(to_statement).into()
+            ),
+            AbsentResults { resultless_indexes: (5..=10).into(), passed_indexes: (5..=30).into() }
+        );
     }
 }

@@ -15,7 +15,7 @@ use stockade_types::{
 };
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
-use super::FollowerConfig;
+use super::{FollowerConfig, results::AbsentResults};
 use crate::{
     driver::{Clock, Notifier},
     service::{ServiceHost, SnapshotStore},
@@ -53,8 +53,7 @@ pub enum Report {
         height: u64,
     },
     ResultClaims(ResultClaims),
-    /// A quorum states that these messages have no results, and no source claims any.
-    ResultlessIndexes(HeightRanges),
+    AbsentResults(AbsentResults),
     ResultResponse {
         holder: ReplicaId,
         request: ResultRequest,

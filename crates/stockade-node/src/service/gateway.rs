@@ -134,12 +134,6 @@ impl ServiceGateway {
         self.results.list_resultless_indexes()
     }
 
-    /// A follower can have a block before the members have its results.
-    fn awaits_members(&self, height: u64) -> bool {
-        self.results.prover.get_signer().is_none()
-            && height + MAX_NEW_BLOCKS > self.progress.get_delivered_height()
-    }
-
     /// Blocks on the disk. Returns `None` if the results or their requested proof are lacking.
     pub fn read_ready_results(
         &self,
@@ -200,7 +194,9 @@ impl ServiceGateway {
                     let read = Box::new(move || results.read_results(&query, applied_height));
                     match (state.insert(run_read(read).await?), demand.has_finished_attempt) {
                         (ResultState::Answered(section), _) => return Ok(section.clone()?),
-                        (ResultState::Lacking(height, error), true) if !self.awaits_members(*height) => {
+                        (ResultState::Lacking(height, error), true)
+                            if !self.results.awaits_members(*height, index) =>
+                        {
                             return Err(error.clone().into());
                         }
                         (ResultState::Lacking(height, _), _) => {

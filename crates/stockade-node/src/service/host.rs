@@ -163,10 +163,13 @@ impl ServiceHost {
         self.attachment.as_ref().map(|attachment| &attachment.results).or(mirrored)
     }
 
-    /// `indexes` have no results at a quorum. An own service decides that itself.
-    pub fn set_resultless_indexes(&self, indexes: HeightRanges) {
+    /// For a follower. Its own service decides itself which messages have no results.
+    pub fn set_absent_results(&self, resultless_indexes: HeightRanges, unclaimed_indexes: HeightRanges) {
         if let Some(mirror) = &self.mirror {
-            mirror.results.set_resultless_indexes(indexes);
+            mirror.results.set_resultless_indexes(resultless_indexes);
+        }
+        if let Some(results) = self.get_results() {
+            results.set_unclaimed_indexes(unclaimed_indexes);
         }
     }
 

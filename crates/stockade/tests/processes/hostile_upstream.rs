@@ -92,6 +92,7 @@ impl Replication for MockUpstream {
             intact_heights: all.clone().into(),
             result_indexes: all.clone().into(),
             resultless_indexes: all.into(),
+            passed_end_index: u64::MAX,
             snapshot_offers: vec![255; 40].into(),
         };
         Ok(Response::new(response))

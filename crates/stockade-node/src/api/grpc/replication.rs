@@ -115,6 +115,11 @@ impl Replication for ReplicationService {
                 intact_heights: encode(&intact_heights).into(),
                 result_indexes: encode(&result_indexes.unwrap_or_default()).into(),
                 resultless_indexes: encode(&resultless_indexes).into(),
+                passed_end_index: service
+                    .held_results
+                    .as_ref()
+                    .and_then(|results| results.next_index)
+                    .unwrap_or(0),
                 snapshot_offers: Bytes::from(encode(&offers.unwrap_or_default())),
             })
         };

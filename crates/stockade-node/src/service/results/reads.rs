@@ -92,6 +92,19 @@ impl Results {
         *lock(&self.resultless_indexes) = indexes;
     }
 
+    /// For a follower.
+    pub fn set_unclaimed_indexes(&self, indexes: HeightRanges) {
+        lock(&self.progress.health).unclaimed_indexes = indexes;
+    }
+
+    /// Returns whether a follower may still copy the result at `index`, of the block at `height`. A failed attempt shows
+    /// nothing, since the members may be down, or may not have applied the block.
+    pub fn awaits_members(&self, height: u64, index: u64) -> bool {
+        self.prover.get_signer().is_none()
+            && height >= self.store.get_pruned_height()
+            && !lock(&self.progress.health).unclaimed_indexes.contains_height(index)
+    }
+
     /// Returns whether the results at `height` may be served only with a proof: a follower's own service may have
     /// computed them, and no member has compared them.
     pub fn requires_proof(&self, height: u64) -> bool {
