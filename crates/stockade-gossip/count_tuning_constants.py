@@ -34,6 +34,9 @@ SCOPE = {
         "body_store.rs",
         "peers.rs",
         "timing.rs",
+        "peak.rs",
+        "load_meter.rs",
+        "slice_timeout.rs",
     ],
     "stockade-replica": [
         "cadence.rs",

@@ -26,6 +26,8 @@ mod quota;
 mod reassembly;
 #[path = "../../crates/stockade-transport/src/read_batch.rs"]
 mod read_batch;
+#[path = "../../crates/stockade-transport/src/route.rs"]
+mod route;
 #[path = "../../crates/stockade-transport/src/redundancy.rs"]
 mod redundancy;
 #[path = "../../crates/stockade-transport/src/shard.rs"]

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use stockade_types::{Digest, EpochChain, Message, ReplicaId};
 use tokio::{
     sync::{mpsc, oneshot},
+    task::JoinSet,
     time::Instant,
 };
 
 use crate::{
-    ClientError, ReplicaFailure, ReplicaStatus, SavedMessage, SubmitOptions, SubmitOutcome,
+    ClientError, Failures, ReplicaFailure, ReplicaStatus, SavedMessage, SubmitOptions, SubmitOutcome,
     config::ClientConfig,
     connections::Stub,
     dispatcher::{Command, run_dispatcher},
@@ -146,6 +147,42 @@ impl Client {
         let request = proto::RecordRequest { record };
         self.group.call_replica(replica, |mut stub| async move { stub.submit_record(request).await }).await?;
         Ok(())
+    }
+
+    /// Fetches and verifies the epochs that a quorum of members knows, or as many members as are reachable.
+    pub async fn refresh_epochs(&self) -> Result<EpochChain, ClientError> {
+        self.group.refresh_epochs().await.map(|()| self.get_epochs())
+    }
+
+    /// Like [`Self::refresh_epochs`], but fails unless a quorum of the newest epoch confirms that no later one exists.
+    pub async fn confirm_epochs(&self) -> Result<EpochChain, ClientError> {
+        let result = self.group.confirm_epoch(Duration::ZERO).await;
+        result.map(|()| self.get_epochs()).map_err(|failures| failures.to_error(&self.group.get_membership()))
+    }
+}
+
+impl Client {
+    /// Returns the chain of each member that proves, within one `request_timeout`, a recovery that the client's epochs
+    /// lack, and the failure of each member that gives no usable answer. The client adopts none of the chains, since
+    /// one member's chain may be that of a discarded plan.
+    pub async fn fetch_recovered_chains(&self) -> (Vec<EpochChain>, Failures) {
+        let start_fetch = |replica| {
+            let group = self.group.clone();
+            let timeout = group.config.request_timeout;
+            async move {
+                let result = tokio::time::timeout(timeout, group.fetch_unknown_chain(replica)).await;
+                result.unwrap_or_else(|_| Err(ReplicaFailure::from_timeout(replica, timeout)))
+            }
+        };
+        let fetches: JoinSet<_> = self.group.get_membership().members.iter().map(start_fetch).collect();
+        let (mut chains, mut failures) = (Vec::new(), Failures::default());
+        for result in fetches.join_all().await {
+            match result {
+                Ok(chain) => chains.extend(chain),
+                Err(failure) => failures.record_failure(failure),
+            }
+        }
+        (chains, failures)
     }
 }
 

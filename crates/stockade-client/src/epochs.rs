@@ -8,25 +8,19 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use stockade_types::{Digest, EpochChain, ReplicaId};
+use stockade_types::{Digest, ReplicaId};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    Client, ClientError, ErrorCode, Failures, ReplicaFailure,
+    ClientError, ErrorCode, Failures, ReplicaFailure,
     connections::Stub,
-    group::Group,
+    group::{EpochCheck, Group},
     proto,
     recovered_chain::{append_proofs, has_signing_id, report_other_history},
 };
 
 /// The interval between the searches for a later epoch while members fail. No answer rests on a check that old.
 pub(crate) const EPOCH_CHECK_LIFETIME: Duration = Duration::from_secs(2);
-
-pub(crate) struct EpochCheck {
-    started_at: Instant,
-    /// The members that did not answer, if too few did.
-    result: Result<(), Failures>,
-}
 
 impl Group {
     /// Appends the epochs that `replica` can prove within one `request_timeout`.
@@ -186,18 +180,5 @@ impl EpochChecks {
                 (tags, is_confirmed)
             });
         }
-    }
-}
-
-impl Client {
-    /// Fetches and verifies the epochs that a quorum of members knows, or as many members as are reachable.
-    pub async fn refresh_epochs(&self) -> Result<EpochChain, ClientError> {
-        self.group.refresh_epochs().await.map(|()| self.get_epochs())
-    }
-
-    /// Like [`Self::refresh_epochs`], but fails unless a quorum of the newest epoch confirms that no later one exists.
-    pub async fn confirm_epochs(&self) -> Result<EpochChain, ClientError> {
-        let result = self.group.confirm_epoch(Duration::ZERO).await;
-        result.map(|()| self.get_epochs()).map_err(|failures| failures.to_error(&self.group.get_membership()))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stockade_types::{Digest, MessageError};
+use stockade_types::{Digest, Membership, MessageError};
 
 use crate::{ErrorCode, Failures, ReplicaFailure};
 
@@ -130,6 +130,20 @@ impl From<ReplicaFailure> for ClientError {
             ErrorCode::GroupMismatch => Self::GroupMismatch(Failures::from_iter([failure])),
             ErrorCode::Forbidden => Self::Forbidden(Failures::from_iter([failure])),
             _ => Self::Replica(failure),
+        }
+    }
+}
+
+impl Failures {
+    /// Returns the error of an operation that no member has answered. It names a cause only if `f + 1` give it.
+    pub(crate) fn to_error(&self, membership: &Membership) -> ClientError {
+        let is_established = |code| self.count_refusals(code) >= membership.thresholds.one_honest;
+        if is_established(ErrorCode::GroupMismatch) {
+            ClientError::GroupMismatch(self.clone())
+        } else if is_established(ErrorCode::Forbidden) {
+            ClientError::Forbidden(self.clone())
+        } else {
+            ClientError::Unavailable(self.clone())
         }
     }
 }

@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeMap, error::Error, fmt, sync::Arc, time::Duration};
 
-use stockade_types::{Membership, ReplicaId};
+use stockade_types::ReplicaId;
 
-use crate::{ClientError, ErrorCode};
+use crate::ErrorCode;
 
 const MAX_DETAIL_CHARACTERS: usize = 400;
 const TLS_OPTION_NAMES: &str = "--tls-ca-file, or ClientConfig::tls in a program";
@@ -143,18 +143,6 @@ impl Failures {
         let is_selected =
             |kind| matches!(kind, FailureKind::Refused(ErrorCode::Pruned) | FailureKind::Unproven);
         self.iter().filter(|failure| is_selected(failure.kind)).cloned().collect()
-    }
-
-    /// Returns the error of an operation that no member has answered. It names a cause only if `f + 1` give it.
-    pub(crate) fn to_error(&self, membership: &Membership) -> ClientError {
-        let is_established = |code| self.count_refusals(code) >= membership.thresholds.one_honest;
-        if is_established(ErrorCode::GroupMismatch) {
-            ClientError::GroupMismatch(self.clone())
-        } else if is_established(ErrorCode::Forbidden) {
-            ClientError::Forbidden(self.clone())
-        } else {
-            ClientError::Unavailable(self.clone())
-        }
     }
 }
 

@@ -18,12 +18,10 @@ use tokio::{sync::Semaphore, time::Instant};
 use tonic::{Response, Status};
 
 use crate::{
-    ClientConfig, FailureKind, ReplicaFailure,
+    ClientConfig, FailureKind, Failures, ReplicaFailure,
     connections::{CallMonitor, Connection, Connections, Stub},
-    epochs::EpochCheck,
     linger::compute_linger_time,
     mutex::lock,
-    retired_keys::ClosingAncestors,
 };
 
 /// The service queries that may ask for an exact height at a time.
@@ -275,6 +273,16 @@ impl Group {
         Ok(proof)
     }
 }
+
+pub(crate) struct EpochCheck {
+    pub started_at: Instant,
+    /// The members that did not answer, if too few did.
+    pub result: Result<(), Failures>,
+}
+
+/// The digests of summaries that lead to that of a closing block, by the closing summary's digest and their height.
+/// A later call continues from them, so a long epoch is traversed once.
+pub(crate) type ClosingAncestors = BTreeMap<(Digest, u64), Digest>;
 
 #[cfg(test)]
 mod tests {

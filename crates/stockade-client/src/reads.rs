@@ -13,9 +13,10 @@ use stockade_types::{
 use tokio::task::JoinSet;
 
 use crate::{
-    Client, ClientError, ErrorCode, FailureKind, Failures, ProvenResult, ReplicaFailure,
+    Client, ClientError, ErrorCode, FailureKind, Failures, ReplicaFailure,
     connections::Stub,
     group::Group,
+    log_message::LogMessage,
     log_position::LogPosition,
     proto::{self, MessageState},
     query::{Answer, Query, run_query},
@@ -23,21 +24,6 @@ use crate::{
 
 /// A page from this index has no message, and proves the replica's newest block.
 const MAX_INDEX: u64 = 1 << 63;
-
-/// A message whose content and index the client has verified.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LogMessage {
-    /// The index in the log, from 0.
-    pub index: u64,
-    /// The height of the message's block.
-    pub height: u64,
-    /// The timestamp of the message's block.
-    pub timestamp_ms: u64,
-    /// The payload, nonce, expiry and id.
-    pub message: Message,
-    /// What the service answered, if results were requested. It is also `None` if that exceeded the limit of 64 KiB.
-    pub result: Option<ProvenResult>,
-}
 
 /// The result of [`Client::lookup_message`].
 #[derive(Clone, Debug, PartialEq, Eq)]

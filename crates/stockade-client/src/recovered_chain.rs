@@ -6,9 +6,7 @@
 
 use stockade_types::{Digest, EpochChain, EpochChainError, EpochProof, ReplicaId};
 
-use tokio::task::JoinSet;
-
-use crate::{Client, Failures, ReplicaFailure, connections::Stub, group::Group, proto};
+use crate::{ReplicaFailure, connections::Stub, group::Group, proto};
 
 pub(crate) fn has_signing_id(epochs: &EpochChain, signing_id: Digest) -> bool {
     let numbers = (0..=epochs.get_newest().epoch.number).rev();
@@ -51,7 +49,10 @@ impl Group {
     }
 
     /// Returns the chain of `replica` if it states a signing id that the client's epochs lack.
-    async fn fetch_unknown_chain(&self, replica: ReplicaId) -> Result<Option<EpochChain>, ReplicaFailure> {
+    pub async fn fetch_unknown_chain(
+        &self,
+        replica: ReplicaId,
+    ) -> Result<Option<EpochChain>, ReplicaFailure> {
         let request = proto::EpochsRequest { from_epoch: 1, ..Default::default() };
         let call = |mut stub: Stub| async move { stub.get_epochs(request).await };
         let response = self.call_replica(replica, call).await?;
@@ -77,30 +78,5 @@ impl Group {
             epochs.get_membership(from_epoch)?;
         }
         Some(epochs)
-    }
-}
-
-impl Client {
-    /// Returns the chain of each member that proves, within one `request_timeout`, a recovery that the client's epochs
-    /// lack, and the failure of each member that gives no usable answer. The client adopts none of the chains, since
-    /// one member's chain may be that of a discarded plan.
-    pub async fn fetch_recovered_chains(&self) -> (Vec<EpochChain>, Failures) {
-        let start_fetch = |replica| {
-            let group = self.group.clone();
-            let timeout = group.config.request_timeout;
-            async move {
-                let result = tokio::time::timeout(timeout, group.fetch_unknown_chain(replica)).await;
-                result.unwrap_or_else(|_| Err(ReplicaFailure::from_timeout(replica, timeout)))
-            }
-        };
-        let fetches: JoinSet<_> = self.group.get_membership().members.iter().map(start_fetch).collect();
-        let (mut chains, mut failures) = (Vec::new(), Failures::default());
-        for result in fetches.join_all().await {
-            match result {
-                Ok(chain) => chains.extend(chain),
-                Err(failure) => failures.record_failure(failure),
-            }
-        }
-        (chains, failures)
     }
 }

@@ -27,20 +27,12 @@ use crate::{
     group::Group,
     mutex::lock,
     proto,
+    proven_result::ProvenResult,
     query::{Answer, HEDGE_DELAY, Query, ROUND_DELAY, run_query},
     service::{SERVICE_REFUSAL_CODES, is_service_failure_transient},
 };
 
 const MAX_CACHED_CERTIFICATES: usize = 1024;
-
-/// What the group's service answered to one message.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ProvenResult {
-    /// The service's answer.
-    pub result: Bytes,
-    /// Names the message's id, index and block. Anyone can verify its Borsh encoding with the group file.
-    pub proof: ResultProof,
-}
 
 impl Group {
     /// Verifies `proof` against the known epochs. The signatures of a certificate are checked once.

@@ -6,8 +6,6 @@
 //! descendant that a correct member has attested.
 //! Bound: one call per member for each such certificate, and one `request_timeout` for the chain. Memory: `MAX_ANCESTORS` digests.
 
-use std::collections::BTreeMap;
-
 use stockade_types::{BlockProof, Certificate, DeliverySummary, Digest, EpochChain, ReplicaId};
 use tokio::task::JoinSet;
 
@@ -23,10 +21,6 @@ use crate::{
 const FINALITY_DEPTH: u64 = MAX_DESCENDANT_COUNT as u64;
 /// Beyond this many, every second one is dropped.
 const MAX_ANCESTORS: usize = 16_384;
-
-/// The digests of summaries that lead to that of a closing block, by the closing summary's digest and their height.
-/// A later call continues from them, so a long epoch is traversed once.
-pub(crate) type ClosingAncestors = BTreeMap<(Digest, u64), Digest>;
 
 enum Confirmation {
     Confirmed,

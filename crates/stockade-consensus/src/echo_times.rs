@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
-use crate::{Peer, PeerState, Peers, select_largest, timing::Peak, tuning::*};
+use crate::{Peer, PeerState, Peers, peak::Peak, select_largest, tuning::*};
 
 #[derive(Debug, Default)]
 pub struct EchoTimes {

@@ -33,11 +33,14 @@ mod id_map;
 mod lane_writer;
 mod leader;
 mod ledger;
+mod load_meter;
 mod orderer;
 mod pace;
+mod peak;
 mod peers;
 mod pipeline;
 mod scheduling;
+mod slice_timeout;
 mod timing;
 mod tuning;
 mod view_change;
@@ -60,13 +63,12 @@ pub use leader::{
     Cause, LaneWait, LeaderMonitor, ReplicaObservation, Suspicion, Timeliness, ViewObservation,
 };
 pub use ledger::{Ledger, LedgerHead, LedgerState, PEAK_DEDUPLICATION_ENTRY_BYTES};
-pub use orderer::{
-    BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE,
-};
+pub use orderer::{BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal};
 pub use pace::{MAX_VOTE_DELAY, Pace};
 pub use peers::{Peer, PeerState, Peers};
 pub use scheduling::{Allocation, LIMITED_BYTES_PER_S, compute_allocation, compute_limit};
 pub use timing::Timing;
+pub use tuning::VOTES_PER_PHASE;
 pub use tuning::{ECHO_TIMEOUT, HISTORY_LAG_ROUND_TRIPS};
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};
 pub use voter::{RESERVED_HEIGHT_COUNT, RESERVED_SEQUENCE_COUNT, Voter};

@@ -8,48 +8,7 @@ use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, MemberSet, Parameters, Thresholds};
 
-use crate::{Context, Peer, PeerState, Peers, get_max_payload_bytes, select_largest, tuning::*};
-
-/// The highest recent value, which halves when none reaches it for [`PEAK_LIFETIME`].
-#[derive(Debug, Default)]
-pub(crate) struct Peak {
-    pub value: Duration,
-    set_at: Instant,
-}
-
-impl Peak {
-    pub fn record_value(&mut self, now: Instant, value: Duration) {
-        if now - self.set_at >= PEAK_LIFETIME {
-            (self.value, self.set_at) = (self.value / 2, now);
-        }
-        if value >= self.value {
-            (self.value, self.set_at) = (value, now);
-        }
-    }
-}
-
-/// The queue that the recent blocks would build on a slow link.
-#[derive(Debug, Default)]
-pub(crate) struct LoadMeter {
-    drained_at: Instant,
-    delay: Peak,
-}
-
-impl LoadMeter {
-    pub fn record_bytes(&mut self, context: &Context, size_bytes: u64) {
-        let (now, interval) = (context.now.instant, context.get_block_interval());
-        let bytes_per_s = SLOW_LINK_BYTES_PER_S.min(context.get_parameters().capacity_bytes_per_s);
-        let backlog =
-            (self.drained_at - now) + Duration::from_secs_f64(size_bytes as f64 / bytes_per_s as f64);
-        let backlog = backlog.min(interval + PROGRESS_TIMEOUT);
-        self.drained_at = now + backlog;
-        self.delay.record_value(now, backlog.saturating_sub(interval));
-    }
-
-    pub fn get_delay(&self) -> Duration {
-        self.delay.value
-    }
-}
+use crate::{Peer, PeerState, Peers, get_max_payload_bytes, peak::Peak, select_largest, tuning::*};
 
 /// Each public value is the larger of this replica's own and that of the worst third of the group.
 #[derive(Debug, Default)]
@@ -167,11 +126,4 @@ pub(crate) fn get_transfer_time(body_bytes: u64, parameters: &Parameters) -> Dur
         body_bytes as f64
             / parameters.capacity_bytes_per_s.min(Parameters::default().capacity_bytes_per_s) as f64,
     )
-}
-
-/// Returns the time after a proposal within which the slices of a quorum arrive. By the triangle inequality that is the
-/// round trip to their farthest relay. The vote time limits it, since a hostile peer can inflate its own round trip.
-pub(crate) fn get_slice_timeout(context: &Context) -> Duration {
-    let responsive = context.peers.iter().filter(|peer| peer.is_responsive(context.now.instant));
-    responsive.map(|peer| peer.round_trip).max().unwrap_or_default().min(context.timing.echoes.vote_time)
 }

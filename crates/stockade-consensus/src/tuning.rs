@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use stockade_types::BULK_WINDOW_BYTES;
 
+/// Certificates need a quorum on one height, so this many recent heights get a vote, not only the highest.
+pub const VOTES_PER_PHASE: usize = 3;
+
 const fn from_ms(duration_ms: u64) -> Duration {
     Duration::from_millis(duration_ms)
 }

@@ -6,14 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use stockade_types::{encode, read_varint, write_varint};
 
-use crate::{CreditHeader, Grant, Symbol};
+use crate::{CreditHeader, Grant, Symbol, coding::SYMBOL_TAG};
 
 const CONTROL_TAG: u8 = 0;
 const BATCH_TAG: u8 = 1;
 const RESPONSE_TAG: u8 = 2;
 const REQUEST_TAG: u8 = 3;
 const CREDIT_TAG: u8 = 4;
-pub(crate) const SYMBOL_TAG: u8 = 5;
 const OVERDUE_BATCH_TAG: u8 = 6;
 /// A control frame whose credit header has only the serial number.
 const SERIAL_CONTROL_TAG: u8 = 7;

@@ -20,11 +20,11 @@ use stockade_types::{
 
 use crate::{
     BackupPart, BackupReport, RecoveryError,
+    block_check::{WholeBlock, rank_damage},
     chain_state::ChainState,
     document::{DocumentFormat, read_document, write_document},
     error::IoContext,
     output_directory::check_output_directory,
-    proven_log::rank_damage,
     snapshots::{copy_snapshots, delete_snapshots_above},
 };
 
@@ -32,9 +32,6 @@ const DESCRIPTION_FILE: &str = "backup";
 /// Read if the description is damaged. Earlier releases wrote none.
 const DESCRIPTION_COPY_FILE: &str = "backup.copy";
 const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 3);
-
-/// A final block with the batches that it orders.
-pub(crate) type WholeBlock = (Arc<FinalBlock>, Vec<Arc<Batch>>);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Description {

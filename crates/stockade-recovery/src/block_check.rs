@@ -12,8 +12,6 @@ use std::{
 use stockade_storage::Reader;
 use stockade_types::{Batch, Digest, FinalBlock, LaneId};
 
-use crate::backup::WholeBlock;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Completeness {
     Whole,
@@ -78,4 +76,12 @@ pub(crate) fn has_unlinked_batch((block, batches): &WholeBlock) -> bool {
         && block.batches.array_windows().any(|[parent, child]| {
             parent.lane == child.lane && intact_tips.contains(parent) && !intact_tips.contains(child)
         })
+}
+
+/// A final block with the batches that it orders.
+pub(crate) type WholeBlock = (Arc<FinalBlock>, Vec<Arc<Batch>>);
+
+/// Returns 0 for a whole block, 1 if it lacks a batch, and 2 if it lacks its record too.
+pub(crate) fn rank_damage(copy: Option<&WholeBlock>) -> u64 {
+    copy.map_or(2, |(block, batches)| u64::from(batches.len() != block.batches.len()))
 }

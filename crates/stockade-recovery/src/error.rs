@@ -1,16 +1,16 @@
 //! The errors of backups and recoveries.
 
 use std::{
-    io,
+    fmt, io,
     ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
 use stockade_accountability::ChangeError;
 use stockade_storage::{ReadError, StorageError};
-use stockade_types::{Digest, EpochChainError, MAX_RECORD_BYTES, ReceiptError, ReplicaId};
-
-use crate::UnverifiedPart;
+use stockade_types::{Digest, EpochChainError, HeightRanges, MAX_RECORD_BYTES, ReceiptError, ReplicaId};
 
 fn join_items(items: impl IntoIterator<Item: ToString>, separator: &str) -> String {
     Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(separator)
@@ -197,5 +197,40 @@ pub(crate) trait IoContext<T> {
 impl<T> IoContext<T> for io::Result<T> {
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T, RecoveryError> {
         self.map_err(|cause| RecoveryError::Io { operation, path: path.to_owned(), cause })
+    }
+}
+
+/// Data that no signature and no replay verifies.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the `Display` implementation documents each variant")]
+pub enum UnverifiedPart {
+    Checkpoint,
+    Snapshot { height: u64, digest: Digest },
+    Batches { heights: HeightRanges },
+    Blocks { heights: HeightRanges },
+}
+
+impl fmt::Display for UnverifiedPart {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Checkpoint => formatter.write_str(
+                "the checkpoint's sanctions, open proposals and live messages, because no signed snapshot follows the \
+                 damaged or pruned blocks",
+            ),
+            Self::Snapshot { height, .. } => write!(
+                formatter,
+                "the snapshot at height {height}, which has no signatures, and which fewer than f + 1 backups have"
+            ),
+            Self::Batches { heights } => write!(
+                formatter,
+                "the batches that precede a lost batch of their lane, at heights {heights}"
+            ),
+            Self::Blocks { heights } => write!(
+                formatter,
+                "the blocks at heights {heights}, whose certificates rest on retired keys, and from which no summaries lead \
+                 to a block that those keys cannot forge"
+            ),
+        }
     }
 }

@@ -15,10 +15,11 @@ use stockade_types::{
 
 use crate::{
     Backup, RecoveryError,
-    backup::{WholeBlock, read_intact_batches},
+    backup::read_intact_batches,
+    block_check::{WholeBlock, rank_damage},
     final_prefix::FinalPrefix,
     locked_disk::{LockedDisk, list_block_records},
-    proven_log::{LogSource, ProvenLog, rank_damage},
+    proven_log::{LogSource, ProvenLog},
     report::UsableSnapshot,
 };
 

@@ -44,6 +44,7 @@ mod verification;
 
 pub use apply::{ApplyOutcome, apply_plan};
 pub use backup::{Backup, create_backup};
+pub use error::UnverifiedPart;
 pub use error::{BackupPart, RecoveryError};
 pub use executor::LogExecutor;
 pub use member::{LocalMember, adopt_key};
@@ -58,4 +59,4 @@ pub use restore::{
 pub use results::StoredLog;
 pub use sign::sign_plan;
 pub use stateless_backup::{OpenedBackup, StatelessBackup};
-pub use unverified::{UnverifiedPart, UnverifiedPolicy};
+pub use unverified::UnverifiedPolicy;

@@ -5,7 +5,7 @@ use std::{io, ops::RangeInclusive, path::PathBuf, sync::mpsc};
 use stockade_storage::{Storage, StorageConfig, StorageError, StorageEvent};
 use stockade_types::{Digest, LogRecord, SigningState};
 
-use crate::{Backup, RecoveryError, backup::WholeBlock, snapshots::verify_snapshots};
+use crate::{Backup, RecoveryError, block_check::WholeBlock, snapshots::verify_snapshots};
 
 pub(crate) struct LockedDisk {
     pub storage: Storage,

@@ -17,21 +17,15 @@ use stockade_types::{Checkpoint, EpochChain, HeightRanges, PublicKey};
 use crate::{
     Backup, BackupPart, RecoveryError, StatelessBackup,
     backup::write_description,
+    block_check::rank_damage,
     import::{install_log, select_staged_heights, stage_blocks},
     output_directory::check_output_directory,
     plan::select_backup,
-    proven_log::{LogSource, ProvenLog, rank_damage},
+    proven_log::{LogSource, ProvenLog, find_last_height},
     results::collect_proven_results,
     snapshots::{copy_snapshots, verify_snapshots},
     state_selection::StateSelection,
 };
-
-/// Returns the height of the newest certified block that `log` reaches from `start_height` without a missing record.
-pub(crate) fn find_last_height(log: &ProvenLog, start_height: u64) -> u64 {
-    let end_height =
-        (start_height + 1..).find(|&height| log.read_block(height).is_none()).unwrap_or(u64::MAX);
-    (start_height + 1..end_height).rfind(|&height| log.is_certified(height)).unwrap_or(start_height)
-}
 
 /// The certified snapshots from which a log continues past a block that no backup has.
 struct LaterSnapshots {

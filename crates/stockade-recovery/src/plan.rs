@@ -7,8 +7,8 @@ use stockade_types::{Change, Digest, EpochChain, HeightRanges, RecoveryId, Repli
 
 use crate::{
     Backup, BackupReport, RecoveryError, UnverifiedPart, UnverifiedPolicy,
+    block_check::rank_damage,
     document::{DocumentFormat, read_document, write_document},
-    proven_log::rank_damage,
     tail::{Candidates, StoredTail},
 };
 

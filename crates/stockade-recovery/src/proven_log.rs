@@ -15,8 +15,8 @@ use stockade_types::{
 
 use crate::{
     Backup, RecoveryError,
-    backup::{WholeBlock, read_intact_batches},
-    block_check::check_block,
+    backup::read_intact_batches,
+    block_check::{WholeBlock, check_block, rank_damage},
 };
 
 /// A log that supplies blocks.
@@ -97,11 +97,6 @@ impl<'a> LogSource<'a> {
 
 fn is_certificate_valid(block: &FinalBlock, certificate: &Certificate, epochs: &EpochChain) -> bool {
     BlockProof { summaries: vec![block.summary], certificate: certificate.clone() }.verify(epochs).is_ok()
-}
-
-/// Returns 0 for a whole block, 1 if it lacks a batch, and 2 if it lacks its record too.
-pub(crate) fn rank_damage(copy: Option<&WholeBlock>) -> u64 {
-    copy.map_or(2, |(block, batches)| u64::from(batches.len() != block.batches.len()))
 }
 
 /// The digest that the summary at some height is proven to have.
@@ -380,4 +375,11 @@ impl<'a> ProvenLog<'a> {
             LogSource::Disk(_) => Ok(()),
         })
     }
+}
+
+/// Returns the height of the newest certified block that `log` reaches from `start_height` without a missing record.
+pub(crate) fn find_last_height(log: &ProvenLog, start_height: u64) -> u64 {
+    let end_height =
+        (start_height + 1..).find(|&height| log.read_block(height).is_none()).unwrap_or(u64::MAX);
+    (start_height + 1..end_height).rfind(|&height| log.is_certified(height)).unwrap_or(start_height)
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use stockade_types::{BlockHeader, Certificate, Digest, Epoch, EpochProof, RecoveredState};
 
 use crate::{
-    Backup, RecoveryError, backup::WholeBlock, chain_state::ChainState, snapshots::verify_snapshots,
+    Backup, RecoveryError, block_check::WholeBlock, chain_state::ChainState, snapshots::verify_snapshots,
     tail::Candidates,
 };
 

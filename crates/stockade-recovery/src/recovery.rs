@@ -25,7 +25,7 @@ use stockade_types::{
 
 use crate::{
     Backup, Plan, RecoveryError, UnverifiedPart,
-    backup::WholeBlock,
+    block_check::WholeBlock,
     chain_state::ChainState,
     plan::PlanSignature,
     tail::{BlockContent, Candidates, Tail},

@@ -2,13 +2,13 @@
 //!
 //! Memory: the height ranges of each kind of block, and the replacements of at most 1,024 unconfirmed records.
 
-use std::{ops::RangeInclusive, path::PathBuf};
+use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf, sync::Arc};
 
 use serde::Serialize;
 use stockade_sync::SnapshotId;
-use stockade_types::HeightRanges;
+use stockade_types::{FinalBlock, HeightRanges};
 
-use crate::{snapshots::IntactSnapshot, state_check::ExecutedBlocks};
+use crate::snapshots::IntactSnapshot;
 
 /// An intact snapshot that is certified, or that an earlier release took. Those stored no signatures.
 #[derive(Clone, Debug)]
@@ -124,3 +124,6 @@ impl BackupReport {
                 .is_some_and(|height| height <= snapshot.id.height)
     }
 }
+
+/// The confirmed replacements of the newest unconfirmed records, by height.
+pub(crate) type ExecutedBlocks = BTreeMap<u64, Arc<FinalBlock>>;

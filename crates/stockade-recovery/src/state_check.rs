@@ -5,17 +5,17 @@
 //! New damage can stop a start's replay at any height, so an imported checkpoint is also verified at its own height.
 //! Memory: three deduplication tables and [`MAX_EXECUTED_BLOCKS`] records.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use stockade_types::{Checkpoint, FinalBlock, RecoveredState};
+use stockade_types::{Checkpoint, RecoveredState};
 
-use crate::{Backup, RecoveryError, chain_state::ChainState, snapshots::IntactSnapshot, tail::Candidates};
+use crate::{
+    Backup, RecoveryError, chain_state::ChainState, report::ExecutedBlocks, snapshots::IntactSnapshot,
+    tail::Candidates,
+};
 
 /// Equals the number of unconfirmed repairs that a replica lists.
 const MAX_EXECUTED_BLOCKS: usize = 1024;
-
-/// The confirmed replacements of the newest unconfirmed records, by height.
-pub(crate) type ExecutedBlocks = BTreeMap<u64, Arc<FinalBlock>>;
 
 /// In ascending order of strength.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,7 +8,8 @@
 use std::{ops::RangeInclusive, path::Path};
 
 use crate::{
-    Backup, BackupReport, RecoveryError, merge::find_last_height, proven_log::ProvenLog,
+    Backup, BackupReport, RecoveryError,
+    proven_log::{ProvenLog, find_last_height},
     report::UsableSnapshot,
 };
 

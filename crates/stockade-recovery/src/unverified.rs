@@ -3,14 +3,12 @@
 //! Invariant: no restore, plan or application of a plan uses such a part unless the operator has allowed it.
 //! Memory: one entry per snapshot, per range, and per block that lacks a batch.
 
-use std::fmt;
-
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
-use stockade_types::{Digest, HeightRanges, is_bug_planted};
+use stockade_types::{HeightRanges, is_bug_planted};
 
 use crate::{
-    Backup, BackupReport, RecoveryError, backup::WholeBlock, block_check::has_unlinked_batch,
+    Backup, BackupReport, RecoveryError,
+    block_check::{WholeBlock, has_unlinked_batch},
+    error::UnverifiedPart,
     report::UsableSnapshot,
 };
 
@@ -21,41 +19,6 @@ pub enum UnverifiedPolicy {
     Refuse,
     /// The operator trusts the backup's member.
     Allow,
-}
-
-/// Data that no signature and no replay verifies.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the `Display` implementation documents each variant")]
-pub enum UnverifiedPart {
-    Checkpoint,
-    Snapshot { height: u64, digest: Digest },
-    Batches { heights: HeightRanges },
-    Blocks { heights: HeightRanges },
-}
-
-impl fmt::Display for UnverifiedPart {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Checkpoint => formatter.write_str(
-                "the checkpoint's sanctions, open proposals and live messages, because no signed snapshot follows the \
-                 damaged or pruned blocks",
-            ),
-            Self::Snapshot { height, .. } => write!(
-                formatter,
-                "the snapshot at height {height}, which has no signatures, and which fewer than f + 1 backups have"
-            ),
-            Self::Batches { heights } => write!(
-                formatter,
-                "the batches that precede a lost batch of their lane, at heights {heights}"
-            ),
-            Self::Blocks { heights } => write!(
-                formatter,
-                "the blocks at heights {heights}, whose certificates rest on retired keys, and from which no summaries lead \
-                 to a block that those keys cannot forge"
-            ),
-        }
-    }
 }
 
 impl UnverifiedPolicy {

@@ -13,9 +13,9 @@ use crate::{
     Backup, BackupReport, RecoveryError,
     block_check::{Completeness, check_block},
     proven_log::{LogSource, ProvenLog},
-    report::UsableSnapshot,
+    report::{ExecutedBlocks, UsableSnapshot},
     snapshots::{IntactSnapshot, copy_snapshots, verify_snapshots},
-    state_check::{ExecutedBlocks, StateCheck},
+    state_check::StateCheck,
 };
 
 /// What the blocks of a backup hold. [`BackupReport`] documents the fields.

@@ -14,7 +14,7 @@ use stockade_types::{Channel, EpochChain, Instant, Member, MemberSet, Now, Publi
 use crate::{
     Disk, Envelope, HostId, Invariant, Simulation, Violation,
     adversaries::{Adversary, Identity},
-    checkers::{check_readiness, require},
+    checkers::require,
     damage::DamagedDisk,
     disk_faults::Space,
     draw_duration,
@@ -351,4 +351,16 @@ impl Simulation {
             self.push_input(host_id, Input::Synced { token });
         }
     }
+}
+
+/// Checks that a host is not ready before it has every block whose receipts were issued before its start.
+pub(crate) fn check_readiness(host_id: HostId, host: &Host, time: Instant) -> Result<(), Violation> {
+    let Some(process) = &host.process else { return Ok(()) };
+    let (height, receipt_height) = (host.disk.get_height(), process.receipt_height_at_start);
+    require!(
+        height >= receipt_height || !process.protocol.get_status(host.read_clocks(time)).is_ready,
+        Durability,
+        "host {host_id} is ready at height {height}, but height {receipt_height} had receipts before its start"
+    );
+    Ok(())
 }

@@ -9,9 +9,7 @@ use stockade_types::{
     ResultRequest, SecretKey, Signature,
 };
 
-use crate::{
-    ArtifactContent, BlockRequest, DiskQuery, HistoryPosition, Inventory, ServiceOutput, SlotId, StateSample,
-};
+use crate::{BlockRequest, DiskQuery, HistoryPosition, Inventory, ServiceOutput, SlotId, StateSample};
 
 /// The replica's state, which may advance between any two calls.
 #[derive(Clone, Copy, Debug)]
@@ -104,4 +102,16 @@ pub enum CatchUpEvent {
     Restored { checkpoint: Checkpoint, epoch: u64 },
     /// A recovery has abandoned the replica's log or known epochs. Repeated at each tick.
     HistoryAbandoned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ArtifactContent {
+    pub digest: Digest,
+    pub size_bytes: u32,
+}
+
+impl ArtifactContent {
+    pub fn from_body(body: &[u8]) -> Self {
+        Self { digest: Digest::of_parts("stockade/artifact", [body]), size_bytes: body.len() as u32 }
+    }
 }

@@ -22,7 +22,7 @@ use stockade_node::{
 };
 use stockade_types::ReplicaId;
 
-use crate::{clock::get_unix_ms, result_service::ResultLoad, scenario::check_range};
+use crate::{clock::get_unix_ms, range_check::check_range, result_service::ResultLoad};
 
 const KIND_ID: u16 = 1;
 /// An artifact is overwritten after this many intervals, so one that takes longer counts as lost.

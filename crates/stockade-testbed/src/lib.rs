@@ -11,6 +11,7 @@ pub mod measurements;
 mod parallel;
 pub mod peak;
 pub mod ports;
+mod range_check;
 pub mod report;
 pub mod result_service;
 pub mod runner;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stockade_client::{Client, SavedMessage};
 use stockade_types::{Digest, MAX_RESULT_BYTES};
 
-use crate::scenario::check_range;
+use crate::range_check::check_range;
 
 /// Beside the member's `config.toml`.
 const SETTINGS_FILE_NAME: &str = "results.json";

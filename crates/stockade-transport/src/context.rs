@@ -11,7 +11,8 @@ use crate::{
     packing::Packer,
     quota::{ReadQuota, SendQuota},
     read_batch::Received,
-    socket::{Route, Socket},
+    route::Route,
+    socket::Socket,
     token_bucket::TokenBucket,
 };
 

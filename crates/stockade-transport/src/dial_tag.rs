@@ -7,7 +7,9 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use ring::digest::{SHA512, digest};
 use stockade_types::{Digest, ReplicaId};
 
-use crate::{TransportConfig, quic::LONG_HEADER_SENDER_OFFSET};
+use crate::TransportConfig;
+
+pub(crate) const LONG_HEADER_SENDER_OFFSET: usize = 6;
 
 pub(crate) const DIAL_TAG_BYTES: usize = 8;
 /// The tag follows the sender's id in the first destination connection id of a dial.

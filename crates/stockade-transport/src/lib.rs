@@ -73,6 +73,7 @@ mod read_batch;
 mod reassembly;
 mod redundancy;
 mod resolver;
+mod route;
 mod scheduler;
 mod segmentation;
 mod sequencer;
@@ -89,5 +90,6 @@ pub use config::{
 };
 pub use event::{Event, PeerStats};
 pub use memory::MemoryBound;
+pub use poller::ReadDeferral;
 pub use poller::Waker;
-pub use transport::{ReadDeferral, Transport};
+pub use transport::Transport;

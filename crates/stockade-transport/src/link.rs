@@ -20,10 +20,11 @@ use crate::{
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     quota::ReadQuota,
     read_batch::Received,
+    route::Route,
     segmentation::{LargeSendMonitor, SegmentationMonitor},
     sequencer::Sequencer,
     shard::ShardEncoder,
-    socket::{MAX_SEGMENTS, Route},
+    socket::MAX_SEGMENTS,
     stream::{self, FrameQueue, RETAINED_ENTRY_BYTES, STREAM_CHANNELS, STREAM_COUNT},
     stream_input::{StreamInput, get_max_held_bytes},
 };

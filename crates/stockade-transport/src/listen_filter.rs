@@ -23,8 +23,8 @@ use stockade_types::ReplicaId;
 
 use crate::{
     Limits,
-    dial_tag::{DIAL_TAG_OFFSET, DialTag},
-    quic::{LONG_HEADER_BIT, LONG_HEADER_SENDER_OFFSET, SHORT_HEADER_SENDER_OFFSET},
+    dial_tag::{DIAL_TAG_OFFSET, DialTag, LONG_HEADER_SENDER_OFFSET},
+    quic::{LONG_HEADER_BIT, SHORT_HEADER_SENDER_OFFSET},
     quota::ReadQuota,
     read_batch::Received,
     socket::Socket,

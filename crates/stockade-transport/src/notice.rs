@@ -14,10 +14,7 @@ use std::{
 use stockade_types::MAX_MEMBERS;
 
 use crate::{
-    quota::create_handshake_quota,
-    read_batch::Received,
-    resolver::Resolver,
-    socket::{Route, Socket},
+    quota::create_handshake_quota, read_batch::Received, resolver::Resolver, route::Route, socket::Socket,
     token_bucket::TokenBucket,
 };
 

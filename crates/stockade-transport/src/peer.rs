@@ -29,8 +29,9 @@ use crate::{
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     read_batch::Received,
     resolver::Resolver,
+    route::Route,
     sequencer::take_sequence,
-    socket::{Route, Socket},
+    socket::Socket,
     tls::Identity,
     token_bucket::TokenBucket,
 };

@@ -21,9 +21,9 @@ use nix::{
         eventfd::{EfdFlags, EventFd},
     },
 };
-use stockade_types::MAX_MEMBERS;
+use stockade_types::{MAX_MEMBERS, ReplicaId};
 
-use crate::{ReadDeferral, socket::Socket, token_bucket::TokenBucket};
+use crate::{socket::Socket, token_bucket::TokenBucket};
 
 const WAKER_TOKEN: u64 = u64::MAX;
 const MAX_SAVED_WAKEUPS: u32 = 16;
@@ -184,6 +184,16 @@ fn wait_until_readable<const N: usize>(descriptors: [BorrowedFd<'_>; N], deadlin
     let timeout = deadline.saturating_duration_since(Instant::now());
     let mut descriptors = descriptors.map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN));
     !timeout.is_zero() && ppoll(&mut descriptors, Some(timeout.into()), None).is_ok_and(|count| count > 0)
+}
+
+/// Lets the input of all members but one wait, because the caller cannot use it yet.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadDeferral {
+    pub until: Instant,
+    /// Its input ends the deferral.
+    pub urgent_peer: ReplicaId,
+    /// Whether [`Waker::wake_within_tick`] may wait as well.
+    pub defers_wakeups: bool,
 }
 
 #[cfg(test)]

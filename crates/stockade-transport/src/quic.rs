@@ -29,9 +29,9 @@ use stockade_types::ReplicaId;
 use crate::{
     Limits, PeerConfig,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
-    dial_tag::{DIAL_TAG_BYTES, DialTag, DialTagKey},
+    dial_tag::{DIAL_TAG_BYTES, DialTag, DialTagKey, LONG_HEADER_SENDER_OFFSET},
     link_error::{LinkError, check_limit},
-    socket::Route,
+    route::Route,
     tls::{Identity, OfferedVersion},
 };
 
@@ -49,7 +49,6 @@ pub(crate) const CONNECTION_ID_BYTES: usize = 4 + SEQUENCE_BYTES;
 /// The sender, its [`DialTag`] and eight random bytes.
 const INITIAL_CONNECTION_ID_BYTES: usize = 1 + DIAL_TAG_BYTES + 8;
 pub(crate) const LONG_HEADER_BIT: u8 = 0x80;
-pub(crate) const LONG_HEADER_SENDER_OFFSET: usize = 6;
 /// Also that of a datagram packet.
 pub(crate) const SHORT_HEADER_SENDER_OFFSET: usize = 1;
 /// A gap is acknowledged at once, so this delays only the recovery of the last packet before a silence.

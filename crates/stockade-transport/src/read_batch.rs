@@ -11,7 +11,7 @@ use std::{
 
 use nix::libc;
 
-use crate::socket::Route;
+use crate::route::Route;
 
 /// Without receive offload a read is one packet, and a slice has about twenty.
 const MAX_BATCH_READS: usize = 24;

@@ -19,7 +19,7 @@ use nix::{
     },
 };
 
-use crate::read_batch::ReadBatch;
+use crate::{read_batch::ReadBatch, route::Route};
 
 sockopt_impl!(IpMtuDiscover, SetOnly, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::c_int);
 sockopt_impl!(Ipv6MtuDiscover, SetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::c_int);
@@ -29,14 +29,6 @@ sockopt_impl!(Ipv6Mtu, GetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU, libc::c_int)
 pub(crate) const MAX_SEGMENTS: usize = 64;
 /// A batch has fewer reads while those of the socket are large, so that the members' turns are about equal.
 const BATCH_BYTES: usize = 128 * 1024;
-
-/// The two ends of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Route {
-    /// `None` leaves the choice to the listen address, or to the kernel if that is a wildcard.
-    pub local_ip: Option<IpAddr>,
-    pub remote: SocketAddr,
-}
 
 #[derive(Debug)]
 pub(crate) struct Socket {

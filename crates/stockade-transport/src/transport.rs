@@ -27,13 +27,14 @@ use crate::{
     notice::NoticeExchange,
     packing::Packer,
     peer::Peer,
-    poller::{Pause, Poller},
+    poller::{Pause, Poller, ReadDeferral},
     quic::parse_sender,
     quota::{SendQuota, create_duplicate_quota, create_handshake_quota},
     read_batch::ReadBatch,
+    route::Route,
     scheduler::Scheduler,
     shard::ShardEncoder,
-    socket::{Route, Socket},
+    socket::Socket,
     stream::get_stream_index,
     tls::Identity,
     token_bucket::create_budget,
@@ -57,16 +58,6 @@ const MAX_TICKED_INTERVAL: Duration = Duration::from_millis(160);
 /// The listen socket queues what its quota admits in this time, so that a dial does not time out in the queue.
 const MAX_LISTEN_QUEUE_DELAY: Duration = Duration::from_millis(500);
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
-
-/// Lets the input of all members but one wait, because the caller cannot use it yet.
-#[derive(Clone, Copy, Debug)]
-pub struct ReadDeferral {
-    pub until: Instant,
-    /// Its input ends the deferral.
-    pub urgent_peer: ReplicaId,
-    /// Whether [`Waker::wake_within_tick`] may wait as well.
-    pub defers_wakeups: bool,
-}
 
 /// The links of one replica to all other members.
 pub struct Transport {

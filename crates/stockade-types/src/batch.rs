@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, FORMAT_VERSION, LaneId, LaneTip, MAX_MESSAGE_BYTES, Membership, Message, MessageError, SecretKey,
-    Signature, Statement, UnhashedMessage, encode,
+    Signature, Statement, UnhashedMessage, encode, parameters::BULK_WINDOW_BYTES,
 };
 
 /// Encoded size of the header and the signature.
@@ -27,8 +27,6 @@ pub const BATCH_CHARGE_BYTES: u64 = 512;
 pub const MIN_MESSAGE_CHARGE_BYTES: u64 = 256;
 /// Minimum charge per governance record, which covers its signature checks.
 pub const MIN_RECORD_CHARGE_BYTES: u64 = 16 << 10;
-/// Window of a bulk lane: the largest message and some smaller ones.
-pub const BULK_WINDOW_BYTES: u64 = 2304 << 10;
 const _: () = assert!(
     (MAX_MESSAGE_BYTES + MAX_MESSAGE_BYTES.div_ceil(MAX_BATCH_BODY_BYTES) * BATCH_CHARGE_BYTES as usize)
         < BULK_WINDOW_BYTES as usize

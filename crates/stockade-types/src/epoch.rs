@@ -5,24 +5,16 @@ use std::{collections::BTreeSet, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, FORMAT_VERSION, MemberSet, Parameters, PublicKey, ReplicaId, encode};
-
-/// The `format_version` of the epochs from a recovery on. In them, each recovery changes
-/// [`crate::Membership::signing_id`]. Earlier releases, which would verify the wrong history, refuse this version.
-pub const RECOVERED_EPOCH_VERSION: u16 = 2;
-/// The `format_version` of the epochs from the first one on that [has extended parameters](Parameters::is_extended). It
-/// includes version 2. A group that never sets them keeps the versions that earlier clients read.
-pub const EXTENDED_EPOCH_VERSION: u16 = 3;
+use crate::{
+    Digest, FORMAT_VERSION, MemberSet, Parameters, PublicKey, ReplicaId, encode,
+    epoch_error::EpochError,
+    epoch_format::{EXTENDED_EPOCH_VERSION, MAX_NAME_BYTES, MIN_MEMBERS, RECOVERED_EPOCH_VERSION},
+};
 
 /// Upper bound on [`Epoch::kept_blocks`]. It exceeds the depth of a voter's pipeline, below which a prepared chain is final.
 pub const MAX_KEPT_BLOCKS: usize = 256;
 /// Its first byte is the tag of no [`crate::Record`].
 const KEPT_BLOCKS_PREFIX: &[u8] = b"stockade/kept-blocks";
-
-/// Smallest group that tolerates a faulty member.
-pub const MIN_MEMBERS: usize = 4;
-/// Upper bound on the group name and on each address.
-pub const MAX_NAME_BYTES: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -112,34 +104,6 @@ impl BorshDeserialize for Epoch {
             Parameters::read_values(base_values, format_version == EXTENDED_EPOCH_VERSION, reader)?;
         Ok(Self { format_version, name, number, previous, leader_order, parameters, members, kept_blocks })
     }
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum EpochError {
-    #[error("format_version {0} is not supported; this release reads up to version {EXTENDED_EPOCH_VERSION}")]
-    UnsupportedVersion(u16),
-    #[error(
-        "provisioned_bytes_per_s and service_version need format_version {EXTENDED_EPOCH_VERSION}, not {0}"
-    )]
-    ExtendedParameters(u16),
-    #[error("member count {0} is below the minimum {MIN_MEMBERS}")]
-    TooFewMembers(usize),
-    #[error("replica {0} is repeated or out of order; members must be in ascending order of replica")]
-    MemberOrder(ReplicaId),
-    #[error("public_key of replica {0} is also the key of another member")]
-    DuplicateKey(ReplicaId),
-    #[error("public_key of replica {0} is not an Ed25519 public key")]
-    InvalidKey(ReplicaId),
-    #[error("public_key {public_key} of replica {replica} has small order, so anyone can sign for it")]
-    SmallOrderKey { replica: ReplicaId, public_key: PublicKey },
-    #[error("leader_order entry {0} is repeated or is not a member")]
-    InvalidLeader(ReplicaId),
-    #[error("leader_order has {length} entries, but needs more than the {max_faulty} that may be faulty")]
-    TooFewLeaders { length: usize, max_faulty: usize },
-    #[error("{name} {value} is outside the range {minimum} to {maximum}")]
-    OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
-    #[error("a name or address of {0} bytes exceeds the limit {MAX_NAME_BYTES}")]
-    NameTooLong(usize),
 }
 
 impl Epoch {

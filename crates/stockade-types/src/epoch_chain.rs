@@ -23,15 +23,6 @@ impl BlockHeader {
     }
 }
 
-/// Names a recovery, and orders it among the recoveries of all histories of a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct RecoveryId {
-    /// The time of its closing block.
-    pub timestamp_ms: u64,
-    /// The epoch that it starts.
-    pub epoch: u64,
-}
-
 /// The block after which a checkpoint was taken.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CheckpointHead {

@@ -43,6 +43,8 @@ mod complaint;
 mod crypto;
 mod epoch;
 mod epoch_chain;
+mod epoch_error;
+mod epoch_format;
 mod evidence;
 mod evidence_error;
 mod group_file;
@@ -58,6 +60,7 @@ mod parameters;
 mod planted_bugs;
 mod proof;
 mod receipt;
+mod receipt_error;
 mod record;
 mod result_chain;
 mod result_proof;
@@ -69,8 +72,8 @@ mod varint;
 
 pub use address::is_advertisable;
 pub use batch::{
-    BATCH_CHARGE_BYTES, BATCH_PREFIX_BYTES, BULK_WINDOW_BYTES, Batch, BatchContent, BatchError, BatchHeader,
-    BatchKind, BatchStatement, MAX_BATCH_BODY_BYTES, MAX_INLINE_MESSAGE_BYTES, MIN_MESSAGE_CHARGE_BYTES,
+    BATCH_CHARGE_BYTES, BATCH_PREFIX_BYTES, Batch, BatchContent, BatchError, BatchHeader, BatchKind,
+    BatchStatement, MAX_BATCH_BODY_BYTES, MAX_INLINE_MESSAGE_BYTES, MIN_MESSAGE_CHARGE_BYTES,
     MIN_RECORD_CHARGE_BYTES, TipSignature, assemble_message, get_message_charge,
 };
 pub use block::{
@@ -83,11 +86,10 @@ pub use certificate::{
 };
 pub use complaint::{Class, Complaint, ComplaintCertificate, ComplaintStatement, MAX_RECORD_SKEW_MS, Reason};
 pub use crypto::{Digest, PublicKey, SecretKey, Signature, Statement};
-pub use epoch::{
-    EXTENDED_EPOCH_VERSION, Epoch, EpochError, KeptBlock, MAX_KEPT_BLOCKS, MAX_NAME_BYTES, MIN_MEMBERS,
-    Member, RECOVERED_EPOCH_VERSION,
-};
-pub use epoch_chain::{CheckpointHead, EpochChain, EpochChainError, EpochProof, RECOVERY_VIEW, RecoveryId};
+pub use epoch::{Epoch, KeptBlock, MAX_KEPT_BLOCKS, Member};
+pub use epoch_chain::{CheckpointHead, EpochChain, EpochChainError, EpochProof, RECOVERY_VIEW};
+pub use epoch_error::EpochError;
+pub use epoch_format::{EXTENDED_EPOCH_VERSION, MAX_NAME_BYTES, MIN_MEMBERS, RECOVERED_EPOCH_VERSION};
 pub use evidence::{Evidence, EvidenceDocument, Verdict};
 pub use evidence_error::EvidenceError;
 pub use group_file::{GroupFile, GroupFileError, MAX_GROUP_FILE_BYTES};
@@ -102,6 +104,7 @@ pub use log::{
     Checkpoint, DeliveredBlock, DeliveredMessage, FinalBlock, HistoryItem, HistoryReader, HistoryRequest,
     LogRecord, RecoveredState, SigningState,
 };
+pub use membership::RecoveryId;
 pub use membership::{Membership, SignatureCheck};
 pub use merkle::{MerkleTree, compute_root_from_path};
 pub use message::{
@@ -110,10 +113,12 @@ pub use message::{
 };
 pub use multiproof::PartialTree;
 pub use parallel::map_in_parallel;
+pub use parameters::BULK_WINDOW_BYTES;
 pub use parameters::{INITIAL_SERVICE_VERSION, Parameters};
 pub use planted_bugs::is_bug_planted;
 pub use proof::Proof;
-pub use receipt::{BlockProof, DeliverySummary, Inclusion, Receipt, ReceiptError};
+pub use receipt::{BlockProof, DeliverySummary, Inclusion, Receipt};
+pub use receipt_error::ReceiptError;
 pub use record::{
     Approval, ApprovalStatement, CONFIRMATION_LIFETIME_MS, Change, ChangeProposal, Confirmation,
     ConfirmationStatement, Join, JoinStatement, MAX_RECORD_BYTES, PROPOSAL_LIFETIME_MS, Record,

@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::VerificationKey;
 
 use crate::{
     BlockHeader, Digest, Epoch, EpochError, MAX_MEMBERS, Member, MemberSet, RECOVERED_EPOCH_VERSION,
-    RecoveryId, ReplicaId, Signature, Statement, Thresholds,
+    ReplicaId, Signature, Statement, Thresholds,
     batch_verification::{DecompressedKey, verify_batch},
 };
 
@@ -126,4 +127,13 @@ impl Membership {
         });
         checks.collect::<Option<Vec<_>>>().is_some_and(|checks| verify_batch(&checks))
     }
+}
+
+/// Names a recovery, and orders it among the recoveries of all histories of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryId {
+    /// The time of its closing block.
+    pub timestamp_ms: u64,
+    /// The epoch that it starts.
+    pub epoch: u64,
 }

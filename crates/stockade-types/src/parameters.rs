@@ -7,7 +7,10 @@ use std::io;
 use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
 
-use crate::{BULK_WINDOW_BYTES, EXTENDED_EPOCH_VERSION, EpochError, FORMAT_VERSION, LaneId};
+use crate::{EXTENDED_EPOCH_VERSION, EpochError, FORMAT_VERSION, LaneId};
+
+/// Window of a bulk lane: the largest message and some smaller ones.
+pub const BULK_WINDOW_BYTES: u64 = 2304 << 10;
 
 /// The version of a service that states none, and the one with which a group starts.
 pub const INITIAL_SERVICE_VERSION: u64 = 1;

@@ -6,6 +6,8 @@
 //! Memory: the client's `max_pending_bytes` and three histograms per shard.
 
 mod generator;
+mod outcome;
+mod recorder;
 mod report;
 mod schedule;
 
@@ -14,7 +16,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use generator::{Generator, MAX_SHARDS, spawn_submitter};
@@ -25,52 +27,12 @@ pub use schedule::{ConstantLoad, ScheduledMessage};
 use stockade_types::MAX_PAYLOAD_BYTES;
 use tokio::sync::watch;
 
-use crate::{Client, SubmitOutcome, mutex::lock};
+use crate::{Client, mutex::lock};
+pub use outcome::MessageOutcome;
+use recorder::{Progress, Recorder, Totals};
 
 /// Payloads are slices of a random buffer, at one of this many offsets. Nonces make every message distinct.
 const PAYLOAD_OFFSET_COUNT: usize = 1 << 16;
-
-/// The result of one scheduled message.
-#[derive(Clone, Debug)]
-pub struct MessageOutcome {
-    /// The message's position in the schedule.
-    pub sequence: u64,
-    /// Its entry of the schedule.
-    pub scheduled: ScheduledMessage,
-    /// From the scheduled time to the verified receipt or the final error.
-    pub latency: Duration,
-    /// From the scheduled time until the generator had created the message.
-    pub lateness: Duration,
-    /// The result with its history.
-    pub outcome: SubmitOutcome,
-}
-
-struct Totals {
-    /// Everything that was taken from `Progress::recent`.
-    taken: Tally,
-    taken_at: Instant,
-    /// When the schedule ended, relative to the start.
-    schedule_duration: Option<Duration>,
-}
-
-/// Shared by the run and its threads.
-struct Progress {
-    started_at: Instant,
-    is_stopped: AtomicBool,
-    totals: Mutex<Totals>,
-    /// One for the generator's thread and one per shard, so that they do not contend.
-    recent: Vec<Mutex<Tally>>,
-}
-
-type OutcomeHandler = Box<dyn Fn(&[MessageOutcome]) + Send + Sync>;
-
-/// Lives as long as the generator or any pending message. Dropping it closes `_is_running`.
-struct Recorder {
-    progress: Arc<Progress>,
-    payloads: Vec<u8>,
-    handle_outcomes: OutcomeHandler,
-    _is_running: watch::Sender<()>,
-}
 
 /// A running load. Dropping it stops the generator.
 pub struct LoadRun {

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MAX_BATCH_BODY_BYTES};
 
-use super::{ViewObservation, inclusion::Deadlines};
+use super::{ViewObservation, deadlines::Deadlines};
 use crate::tuning::*;
 
 /// The wait of the bulk lane's next message.

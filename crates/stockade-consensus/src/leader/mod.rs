@@ -17,6 +17,7 @@
 //! Memory: that of the parts.
 
 mod cause;
+mod deadlines;
 mod entitlement;
 mod failure_detector;
 mod inclusion;
@@ -39,12 +40,13 @@ pub use self::{
 };
 use self::{
     failure_detector::{FailureDetector, get_last_heard_time, get_silence_timeout, is_view_blocked},
-    inclusion::{Deadlines, InclusionMonitor, InclusionReport, Timers},
+    inclusion::{InclusionMonitor, InclusionReport, Timers},
     next_view::{LeaderHistory, find_handover_view, select_next_view},
     timeliness::LatenessMeter,
     view_timeout::{Expiry, ViewTimeout},
 };
 use crate::{Context, tuning::*};
+use deadlines::Deadlines;
 
 /// What is forgotten when the leader changes.
 #[derive(Debug)]

@@ -30,11 +30,8 @@ use stockade_types::{
 pub use self::repair::{BlockArtifact, Need};
 use crate::{
     BlockId, BlockStore, Context, Ledger, Report, Suspicion, Vote, VoteTable, Voter, body_store::BodyStore,
-    pipeline::Pipeline, timing::LoadMeter, tuning::*,
+    load_meter::LoadMeter, pipeline::Pipeline, tuning::*,
 };
-
-/// Certificates need a quorum on one height, so this many recent heights get a vote, not only the highest.
-pub const VOTES_PER_PHASE: usize = 3;
 
 /// What the leader sends to each member directly.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -9,13 +9,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, MemberSet, Proposal, encode};
 
-use super::{Orderer, VOTES_PER_PHASE, split_byte_strings};
+use super::{Orderer, split_byte_strings};
 use crate::{
     BatchRange, BlockId, Context,
     body_store::BodyError,
     pipeline::PipelineBlock,
-    timing::{get_slice_timeout, get_transfer_time},
-    tuning::*,
+    slice_timeout::get_slice_timeout,
+    timing::get_transfer_time,
+    tuning::{VOTES_PER_PHASE, *},
 };
 
 /// What a request for part of a recent block names.

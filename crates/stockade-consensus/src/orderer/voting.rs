@@ -15,13 +15,13 @@ use stockade_types::{
     is_bug_planted, map_in_parallel,
 };
 
-use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE};
+use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal};
 use crate::{
     BlockId, Context, PathError, Phase, Vote, VoteTable, get_max_held_bytes, get_max_payload_bytes,
     get_voter_limit,
     pipeline::{Pipeline, PipelineBlock},
     select_largest,
-    tuning::*,
+    tuning::{VOTES_PER_PHASE, *},
 };
 
 /// Appends the batches of a held block, once per view.

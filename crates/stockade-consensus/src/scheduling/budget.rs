@@ -22,7 +22,7 @@ use stockade_types::{
 
 use super::{
     allocation::{Allocation, compute_limit, update_mean_rate},
-    cut::LaneQueue,
+    lane_queue::LaneQueue,
 };
 use crate::{get_max_payload_bytes, select_largest, tuning::MAX_ADVANCE_BYTES};
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use stockade_types::{Instant, LaneId, MemberSet};
 
-use super::cut::LaneQueue;
+use super::lane_queue::LaneQueue;
 
 /// Charged bytes per second of each lane of a limited member. Its probes use a quarter.
 pub const LIMITED_BYTES_PER_S: u64 = 8 << 10;

@@ -7,6 +7,7 @@ mod allocation;
 mod budget;
 mod cut;
 mod lane_limit;
+mod lane_queue;
 #[cfg(test)]
 mod tests;
 
@@ -14,8 +15,5 @@ pub use self::{
     allocation::{Allocation, compute_allocation, compute_limit},
     lane_limit::LIMITED_BYTES_PER_S,
 };
-pub(crate) use self::{
-    budget::BlockConditions,
-    cut::{CutScheduler, LaneQueue},
-    lane_limit::LaneLimits,
-};
+pub(crate) use self::{budget::BlockConditions, cut::CutScheduler, lane_limit::LaneLimits};
+pub(crate) use lane_queue::LaneQueue;

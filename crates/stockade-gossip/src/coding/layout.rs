@@ -12,23 +12,15 @@ use stockade_types::{
     PACKET_OVERHEAD_BYTES, RECORD_HEADER_BYTES, Thresholds,
 };
 
-use super::HASH_BYTES;
+use super::{
+    HASH_BYTES,
+    symbol_size::{SYMBOL_ALIGNMENT_BYTES, SYMBOL_HEADER_BYTES, get_max_symbol_bytes},
+};
 use crate::tuning::*;
-
-pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 8 + HASH_BYTES + 2;
 
 /// One for each copy of a status on a lossy link.
 const PATHLESS_COUNT: usize = MAX_COPY_COUNT;
 const _: () = assert!((MAX_PATH_LENGTH + PATHLESS_COUNT) * HASH_BYTES <= SHARED_STATUS_BYTES);
-
-/// The codec is fastest with symbols of a multiple of this size.
-const SYMBOL_ALIGNMENT_BYTES: usize = 64;
-
-/// Returns the largest symbol that fits `frame_bytes` with its header and a Merkle path of `path_length` hashes.
-pub(crate) const fn get_max_symbol_bytes(frame_bytes: usize, path_length: usize) -> usize {
-    let data_bytes = frame_bytes - SYMBOL_HEADER_BYTES - path_length * HASH_BYTES;
-    data_bytes - data_bytes % SYMBOL_ALIGNMENT_BYTES
-}
 
 fn get_path_length(symbol_count: usize) -> usize {
     symbol_count.next_power_of_two().ilog2() as usize

@@ -10,21 +10,21 @@ mod layout;
 mod masking;
 mod stripes;
 mod symbol;
+mod symbol_size;
 
 use bytes::{Bytes, BytesMut};
 use stockade_types::{Digest, MAX_DATAGRAM_FRAME_BYTES, ReplicaId, hash_inputs, map_in_parallel};
 
-pub(crate) use self::layout::get_max_symbol_bytes;
-use self::masking::Mask;
 pub use self::{
     layout::{Layout, LinkProfile},
     symbol::{BodyId, Symbol, verify_paths},
 };
+use self::{masking::Mask, symbol_size::HASH_BYTES};
+pub(crate) use self::{symbol::SYMBOL_TAG, symbol_size::get_max_symbol_bytes};
 use crate::tuning::MIN_TASK_COLUMNS;
 
 /// The SHA-256 kernel hashes this many inputs in one pass.
 pub(crate) const HASH_LANE_COUNT: usize = 16;
-const HASH_BYTES: usize = 8;
 type Hash = [u8; HASH_BYTES];
 
 fn truncate_digest(digest: Digest) -> Hash {
@@ -373,7 +373,7 @@ mod tests {
         let coded = CodedBody::encode(ReplicaId::from_index(0), 12, body).unwrap();
         let data_offset = coded.symbols[0].frame.len() - coded.symbols[0].layout.symbol_bytes;
         // The root, the index, the path and the first byte of the data.
-        for offset in layout::SYMBOL_HEADER_BYTES - 2 - HASH_BYTES..=data_offset {
+        for offset in symbol_size::SYMBOL_HEADER_BYTES - 2 - HASH_BYTES..=data_offset {
             let alter_symbol = |symbol: &Symbol| {
                 let mut frame = symbol.frame.to_vec();
                 frame[offset] ^= u8::from(random.u8(..4) == 0);

@@ -11,8 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::ReplicaId;
 
-use super::{Hash, Layout, LinkProfile, hash_leaves, hash_nodes, layout::SYMBOL_HEADER_BYTES};
-use crate::frame::SYMBOL_TAG;
+use super::{Hash, Layout, LinkProfile, hash_leaves, hash_nodes, symbol_size::SYMBOL_HEADER_BYTES};
+
+pub(crate) const SYMBOL_TAG: u8 = 5;
 
 /// Names one coding of a body. Symbols describe themselves, so they are usable before any announcement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

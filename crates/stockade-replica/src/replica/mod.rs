@@ -27,7 +27,6 @@ use stockade_gossip::{LaneCollector, Transmit};
 use stockade_sync::CatchUp;
 use stockade_types::{Instant, MemberSet, Message, Now, Reason, ReplicaId};
 
-use self::step::StepMode;
 use crate::{
     Admission, Input, Output, Precedence, Protocol, RecordRejection, ReplicaStatus, UnreadyCause,
     group::Group,
@@ -217,4 +216,11 @@ impl Protocol for Replica {
     fn get_status(&self, now: Now) -> ReplicaStatus {
         self.build_status(now)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StepMode {
+    Normal,
+    /// Only the rules that free space run. They sign no vote and append no block.
+    DiskFull,
 }

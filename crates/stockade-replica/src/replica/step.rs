@@ -8,15 +8,8 @@
 
 use stockade_types::{LaneId, is_bug_planted};
 
-use super::Replica;
+use super::{Replica, StepMode};
 use crate::{Output, tuning::*};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum StepMode {
-    Normal,
-    /// Only the rules that free space run. They sign no vote and append no block.
-    DiskFull,
-}
 
 impl Replica {
     pub(super) fn run_step(&mut self) {

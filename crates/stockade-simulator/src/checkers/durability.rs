@@ -6,9 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{
-    BlockProof, DeliveredBlock, FinalBlock, HistoryItem, Inclusion, Instant, LaneTip, Membership,
-};
+use stockade_types::{BlockProof, DeliveredBlock, FinalBlock, HistoryItem, Inclusion, LaneTip, Membership};
 
 use super::require;
 use crate::{Disk, HostId, Violation, driver::Host};
@@ -90,18 +88,6 @@ pub(crate) fn check_replication(
             "host {host} committed height {height} without syncing {missing_tip:?}"
         );
     }
-    Ok(())
-}
-
-/// Checks that a host is not ready before it has every block whose receipts were issued before its start.
-pub(crate) fn check_readiness(host_id: HostId, host: &Host, time: Instant) -> Result<(), Violation> {
-    let Some(process) = &host.process else { return Ok(()) };
-    let (height, receipt_height) = (host.disk.get_height(), process.receipt_height_at_start);
-    require!(
-        height >= receipt_height || !process.protocol.get_status(host.read_clocks(time)).is_ready,
-        Durability,
-        "host {host_id} is ready at height {height}, but height {receipt_height} had receipts before its start"
-    );
     Ok(())
 }
 

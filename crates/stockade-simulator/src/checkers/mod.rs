@@ -11,7 +11,7 @@ mod signing;
 use std::{collections::BTreeMap, fmt};
 
 pub(crate) use accountability::check_proven_faults;
-pub(crate) use durability::{check_readiness, check_receipts};
+pub(crate) use durability::check_receipts;
 use stockade_replica::Output;
 use stockade_types::{Digest, EpochChain, Instant, LogRecord};
 

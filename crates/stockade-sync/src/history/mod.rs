@@ -20,6 +20,7 @@ mod chunks;
 mod claims;
 pub(crate) mod encoding;
 mod headers;
+mod position;
 pub(crate) mod reconciler;
 mod record_job;
 mod record_parts;
@@ -33,8 +34,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{
-    Batch, BlockHeader, BlockProof, Certificate, Digest, EpochChain, FinalBlock, HistoryRequest, LaneTip,
-    ReplicaId, is_bug_planted,
+    Batch, BlockHeader, BlockProof, Certificate, FinalBlock, HistoryRequest, ReplicaId, is_bug_planted,
 };
 
 pub(crate) use self::reconciler::Reconciler;
@@ -48,6 +48,7 @@ pub use self::{
     serving::build_history_response,
     stored::StoredHistory,
 };
+pub use position::HistoryPosition;
 
 /// A verified final block with all of its data that the members still have.
 #[derive(Debug)]
@@ -61,18 +62,6 @@ pub struct FetchedBlock {
     pub batches: Vec<Arc<Batch>>,
     /// The delivery result, if `batches` lacks an entry that the members have lost.
     pub record: Option<FinalBlock>,
-}
-
-/// What the replica has delivered. It may advance between any two calls.
-#[derive(Clone, Copy, Debug)]
-pub struct HistoryPosition<'a> {
-    pub height: u64,
-    /// Digest of the block at `height`, or the group id at height 0.
-    pub digest: Digest,
-    /// Indexed by lane id; `MAX_LANES` long.
-    pub lane_tips: &'a [LaneTip],
-    /// The newest known chain.
-    pub epochs: &'a EpochChain,
 }
 
 #[derive(Debug, Default)]

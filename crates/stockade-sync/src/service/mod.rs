@@ -28,8 +28,17 @@ use stockade_types::{
 
 use crate::CatchUpStatus;
 
+pub(crate) use self::{
+    artifacts::ArtifactPool,
+    certifier::{Certifier, MAX_OFFERS},
+    divergence::DivergenceMonitor,
+    download::Download,
+    downloader::Downloader,
+    group_space::evaluate_group_space,
+    results::{MAX_SENT_SIGNATURES, ResultExchange},
+    schedule::SnapshotSchedule,
+};
 pub use self::{
-    artifacts::ArtifactContent,
     certifier::{MAX_HELD_SNAPSHOTS, SnapshotCertification},
     divergence::StateSample,
     group_space::{GroupSpace, SpaceReport},
@@ -44,16 +53,7 @@ pub use self::{
     },
     results::ResultGroup,
 };
-pub(crate) use self::{
-    artifacts::ArtifactPool,
-    certifier::{Certifier, MAX_OFFERS},
-    divergence::DivergenceMonitor,
-    download::Download,
-    downloader::Downloader,
-    group_space::evaluate_group_space,
-    results::{MAX_SENT_SIGNATURES, ResultExchange},
-    schedule::SnapshotSchedule,
-};
+pub use crate::protocol::ArtifactContent;
 
 /// The input from which the replica's part of the snapshot at `height` is written.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -9,8 +9,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stockade_types::ReplicaId;
 
-use crate::scenario::Scenario;
-
 /// The strategy that sends nothing. The runner implements it, and no plan contains it.
 pub const SILENT_STRATEGY: &str = "silent";
 
@@ -26,6 +24,15 @@ pub struct AdversaryPlan {
     pub strategies: Vec<PlannedStrategy>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdversaryResult {
+    /// By index in [`AdversaryPlan::strategies`]. A strategy was carried out if the members' shares sum to 1 or more.
+    pub execution_shares: BTreeMap<usize, f64>,
+    /// What the member achieved, such as `adverts_per_s` or `stalled_fetch_count`. The report sums each counter.
+    pub counters: BTreeMap<String, f64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PlannedStrategy {
@@ -38,30 +45,4 @@ pub struct PlannedStrategy {
     pub votes: bool,
     /// Specific to the strategy, which must reject unknown keys.
     pub parameters: serde_json::Map<String, serde_json::Value>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AdversaryResult {
-    /// By index in [`AdversaryPlan::strategies`]. A strategy was carried out if the members' shares sum to 1 or more.
-    pub execution_shares: BTreeMap<usize, f64>,
-    /// What the member achieved, such as `adverts_per_s` or `stalled_fetch_count`. The report sums each counter.
-    pub counters: BTreeMap<String, f64>,
-}
-
-/// Returns the index in `hostile.strategies` of each strategy that was not carried out. Any makes a run invalid.
-pub fn find_missing_strategies<'a>(
-    scenario: &Scenario,
-    results: impl IntoIterator<Item = &'a AdversaryResult>,
-) -> Vec<usize> {
-    let mut shares = BTreeMap::<usize, f64>::new();
-    for (&index, share) in results.into_iter().flat_map(|result| &result.execution_shares) {
-        *shares.entry(index).or_default() += share;
-    }
-    let planned = scenario.get_strategies().iter().enumerate().filter(|(_, strategy)| !strategy.is_silent());
-    planned
-        .zip(0..)
-        .filter(|(_, plan_index)| shares.get(plan_index).is_none_or(|&share| share < 1.0))
-        .map(|((index, _), _)| index)
-        .collect()
 }

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::{
-    adversary::plan::find_missing_strategies,
+    adversary::find_missing_strategies,
     histogram::DurationHistogram,
     measurements::{GroupMeasurements, HostMeasurements, RunKind},
     scenario::Scenario,

@@ -14,7 +14,7 @@ use stockade_types::{Message, ReplicaId};
 
 use super::{
     POLL_INTERVAL, Timeline, get_fleet_end_s,
-    group::Group,
+    group::{Group, list_audited_replicas},
     history::{History, KnownLog},
     join_tasks, lock,
     process::ReplicaProcess,
@@ -25,17 +25,6 @@ use crate::measurements::Promise;
 
 const PAGE_MESSAGES: u32 = 10_000;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Returns the local honest replicas that no fault has stopped or removed for good.
-pub(super) fn list_audited_replicas(group: &Group) -> Vec<Arc<ReplicaProcess>> {
-    let measurements = lock(&group.measurements);
-    let permanent_faults = || measurements.faults.values().filter(|fault| fault.end_s.is_none());
-    let is_gone = |id| {
-        permanent_faults()
-            .any(|fault| fault.replicas.contains(&id) && !matches!(&*fault.kind, "delay" | "clock_offset"))
-    };
-    group.iter_honest_replicas().filter(|replica| !is_gone(replica.id)).cloned().collect()
-}
 
 pub(super) async fn audit_group(group: Arc<Group>, timeline: Timeline) -> anyhow::Result<()> {
     let (scenario, replicas) = (&group.run.scenario, list_audited_replicas(&group));

@@ -11,32 +11,34 @@ mod group;
 mod hardware;
 mod history;
 mod hostile;
+mod lifecycle;
 mod load;
+mod load_recorder;
 mod machine;
 mod members;
+mod message_log;
 mod monitor;
 mod network;
+mod options;
 mod placement;
 mod process;
 mod records;
 mod resume;
 mod retention;
+mod run;
+mod run_clock;
+mod sample;
+mod tasks;
+mod timed_message;
 mod timeline;
 mod upgrade;
 
-use std::{
-    num::NonZeroUsize,
-    path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::sync::Arc;
 
 use anyhow::Context;
-use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     clock::get_unix_ms,
-    inventory::Inventory,
     measurements::{HostMeasurements, MEASUREMENTS_FORMAT_VERSION, RunKind},
     scenario::Scenario,
 };
@@ -46,81 +48,17 @@ use group::Group;
 pub(crate) use hostile::create_plan;
 pub(crate) use load::{compute_zipf_shares, create_schedule};
 use network::EmulatedNetwork;
+pub use options::{FleetOptions, RunOptions};
+use run::Run;
+pub use run::get_fleet_end_s;
+use run_clock::Timeline;
+use tasks::{POLL_INTERVAL, join_tasks, lock};
 
 /// Equal time bins of a run: `FLEET_BIN_COUNT` over all hosts, whose measurements must stay small enough to collect,
 /// and within the two limits for each.
 const MIN_BIN_COUNT: u64 = 10;
 const MAX_BIN_COUNT: u64 = 300;
 const FLEET_BIN_COUNT: u64 = 4_000;
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone)]
-pub struct RunOptions {
-    pub testbed_binary: PathBuf,
-    pub stockade_binary: PathBuf,
-    /// What each replica runs until an `upgrade` fault.
-    pub previous_binary: Option<PathBuf>,
-    /// Parent of the replicas' directories. `None` selects one by the scenario's `storage`.
-    pub work_directory: Option<PathBuf>,
-    pub records_directory: Option<PathBuf>,
-    pub logs_directory: Option<PathBuf>,
-    /// Whether the measurements include samples of the steps of blocks and messages.
-    pub has_timeline: bool,
-    pub base_port: u16,
-    /// The hostile members get this many cores to themselves. It separates the protocol's share of a miss from the attackers' own
-    /// CPU use. Reported figures leave it off, because they would look better than on shared hosts; see `journal/attack-search.md`.
-    pub hostile_core_count: Option<NonZeroUsize>,
-    pub fleet: Option<FleetOptions>,
-}
-
-/// This host's part in a run on several hosts.
-#[derive(Clone)]
-pub struct FleetOptions {
-    pub inventory: Inventory,
-    pub host: String,
-    /// When the load of this run starts on all hosts.
-    pub start_unix_ms: u64,
-    pub output_directory: PathBuf,
-}
-
-/// What all groups of a run share.
-struct Run {
-    scenario: Scenario,
-    kind: RunKind,
-    options: RunOptions,
-    bin_edges_s: Vec<u64>,
-    directory: disk::WorkDirectory,
-    network: Option<EmulatedNetwork>,
-    /// Whether this host joins a fleet run whose load has already started.
-    is_resumed: bool,
-}
-
-/// Times of a run, counted from the start of its load.
-#[derive(Clone, Copy)]
-struct Timeline {
-    start_unix_ms: u64,
-    /// A monotonic time, with the run's time at that moment.
-    reference: (Instant, f64),
-}
-
-impl Timeline {
-    fn new(start_unix_ms: u64) -> Self {
-        let time_s = crate::clock::get_unix_ns() as f64 / 1e9 - start_unix_ms as f64 / 1e3;
-        Self { start_unix_ms, reference: (Instant::now(), time_s) }
-    }
-
-    fn get_time_s(&self) -> f64 {
-        self.reference.1 + self.reference.0.elapsed().as_secs_f64()
-    }
-
-    async fn sleep_until(&self, time_s: f64) {
-        tokio::time::sleep(Duration::from_secs_f64((time_s - self.get_time_s()).max(0.0))).await;
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 /// Ends the processes and deletes the data, also if tasks still hold the groups.
 struct Cleanup {
@@ -145,19 +83,6 @@ where
     F: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
     join_tasks(groups.iter().map(|group| action(group.clone())).collect()).await
-}
-
-/// Returns the first error at once, which aborts the other tasks.
-async fn join_tasks(mut tasks: JoinSet<anyhow::Result<()>>) -> anyhow::Result<()> {
-    while let Some(result) = tasks.join_next().await {
-        result??;
-    }
-    Ok(())
-}
-
-/// Returns the time from the start of a fleet run's load until its replicas are stopped.
-pub fn get_fleet_end_s(scenario: &Scenario) -> f64 {
-    scenario.duration_s + scenario.load.timeout_s + scenario.settle_s
 }
 
 pub async fn execute_run(

@@ -5,147 +5,24 @@
 use std::{
     collections::HashMap,
     fs::{self, File},
-    io::{self, BufWriter, Write},
+    io::{BufWriter, Write},
     path::PathBuf,
-    sync::{Arc, mpsc},
-    thread::JoinHandle,
 };
 
 use anyhow::{Context, ensure};
-use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
-use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
-use stockade_client::{ClientError, ErrorCode, SubmitOutcome, proto::encode_digests};
-use stockade_types::{BlockProof, Digest, ReplicaId, encode};
+use serde_json::json;
+use stockade_client::proto::encode_digests;
+use stockade_types::ReplicaId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
-    Timeline, audit::list_audited_replicas, group::Group, history::History, lock, retention::LogStart,
+    Timeline,
+    group::{Group, list_audited_replicas},
+    history::History,
+    lock,
+    message_log::{BUFFER_BYTES, MessageLog, MessageWriter, write_line},
 };
-use crate::{measurements::MemberState, report::list_compared_windows};
-
-const BUFFER_BYTES: usize = 256 << 10;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct MemberStatus {
-    pub replica: ReplicaId,
-    pub state: MemberState,
-}
-
-#[derive(Default, Serialize)]
-pub(super) struct Sample {
-    pub rss_bytes: u64,
-    pub cpu_cores: f64,
-    pub peer_bytes_per_s: Option<u64>,
-    pub sanctioned: Option<Vec<MemberStatus>>,
-    /// Of a ready replica.
-    pub log_start: Option<LogStart>,
-}
-
-pub(super) struct MessageRecord {
-    pub entry: ReplicaId,
-    pub scheduled_s: f64,
-    pub completed_s: f64,
-    pub failover_delay_s: f64,
-    pub outcome: SubmitOutcome,
-}
-
-/// Writes on its own thread, because outcomes are reported on the client's task, whose delay would count as latency.
-pub(super) struct MessageLog {
-    sender: mpsc::Sender<MessageRecord>,
-    thread: JoinHandle<io::Result<()>>,
-}
-
-impl MessageLog {
-    fn start_thread(mut writer: MessageWriter) -> Self {
-        let (sender, records) = mpsc::channel();
-        let thread = std::thread::spawn(move || {
-            records.into_iter().try_for_each(|record| writer.write_message(record))?;
-            writer.messages.flush()?;
-            writer.proofs.flush()
-        });
-        Self { sender, thread }
-    }
-
-    /// A failed write ends the thread, and [`Self::wait_until_written`] returns its error.
-    pub fn append_record(&self, record: MessageRecord) {
-        _ = self.sender.send(record);
-    }
-
-    fn wait_until_written(self) -> io::Result<()> {
-        drop(self.sender);
-        self.thread.join().expect("writing a record does not panic")
-    }
-}
-
-struct MessageWriter {
-    messages: BufWriter<File>,
-    proofs: BufWriter<File>,
-    proof_keys: HashMap<Digest, usize>,
-    /// Consecutive messages mostly share a proof, which then is not encoded again.
-    last_proof: Option<(Arc<BlockProof>, usize)>,
-}
-
-fn write_line(writer: &mut impl Write, value: &Value) -> io::Result<()> {
-    serde_json::to_writer(&mut *writer, value)?;
-    writer.write_all(b"\n")
-}
-
-impl MessageWriter {
-    fn store_proof(&mut self, proof: Arc<BlockProof>) -> io::Result<usize> {
-        if let Some((_, key)) = self.last_proof.as_ref().filter(|(last, _)| Arc::ptr_eq(last, &proof)) {
-            return Ok(*key);
-        }
-        let (bytes, new_key) = (encode(&proof), self.proof_keys.len());
-        let key = *self
-            .proof_keys
-            .entry(Digest::of_parts("stockade/testbed-proof", [&bytes[..]]))
-            .or_insert(new_key);
-        if key == new_key {
-            write_line(&mut self.proofs, &json!({"proof": key, "bytes": BASE64.encode(bytes)}))?;
-        }
-        self.last_proof = Some((proof, key));
-        Ok(key)
-    }
-
-    fn write_message(&mut self, record: MessageRecord) -> io::Result<()> {
-        let MessageRecord { entry, scheduled_s, completed_s, failover_delay_s, outcome } = record;
-        let refusals = outcome.refusals.iter().map(|&(replica, code)| {
-            (replica, if code == ErrorCode::Unspecified { "connection_failed" } else { code.get_name() })
-        });
-        let replies = refusals.chain(outcome.result.iter().map(|saved| (saved.replica, "saved")));
-        let (code, receipt) = match &outcome.result {
-            Ok(saved) => {
-                let receipt = saved.to_receipt();
-                (
-                    "saved",
-                    json!({"index": saved.index, "path": receipt.inclusion.path, "proof": self.store_proof(receipt.proof)?}),
-                )
-            }
-            Err(ClientError::Busy { .. }) => ("busy", Value::Null),
-            Err(ClientError::Expired { .. }) => ("expired", Value::Null),
-            Err(ClientError::Invalid(_)) => ("invalid", Value::Null),
-            Err(ClientError::TooLarge(_)) => ("too_large", Value::Null),
-            Err(ClientError::Unavailable(_)) => ("unavailable", Value::Null),
-            Err(_) => ("outcome_unknown", Value::Null),
-        };
-        let message = &outcome.message;
-        let line = json!({
-            "message_id": message.get_id(),
-            "nonce": BASE64.encode(message.get_nonce()),
-            "expires_at_ms": message.get_expiry_ms(),
-            "payload": BASE64.encode(message.get_payload()),
-            "entry": entry,
-            "scheduled_s": scheduled_s,
-            "completed_s": completed_s,
-            "failover_delay_s": failover_delay_s,
-            "outcome": code,
-            "replies": replies.map(|(replica, code)| json!({"replica": replica, "code": code})).collect::<Vec<_>>(),
-            "receipt": receipt,
-        });
-        write_line(&mut self.messages, &line)
-    }
-}
+use crate::report::list_compared_windows;
 
 fn get_directory(group: &Group) -> Option<PathBuf> {
     let directory = group.run.options.records_directory.as_ref()?;

@@ -4,19 +4,13 @@
 //! before the cut, provided that the output directory keeps them. Measurements are saved once a second.
 //! Size: 40 bytes per receipt, deleted when the run's measurements have been written.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    path::PathBuf,
-};
+use std::{fs, path::PathBuf};
 
 use anyhow::Context;
 use stockade_types::Digest;
 
-use super::{FleetOptions, group::Group, lock};
+use super::{FleetOptions, group::Group, load_recorder::RECEIPT_BYTES, lock};
 use crate::measurements::GroupMeasurements;
-
-const RECEIPT_BYTES: usize = 40;
 
 impl FleetOptions {
     pub fn get_resume_directory(&self) -> PathBuf {
@@ -34,10 +28,6 @@ fn get_path(group: &Group, extension: &str) -> Option<PathBuf> {
             .get_resume_directory()
             .join(format!("group-{}.{extension}", group.placement.index)),
     )
-}
-
-pub(super) fn append_receipt(journal: &mut File, index: u64, message_id: Digest) -> io::Result<()> {
-    journal.write_all(&[&index.to_le_bytes()[..], &message_id.0].concat())
 }
 
 pub(super) fn save_state(group: &Group) -> anyhow::Result<()> {

@@ -5,27 +5,14 @@ use std::{collections::BTreeMap, fs};
 use anyhow::Context;
 use serde::Deserialize;
 use stockade_replica::TimelineStep;
-use stockade_types::ReplicaId;
 
-use super::{Timeline, group::Group, lock};
+use super::{Timeline, group::Group, lock, timed_message::TimedMessage};
 use crate::measurements::{BlockSample, MessageSample, ReplicaSamples};
 
 const TIMELINE_FILE_NAME: &str = "timeline.jsonl";
 const TICKS_PER_S: f64 = 10_000.0;
-/// One message in this many is sampled.
-const MESSAGE_STRIDE: u64 = 16;
 /// A fleet samples fewer blocks per host, so that its measurements stay small enough to collect.
 const HOSTS_PER_HEIGHT_STRIDE: usize = 250;
-
-/// The times are seconds since the start of the load.
-pub(super) struct TimedMessage {
-    pub entry: ReplicaId,
-    pub responder: ReplicaId,
-    pub height: u64,
-    pub scheduled_s: f64,
-    pub submitted_s: f64,
-    pub completed_s: f64,
-}
 
 #[derive(Deserialize)]
 struct Line {
@@ -41,10 +28,6 @@ struct Line {
 
 /// The first time of each step and number, with the line.
 struct Steps(BTreeMap<(TimelineStep, u64), (i64, Line)>);
-
-pub(super) fn is_index_sampled(index: u64) -> bool {
-    index.is_multiple_of(MESSAGE_STRIDE)
-}
 
 fn to_ticks(time_s: f64) -> i64 {
     (time_s * TICKS_PER_S).round() as i64
@@ -142,6 +125,8 @@ pub(super) fn collect_samples(group: &Group, timeline: Timeline) -> anyhow::Resu
 
 #[cfg(test)]
 mod tests {
+    use stockade_types::ReplicaId;
+
     use super::*;
 
     const LINES: &str = r#"{"timestamp":"1000000","step":"Proposal","number":7,"leader":2,"sequence":3}

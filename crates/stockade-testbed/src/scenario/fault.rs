@@ -3,7 +3,8 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_DURATION_S, Scenario, Selection, check_range};
+use super::{MAX_DURATION_S, Scenario, Selection};
+use crate::range_check::check_range;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {

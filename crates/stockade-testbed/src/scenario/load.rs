@@ -4,7 +4,8 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use stockade_types::MAX_PAYLOAD_BYTES;
 
-use super::{Selection, check_range};
+use super::Selection;
+use crate::range_check::check_range;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

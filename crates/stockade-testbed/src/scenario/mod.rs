@@ -27,6 +27,7 @@ use crate::{
     adversary::{plan::SILENT_STRATEGY, validate_strategy},
     artifact_service::ArtifactLoad,
     emulator::Network,
+    range_check::check_range,
     result_service::ResultLoad,
 };
 
@@ -185,14 +186,6 @@ pub struct Window {
     /// Makes this window the control of the run's other windows. Its own ratios are not asserted.
     #[serde(default)]
     pub is_control: bool,
-}
-
-pub(crate) fn check_range(name: &str, value: f64, minimum: f64, maximum: f64) -> anyhow::Result<()> {
-    ensure!(
-        (minimum..=maximum).contains(&value),
-        "{name} {value} is outside the range {minimum} to {maximum}"
-    );
-    Ok(())
 }
 
 impl Scenario {

@@ -15,7 +15,7 @@ use super::{
     setup::{Group, STARTUP, to_error},
 };
 use crate::{
-    adversary::{SharedResult, plan::find_missing_strategies},
+    adversary::{SharedResult, find_missing_strategies},
     measurements::{ObservedLeader, RunKind},
     runner::{compute_zipf_shares, create_schedule},
     scenario::{GroupLayout, Scenario},

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::group::{BLOCK_BYTES, INITIAL_STATE, LANE_COUNT, Lane, ROUND_CONSTANTS};
+use super::constants::{BLOCK_BYTES, INITIAL_STATE, LANE_COUNT, Lane, ROUND_CONSTANTS};
 use crate::Digest;
 
 /// Truth tables of three inputs.

@@ -8,6 +8,8 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 #[cfg(target_arch = "x86_64")]
+mod constants;
+#[cfg(target_arch = "x86_64")]
 mod group;
 #[cfg(target_arch = "x86_64")]
 mod sha_ni;
@@ -26,7 +28,7 @@ pub fn hash_inputs(domain: &'static str, prefix: &[u8], inputs: &[Input]) -> Vec
         let mut order: Vec<usize> = (0..inputs.len()).collect();
         order.sort_unstable_by_key(|&index| inputs[index][0].len() + inputs[index][1].len());
         let mut digests = vec![Digest::ZERO; inputs.len()];
-        for group in order.chunks(group::LANE_COUNT) {
+        for group in order.chunks(constants::LANE_COUNT) {
             match hasher.hash_group(group.iter().map(|&index| inputs[index])) {
                 Some(results) => {
                     group.iter().zip(results).for_each(|(&index, digest)| digests[index] = digest)

@@ -4,7 +4,7 @@
 
 use std::arch::x86_64::*;
 
-use super::group::{BLOCK_BYTES, INITIAL_STATE, LANE_COUNT, Lane, ROUND_CONSTANTS};
+use super::constants::{BLOCK_BYTES, INITIAL_STATE, LANE_COUNT, Lane, ROUND_CONSTANTS};
 use crate::Digest;
 
 /// The words `a, b, e, f` and `c, d, g, h`, each from the highest element down.

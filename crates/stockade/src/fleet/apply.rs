@@ -20,11 +20,10 @@ use super::{
     HostOptions,
     certificates::{ROLES, get_authority_path, get_certificate_path, get_denied_keys_path, read_pem},
     changes::list_changes,
-    followers::{Follower, get_instance_name},
-    manifest::{Instance, Manifest, TlsMode},
-    state_directory::{
-        DENIED_KEYS_FILE, StateDirectory, TLS_DIRECTORY, TLS_KEY_FILE, UNUSED_KEY_MARKER, create_tls_options,
-    },
+    followers::get_instance_name,
+    manifest::{Follower, Instance, Manifest},
+    state_directory::{StateDirectory, UNUSED_KEY_MARKER},
+    tls_files::{DENIED_KEYS_FILE, TLS_DIRECTORY, TLS_KEY_FILE, TlsMode, create_tls_options},
     units::{TARGET_NAME, create_host_units, create_instance_units, list_unit_names},
 };
 use crate::{

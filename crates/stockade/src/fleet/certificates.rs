@@ -21,8 +21,8 @@ use time::{Duration, OffsetDateTime};
 
 use super::{
     ManifestOption,
-    manifest::{Manifest, TlsMode, check_name},
-    state_directory::DENIED_KEYS_FILE,
+    manifest::{Manifest, check_name},
+    tls_files::{DENIED_KEYS_FILE, TlsMode},
 };
 use crate::{
     files::{create_all_or_none, lock_output_directory, update_file},

@@ -10,11 +10,8 @@ use stockade_node::{GroupSpec, write_group_file};
 use stockade_types::{EpochChain, GroupFile, Parameters, ReplicaId};
 
 use super::{
-    ManifestOption,
-    certificates::issue_host_certificates,
-    changes::list_changes,
-    followers::write_follower_targets,
-    manifest::{Manifest, TlsMode},
+    ManifestOption, certificates::issue_host_certificates, changes::list_changes,
+    followers::write_follower_targets, manifest::Manifest, tls_files::TlsMode,
 };
 use crate::{
     files::update_file,

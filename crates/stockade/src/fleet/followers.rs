@@ -2,39 +2,18 @@
 //!
 //! Invariant: a follower inherits no settings, since those of a member would make it prune what it should keep.
 
-use std::{net::SocketAddr, num::NonZeroU16};
+use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
-use serde::Deserialize;
 use serde_json::json;
 use stockade_node::{FollowerConfig, FollowerSettings, merge_tables};
 use stockade_types::Digest;
 
 use super::{
-    manifest::{Group, Instance, Manifest},
-    state_directory::create_tls_settings,
-    units::check_group,
+    manifest::{Follower, Group, Instance, Manifest, check_group},
+    tls_files::create_tls_settings,
 };
 use crate::{client::TlsOptions, files::update_file};
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Follower {
-    pub group: String,
-    pub host: String,
-    pub port: NonZeroU16,
-    /// Other followers of the group, in order of preference.
-    #[serde(default)]
-    upstreams: Vec<String>,
-    #[serde(default)]
-    settings: toml::Table,
-    #[serde(default)]
-    service_command: Vec<String>,
-    #[serde(default)]
-    limits: toml::Table,
-    #[serde(default)]
-    service_limits: toml::Table,
-}
 
 /// A member's instance has no dot, or a number after it.
 pub fn get_instance_name(follower_name: &str) -> String {

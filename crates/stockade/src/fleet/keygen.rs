@@ -14,7 +14,8 @@ use super::{
     HostOptions,
     certificates::read_or_generate_key,
     manifest::{HostFile, Instance, InstanceEntry, Manifest},
-    state_directory::{StateDirectory, TLS_KEY_FILE, UNUSED_KEY_MARKER},
+    state_directory::{StateDirectory, UNUSED_KEY_MARKER},
+    tls_files::TLS_KEY_FILE,
 };
 use crate::{files::update_file, output::OutputFormat};
 

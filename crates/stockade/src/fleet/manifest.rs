@@ -18,7 +18,11 @@ use stockade_types::{
     read_toml_file,
 };
 
-use super::{followers::Follower, state_directory::create_tls_settings, units};
+use super::{
+    limits::format_limits,
+    tls_files::{TlsMode, create_tls_settings},
+    unit_syntax::{check_text, format_command},
+};
 use crate::parameters::check_changed_parameters;
 
 const FORMAT_VERSION: u16 = 1;
@@ -69,17 +73,6 @@ impl Default for Manifest {
             directory: PathBuf::new(),
         }
     }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum TlsMode {
-    /// The fleet's authorities issue server and client certificates.
-    Mutual,
-    /// The fleet's authority issues server certificates, and clients need none.
-    Server,
-    /// `settings.api` decides.
-    Manual,
 }
 
 #[derive(Deserialize)]
@@ -224,7 +217,7 @@ impl Manifest {
     fn validate(&self) -> anyhow::Result<()> {
         check_format_version(self.format_version)?;
         ensure!(!self.groups.is_empty(), "there is no [groups.NAME] table");
-        units::check_text(&self.state_directory).context("state_directory")?;
+        check_text(&self.state_directory).context("state_directory")?;
         let mut names_by_address = BTreeMap::new();
         for (name, host) in &self.hosts {
             check_name(name).context("hosts")?;
@@ -254,7 +247,7 @@ impl Manifest {
             (MIN_MEMBERS..=MAX_MEMBERS).contains(&member_count),
             "hosts has {member_count} entries, but a group has {MIN_MEMBERS} to {MAX_MEMBERS} members"
         );
-        units::check_group(group)?;
+        check_group(group)?;
         group.override_parameters(&Parameters::for_new_group())?;
         let max_faulty = Thresholds::from_member_count(member_count).max_faulty;
         for instance in self.list_members(name) {
@@ -368,4 +361,31 @@ impl Manifest {
         );
         Ok(())
     }
+}
+
+pub fn check_group(group: &Group) -> anyhow::Result<()> {
+    format_command(&group.command).context("command")?;
+    format_command(&group.service_command).context("service_command")?;
+    format_limits(&group.limits).context("limits")?;
+    format_limits(&group.service_limits).context("service_limits")?;
+    Ok(())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Follower {
+    pub group: String,
+    pub host: String,
+    pub port: NonZeroU16,
+    /// Other followers of the group, in order of preference.
+    #[serde(default)]
+    pub(crate) upstreams: Vec<String>,
+    #[serde(default)]
+    pub(crate) settings: toml::Table,
+    #[serde(default)]
+    pub(crate) service_command: Vec<String>,
+    #[serde(default)]
+    pub(crate) limits: toml::Table,
+    #[serde(default)]
+    pub(crate) service_limits: toml::Table,
 }

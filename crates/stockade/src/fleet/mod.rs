@@ -13,6 +13,8 @@ mod keygen;
 mod limits;
 mod manifest;
 mod state_directory;
+mod tls_files;
+mod unit_syntax;
 mod units;
 
 use std::path::PathBuf;

@@ -8,18 +8,14 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use nix::unistd::{User, geteuid};
-use stockade_node::TlsConfig;
 
 use super::{
     certificates::read_or_generate_key,
-    manifest::{Instance, Manifest, TlsMode},
+    manifest::{Instance, Manifest},
+    tls_files::{TLS_DIRECTORY, TLS_KEY_FILE, TlsMode, create_tls_options},
 };
 use crate::client::TlsOptions;
 
-/// No instance has this name, since a group's name has no dot.
-pub const TLS_DIRECTORY: &str = "tls.d";
-pub const DENIED_KEYS_FILE: &str = "denied-keys.pem";
-pub const TLS_KEY_FILE: &str = "host.key";
 /// Holds a public key from its creation until its data directory is initialized. Any other key may have voted, so it
 /// never gets a new voting data directory.
 pub const UNUSED_KEY_MARKER: &str = "key-is-unused";
@@ -28,30 +24,6 @@ pub struct StateDirectory {
     pub path: PathBuf,
     owner: User,
     _lock: fs::File,
-}
-
-/// Returns the `[api.tls]` table of an instance.
-pub fn create_tls_settings(mode: TlsMode) -> Option<TlsConfig> {
-    let get_path = |name: &str| Path::new("..").join(TLS_DIRECTORY).join(name);
-    let get_authority = |name: &str| (mode == TlsMode::Mutual).then(|| get_path(name));
-    (mode != TlsMode::Manual).then(|| TlsConfig {
-        certificate_file: get_path("server.pem"),
-        key_file: get_path(TLS_KEY_FILE),
-        client_ca_file: get_authority("write-ca.pem"),
-        read_client_ca_file: get_authority("read-ca.pem"),
-        monitor_client_ca_file: get_authority("monitor-ca.pem"),
-        denied_client_keys_file: get_authority(DENIED_KEYS_FILE),
-    })
-}
-
-/// Returns the options with which a host's commands connect, if its TLS files are in `directory`.
-pub fn create_tls_options(mode: TlsMode, directory: &Path) -> TlsOptions {
-    let get_identity_path = |name: &str| (mode == TlsMode::Mutual).then(|| directory.join(name));
-    TlsOptions {
-        tls_ca_file: (mode != TlsMode::Manual).then(|| directory.join("server-ca.pem")),
-        tls_certificate_file: get_identity_path("client.pem"),
-        tls_key_file: get_identity_path(TLS_KEY_FILE),
-    }
 }
 
 impl StateDirectory {

@@ -4,11 +4,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 
 use super::{
     limits::format_limits,
-    manifest::{Group, Instance},
+    manifest::Instance,
+    unit_syntax::{format_command, quote_word},
 };
 
 pub const TARGET_NAME: &str = "stockade.target";
@@ -19,32 +20,6 @@ const REPLICA_COMMAND: [&str; 5] = ["stockade", "run", "--log-json", "--config",
 const SERVICE_SANDBOX: &str = "UMask=0077\nProtectSystem=strict\nPrivateTmp=yes\nPrivateDevices=yes\nNoNewPrivileges=yes\n\
     CapabilityBoundingSet=\nProtectClock=yes\nProtectControlGroups=yes\nProtectKernelLogs=yes\nProtectKernelModules=yes\n\
     ProtectKernelTunables=yes\nRestrictNamespaces=yes\nLockPersonality=yes\n";
-
-pub fn check_text(text: &str) -> anyhow::Result<()> {
-    ensure!(
-        !text.contains(char::is_control) && !text.ends_with('\\'),
-        "{text:?} has a control character or ends with a backslash"
-    );
-    Ok(())
-}
-
-pub fn check_group(group: &Group) -> anyhow::Result<()> {
-    format_command(&group.command).context("command")?;
-    format_command(&group.service_command).context("service_command")?;
-    format_limits(&group.limits).context("limits")?;
-    format_limits(&group.service_limits).context("service_limits")?;
-    Ok(())
-}
-
-fn quote_word(word: &str) -> anyhow::Result<String> {
-    check_text(word)?;
-    Ok(format!("\"{}\"", word.replace('\\', "\\\\").replace('"', "\\\"").replace('%', "%%")))
-}
-
-fn format_command(words: &[String]) -> anyhow::Result<String> {
-    let words = words.iter().map(|word| quote_word(&word.replace('$', "$$")));
-    Ok(words.collect::<anyhow::Result<Vec<_>>>()?.join(" "))
-}
 
 /// Returns the directives that run `command` in `directory`. Those in `limits` come last, so they take precedence.
 fn format_execution(

@@ -5,6 +5,7 @@
 //! the proof fails the verification.
 
 mod confirmation;
+mod document;
 mod results;
 
 use std::{
@@ -13,13 +14,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use stockade_client::Client;
 use stockade_types::{
-    DeliverySummary, Digest, EpochChain, EpochProof, Evidence, EvidenceDocument, Inclusion,
-    MAX_PAYLOAD_BYTES, MemberSet, Message, Receipt, ReceiptError, ReplicaId, Verdict,
+    EpochChain, EpochProof, Evidence, EvidenceDocument, MAX_PAYLOAD_BYTES, MemberSet, Receipt, ReceiptError,
+    ReplicaId, Verdict,
 };
 
 use self::{
@@ -31,9 +31,12 @@ use crate::{
     options::{GroupOption, read_input},
     output::{OutputFormat, format_ids},
 };
+use document::{
+    MessageDocument, UNKNOWN_EPOCH_HINT, VerifiedDocument, check_field, decode_field,
+    describe_retired_signers,
+};
 
 const MAX_DOCUMENT_BYTES: usize = 64 << 20;
-const UNKNOWN_EPOCH_HINT: &str = "run `stockade group update` or pass --epochs";
 
 /// Verify a receipt, a service's result, a proof or a complaint certificate offline
 #[derive(clap::Args)]
@@ -63,31 +66,6 @@ pub struct VerifyArguments {
     tls: TlsOptions,
 }
 
-/// A document whose signatures are valid.
-#[derive(Debug)]
-struct VerifiedDocument {
-    result: Value,
-    text: String,
-    claim: Claim,
-}
-
-/// The fields of a reply that its receipt or its result_proof proves.
-#[derive(Deserialize)]
-struct MessageDocument {
-    receipt: Option<String>,
-    result: Option<String>,
-    result_proof: Option<String>,
-    message_id: Option<Digest>,
-    index: Option<u64>,
-    height: Option<u64>,
-    epoch: Option<u64>,
-    timestamp_ms: Option<u64>,
-    signature_count: Option<usize>,
-    nonce: Option<String>,
-    expires_at_ms: Option<u64>,
-    payload: Option<String>,
-}
-
 #[derive(Deserialize)]
 struct EpochsDocument {
     proofs: Vec<EpochProof>,
@@ -100,10 +78,6 @@ fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
     let value = serde_path_to_error::deserialize(&mut deserializer)?;
     deserializer.end()?;
     Ok(value)
-}
-
-fn decode_field(name: &str, text: &str) -> anyhow::Result<Vec<u8>> {
-    BASE64_STANDARD.decode(text).with_context(|| format!("{name} is not base64"))
 }
 
 fn append_epochs(epochs: &mut EpochChain, path: &Path) -> anyhow::Result<()> {
@@ -209,60 +183,6 @@ fn list_retired_signers(evidence: &Evidence, epochs: &EpochChain) -> Vec<Replica
         }
     };
     (signers & epochs.get_retired_members(evidence.get_epoch())).iter().collect()
-}
-
-fn describe_retired_signers(signers: &[ReplicaId]) -> String {
-    if signers.is_empty() {
-        return String::new();
-    }
-    format!(
-        "\nIt rests on the retired keys of replicas {}. Whoever has obtained them since could have made it; --confirm excludes that.",
-        format_ids(signers)
-    )
-}
-
-fn check_field<T: PartialEq + std::fmt::Display>(
-    name: &str,
-    stated: Option<T>,
-    proven: T,
-    proof_name: &str,
-) -> anyhow::Result<()> {
-    match stated {
-        Some(stated) if stated != proven => bail!("{name} is {stated}, but the {proof_name} proves {proven}"),
-        _ => Ok(()),
-    }
-}
-
-impl MessageDocument {
-    /// Compares the fields about the message with what `proof_name` has proved. Returns whether a payload was checked.
-    fn check_message(
-        &self,
-        epochs: &EpochChain,
-        expected_payload: Option<Vec<u8>>,
-        (inclusion, summary): (&Inclusion, &DeliverySummary),
-        proof_name: &str,
-    ) -> anyhow::Result<bool> {
-        check_field("message_id", self.message_id, inclusion.message_id, proof_name)?;
-        check_field("index", self.index, inclusion.index, proof_name)?;
-        check_field("height", self.height, summary.height, proof_name)?;
-        check_field("timestamp_ms", self.timestamp_ms, summary.timestamp_ms, proof_name)?;
-        let stated_payload = self.payload.as_ref().map(|text| decode_field("payload", text)).transpose()?;
-        let payloads: Vec<_> = expected_payload.into_iter().chain(stated_payload).collect();
-        for payload in &payloads {
-            let (Some(nonce), Some(expires_at_ms)) = (&self.nonce, self.expires_at_ms) else {
-                bail!("checking the payload needs the fields nonce and expires_at_ms");
-            };
-            let message =
-                Message::new(epochs.get_group_id(), &decode_field("nonce", nonce)?, expires_at_ms, payload)?;
-            check_field(
-                "the id of nonce, expires_at_ms and payload",
-                Some(message.get_id()),
-                inclusion.message_id,
-                proof_name,
-            )?;
-        }
-        Ok(!payloads.is_empty())
-    }
 }
 
 fn verify_receipt(

@@ -9,7 +9,7 @@ use std::{arch::x86_64::*, sync::LazyLock};
 use bytemuck::cast;
 use reed_solomon_simd::engine::{GfElement, tables};
 
-use super::interpolation::{WINDOW_CHUNKS, Window};
+use super::window::{WINDOW_CHUNKS, Window};
 
 /// Indexed by the element's nibble, the product's byte and the nibble's value.
 type Products = [[[u8; 16]; 2]; 4];

@@ -12,7 +12,7 @@ use reed_solomon_simd::engine::{
     tables::{self, ExpLog, Skew},
 };
 
-use super::interpolation::{WINDOW_CHUNKS, Window};
+use super::window::{WINDOW_CHUNKS, Window};
 
 /// Each pair of input and output byte of an element. 0 is the low byte.
 const BYTE_PAIRS: [(usize, usize); 4] = [(0, 0), (1, 1), (0, 1), (1, 0)];

@@ -6,15 +6,11 @@
 
 use reed_solomon_simd::engine::{GF_MODULUS, GfElement, tables};
 
-use super::{avx2::Avx2Engine, evaluate_locator, gfni::GfniEngine};
+use super::{avx2::Avx2Engine, evaluate_locator, gfni::GfniEngine, window::WINDOW_CHUNKS};
 use crate::Layout;
 
 /// With more source symbols, the transforms are faster. A product takes about four times as long with AVX2.
 const MAX_SOURCE_COUNT: usize = 128;
-
-/// The sums for this many chunks fit the registers of AVX-512.
-pub(super) const WINDOW_CHUNKS: usize = 8;
-pub(super) type Window = [[u8; 64]; WINDOW_CHUNKS];
 
 enum Engine {
     Gfni(GfniEngine),

@@ -10,6 +10,8 @@ mod avx2;
 mod gfni;
 #[cfg(target_arch = "x86_64")]
 pub(super) mod interpolation;
+#[cfg(target_arch = "x86_64")]
+mod window;
 
 use reed_solomon_simd::engine::{
     DefaultEngine, Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, tables,

@@ -1,79 +1,26 @@
 //! What the reconciler writes to the replica's own disk, and asks about it.
 //!
 //! Invariant: at most one [`DiskQuery`] is outstanding. Its answer also acknowledges the items that were output before it.
-//! Memory: [`MAX_UNSTORED_BYTES`] and one block; per task, an inspection of [`MAX_INSPECTED_BYTES`] and one block.
+//! Memory: `MAX_UNSTORED_BYTES` and one block; per task, an inspection of [`MAX_INSPECTED_BYTES`] and one block.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use stockade_types::{Batch, DeliverySummary, Digest, HistoryItem, HistoryReader};
+use stockade_types::{Batch, DeliverySummary, Digest, HistoryReader};
 
 use super::{block_copy::BlockCopy, wire::Purpose};
-use crate::{
-    CatchUpEvent,
-    history::MAX_HEADERS_PER_RESPONSE,
-    tuning::reconciler::{MAX_INSPECTED_BYTES, MAX_UNSTORED_BYTES, MIN_BLOCK_CHARGE_BYTES},
-};
+use crate::{history::MAX_HEADERS_PER_RESPONSE, tuning::reconciler::MAX_INSPECTED_BYTES};
 
 /// Once all earlier items are readable, the driver answers it with [`Self::read_report`].
 #[derive(Clone, Debug)]
-pub struct DiskQuery(Vec<Inspection>);
+pub struct DiskQuery(pub(super) Vec<Inspection>);
 
 #[derive(Clone, Debug)]
-pub struct DiskReport(Vec<LocalBlocks>);
+pub struct DiskReport(pub(super) Vec<LocalBlocks>);
 
 impl DiskQuery {
     pub fn read_report(self, reader: &dyn HistoryReader) -> DiskReport {
         DiskReport(self.0.into_iter().map(|inspection| inspection.read_blocks(reader)).collect())
-    }
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Outbox {
-    items: Vec<HistoryItem>,
-    inspections: Vec<Inspection>,
-    /// The charges of the items that no report has acknowledged.
-    unstored_bytes: u64,
-    /// The part of `unstored_bytes` that precedes the outstanding query.
-    queried_bytes: Option<u64>,
-    /// See [`super::Reconciler::get_verified_bytes`].
-    pub verified_bytes: u64,
-}
-
-impl Outbox {
-    pub fn has_capacity(&self) -> bool {
-        self.unstored_bytes < MAX_UNSTORED_BYTES
-    }
-
-    /// `new_bytes` is the size of the records and batches among `items` that the disk lacks.
-    pub fn push_items(&mut self, purpose: Purpose, items: Vec<HistoryItem>, new_bytes: u64) {
-        let charge_bytes = if items.is_empty() { 0 } else { new_bytes.max(MIN_BLOCK_CHARGE_BYTES) };
-        self.unstored_bytes += charge_bytes;
-        if new_bytes > 0 && purpose != Purpose::Confirmation {
-            self.verified_bytes += charge_bytes;
-        }
-        self.items.extend(items);
-    }
-
-    pub fn push_inspection(&mut self, inspection: Inspection) {
-        self.inspections.push(inspection);
-    }
-
-    pub fn poll_event(&mut self) -> Option<CatchUpEvent> {
-        if !self.items.is_empty() {
-            return Some(CatchUpEvent::StoreItems(std::mem::take(&mut self.items)));
-        }
-        (self.queried_bytes.is_none() && (self.unstored_bytes > 0 || !self.inspections.is_empty())).then(
-            || {
-                self.queried_bytes = Some(self.unstored_bytes);
-                CatchUpEvent::QueryDisk(DiskQuery(std::mem::take(&mut self.inspections)))
-            },
-        )
-    }
-
-    pub fn handle_report(&mut self, report: DiskReport) -> Vec<LocalBlocks> {
-        self.unstored_bytes -= self.queried_bytes.take().unwrap_or(0);
-        report.0
     }
 }
 

@@ -15,6 +15,7 @@ mod claim;
 mod disk;
 mod holders;
 mod job;
+mod outbox;
 mod pass;
 mod task;
 mod window;
@@ -23,7 +24,7 @@ pub(crate) mod wire;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId};
 
-use self::{disk::Outbox, task::Task};
+use self::task::Task;
 pub use self::{
     disk::{DiskQuery, DiskReport},
     wire::{BlockContent, BlockRequest, Purpose},
@@ -34,6 +35,7 @@ use crate::tuning::reconciler::MAX_UNSTORED_BYTES;
 use crate::{
     CatchUpContext, CatchUpEvent, CatchUpRequest, PeerInventory, tuning::reconciler::UPDATE_INTERVAL,
 };
+use outbox::Outbox;
 
 #[derive(Debug)]
 pub(crate) struct Reconciler {

@@ -16,9 +16,10 @@ use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId, is
 
 use super::{
     claim::Claim,
-    disk::{Inspection, LocalBlocks, Outbox},
+    disk::{Inspection, LocalBlocks},
     holders::{Holders, Wait},
     job::InvalidItem,
+    outbox::Outbox,
     window::{JobState, Window},
     wire::{BLOCKS_PER_CHUNK, BlockContent, BlockItems, BlockRequest, Listing, MAX_LISTED_BLOCKS, Purpose},
 };

@@ -11,13 +11,16 @@ use stockade_types::{EpochChain, HeightRanges, Instant, MemberSet, ReplicaId};
 
 use super::{
     claim::Claim,
-    disk::{LocalBlocks, Outbox},
+    disk::LocalBlocks,
     holders::Holders,
+    outbox::Outbox,
     pass::{Pass, PassContext},
     wire::{BlockRequest, Purpose},
 };
-use crate::Inventory;
-use crate::tuning::reconciler::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
+use crate::{
+    Inventory,
+    tuning::reconciler::{MAX_RETRY_DELAY, MIN_RETRY_DELAY},
+};
 
 #[derive(Debug)]
 pub(super) struct Task {

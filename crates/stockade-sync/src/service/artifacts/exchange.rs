@@ -9,12 +9,15 @@ use bytes::Bytes;
 use stockade_gossip::TokenBucket;
 use stockade_types::{Channel, Digest, Instant, MemberSet, ReplicaId};
 
-use super::{ArtifactContent, ArtifactPool, fetching::is_urgent};
-use crate::tuning::artifact_exchange::{
-    ADVERT_BURST, ADVERTS_PER_S, FRAME_INTERVAL, MAX_ADVERTS_PER_FRAME, RELAY_FRAME_INTERVAL,
-    RESTATE_INTERVAL, RESTATE_TIMEOUT, SERVING_FACTOR,
+use super::{ArtifactPool, fetching::is_urgent};
+use crate::{
+    CatchUpFrame, MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, SlotId,
+    protocol::ArtifactContent,
+    tuning::artifact_exchange::{
+        ADVERT_BURST, ADVERTS_PER_S, FRAME_INTERVAL, MAX_ADVERTS_PER_FRAME, RELAY_FRAME_INTERVAL,
+        RESTATE_INTERVAL, RESTATE_TIMEOUT, SERVING_FACTOR,
+    },
 };
-use crate::{CatchUpFrame, MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, SlotId};
 
 #[derive(Debug)]
 pub(super) struct PeerState {

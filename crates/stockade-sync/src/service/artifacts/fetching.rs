@@ -9,9 +9,12 @@ use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
-use super::{ArtifactContent, ArtifactPool, Stage};
-use crate::tuning::artifact_fetching::{FETCH_TIMEOUT, MAX_FETCHES_PER_URGENCY, MAX_URGENT_BYTES};
-use crate::{ArtifactKind, ArtifactPriority, CatchUpRequest, MIN_ARTIFACT_CHARGE_BYTES, SlotId};
+use super::{ArtifactPool, Stage};
+use crate::{
+    ArtifactKind, ArtifactPriority, CatchUpRequest, MIN_ARTIFACT_CHARGE_BYTES, SlotId,
+    protocol::ArtifactContent,
+    tuning::artifact_fetching::{FETCH_TIMEOUT, MAX_FETCHES_PER_URGENCY, MAX_URGENT_BYTES},
+};
 
 pub(super) fn is_urgent(kind: &ArtifactKind, content: &ArtifactContent) -> bool {
     kind.priority == ArtifactPriority::High && content.size_bytes <= MAX_URGENT_BYTES

@@ -14,25 +14,12 @@ mod fetching;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
 use self::{exchange::PeerState, fetching::OriginState};
 use super::{ArtifactKinds, ArtifactVerdict, ServiceOutput, SlotId};
-use crate::tuning::artifact_validation::DEFER_DELAY;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct ArtifactContent {
-    pub digest: Digest,
-    pub size_bytes: u32,
-}
-
-impl ArtifactContent {
-    pub fn from_body(body: &[u8]) -> Self {
-        Self { digest: Digest::of_parts("stockade/artifact", [body]), size_bytes: body.len() as u32 }
-    }
-}
+use crate::{protocol::ArtifactContent, tuning::artifact_validation::DEFER_DELAY};
 
 #[derive(Debug, Default)]
 enum Stage {

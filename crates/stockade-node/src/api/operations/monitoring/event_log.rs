@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use stockade_accountability::{MemberState, MemberStatus, SanctionSummary};
+use stockade_accountability::MemberState;
 use stockade_types::{MemberSet, ReplicaId};
 
-use super::latency_rise::LatencyRise;
-use crate::{ClientLoad, Event, EventKind, Problem};
+use super::observation::Observation;
+use crate::{Event, EventKind, Problem};
 
 pub const OBSERVATION_INTERVAL_MS: u64 = 1_000;
 const MAX_MEMBER_EVENTS: usize = 2;
@@ -17,23 +17,6 @@ const MAX_OWN_EVENTS: usize = 8;
 const RETENTION_MS: u64 = 24 * 3_600_000;
 /// A condition that returns within this time continues its event.
 const MAX_INTERRUPTION_MS: u64 = 10_000;
-
-#[derive(Clone, Debug, Default)]
-pub struct Observation {
-    pub unix_ms: u64,
-    /// The epoch, the view and its leader; `None` while the replica catches up, since those are then of the past.
-    pub term: Option<(u64, u64, ReplicaId)>,
-    pub view_change_cause: Option<String>,
-    pub members: Vec<MemberStatus>,
-    pub sanctions: Vec<SanctionSummary>,
-    pub late_members: MemberSet,
-    pub missing_voters: MemberSet,
-    /// For each peer, how often its quota has delayed it or dropped its packets.
-    pub quota_counts: BTreeMap<ReplicaId, u64>,
-    pub heaviest_writer: Option<ClientLoad>,
-    pub problem: Option<Problem>,
-    pub latency_rise: Option<LatencyRise>,
-}
 
 #[derive(Default)]
 pub struct EventLog {
@@ -185,6 +168,7 @@ impl EventLog {
 
 #[cfg(test)]
 mod tests {
+    use stockade_accountability::{MemberStatus, SanctionSummary};
     use stockade_types::Class;
 
     use super::{super::latency_rise::RiseDetector, *};

@@ -4,9 +4,6 @@
 
 use std::collections::VecDeque;
 
-use stockade_types::{MemberSet, ReplicaId};
-
-use super::event_log::Observation;
 use crate::latency::StageMaxima;
 
 /// A higher latency becomes the normal one after half of this many seconds with messages.
@@ -34,10 +31,10 @@ struct LatencySample {
 #[derive(Clone, Debug)]
 pub struct LatencyRise {
     pub latency_ms: f64,
-    median_ms: f64,
+    pub(crate) median_ms: f64,
     pub stage_name: &'static str,
-    stage_description: &'static str,
-    stage_growth_ms: f64,
+    pub(crate) stage_description: &'static str,
+    pub(crate) stage_growth_ms: f64,
 }
 
 #[derive(Default)]
@@ -81,33 +78,6 @@ impl RiseDetector {
         };
         let ((stage_name, stage_description), stage_growth_ms) = (STAGES[index], growths_ms[index]);
         Some(LatencyRise { latency_ms: p99_ms, median_ms, stage_name, stage_description, stage_growth_ms })
-    }
-}
-
-impl LatencyRise {
-    /// Names the stage, and the members and the client that stand out in `observation`, which is of the same second.
-    /// `replaced_leader` was the leader when the slowest messages were submitted, if that has changed.
-    pub fn describe(&self, observation: &Observation, replaced_leader: Option<ReplicaId>) -> String {
-        let Self { latency_ms, median_ms, stage_description, stage_growth_ms, .. } = self;
-        let describe_members = |label: &str, members: MemberSet| {
-            let ids: Vec<_> = members.iter().map(|member| member.to_string()).collect();
-            (!ids.is_empty()).then(|| format!("{label} {}", ids.join(", ")))
-        };
-        let clauses = [
-            Some(format!(
-                "p99 rose from {median_ms:.0} to {latency_ms:.0} ms, and {stage_description} took {stage_growth_ms:.0} ms longer"
-            )),
-            observation.term.map(|(_, _, leader)| match replaced_leader {
-                Some(replaced) => format!("the leader was {replaced}, then {leader}"),
-                None => format!("the leader was {leader}"),
-            }),
-            describe_members("no votes came from", observation.missing_voters),
-            describe_members("the late members were", observation.late_members),
-            (observation.heaviest_writer.as_ref()).map(|load| {
-                format!("the heaviest writer here was {} at {} bytes/s", load.client, load.bytes_per_s)
-            }),
-        ];
-        clauses.into_iter().flatten().collect::<Vec<_>>().join("; ")
     }
 }
 

@@ -6,6 +6,7 @@
 mod event_log;
 mod latency_rise;
 mod metrics;
+mod observation;
 mod page;
 mod samples;
 mod sampling;

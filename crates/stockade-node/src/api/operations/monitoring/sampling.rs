@@ -6,8 +6,9 @@ use stockade_proto::ErrorCode;
 use stockade_replica::Role;
 
 use super::{
-    event_log::{OBSERVATION_INTERVAL_MS, Observation},
+    event_log::OBSERVATION_INTERVAL_MS,
     latency_rise::{LatencyRise, RiseDetector},
+    observation::Observation,
     samples::{Counters, SampleLog},
     status::StatusSource,
 };

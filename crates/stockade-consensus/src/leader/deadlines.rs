@@ -1,0 +1,37 @@
+//! The times within which a leader must order a batch.
+
+use std::time::Duration;
+
+use crate::{Context, tuning::*};
+
+/// The times after the sending of a batch within which a correct leader serves it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Deadlines {
+    pub echo_time: Duration,
+    /// Never the stretched interval, which a leader can lengthen.
+    pub block_interval: Duration,
+    pub proposal: Duration,
+    pub finality: Duration,
+}
+
+impl Deadlines {
+    /// Returns the deadlines without slack: one round trip to the proposal, and a second one for the two votes.
+    pub fn compute(context: &Context) -> Self {
+        let (timing, block_interval) = (context.timing, context.get_block_interval());
+        let (echo_time, vote_time) = (timing.echoes.echo_time, timing.echoes.vote_time);
+        // Distant voters can be farther from the leader, or from each other, than from this replica.
+        let round_trips = echo_time + vote_time + (vote_time - echo_time) / 2;
+        // A commit vote can wait for the sync that is running, and then for its own. So can a report.
+        let host_delay = timing.processing_delay + timing.sync_duration;
+        Self {
+            echo_time,
+            block_interval,
+            proposal: echo_time.max(timing.echoes.max_round_trip)
+                + host_delay
+                + block_interval
+                + PROPOSAL_MARGIN,
+            // The round trips include a normal delay of each host, so only a longer one of this host or the leader counts.
+            finality: round_trips + 2 * host_delay.saturating_sub(ARRIVAL_MARGIN) + block_interval,
+        }
+    }
+}
