@@ -11,16 +11,17 @@ use stockade_types::{Batch, Checkpoint, EpochProof, FinalBlock, LogRecord, Signi
 use crate::{
     StorageError,
     active_segment::ActiveSegment,
-    block_store::{BlockStore, StoredBlock, UnpublishedBlock},
+    block_store::BlockStore,
     disk::{self, PAGE_BYTES, SECTOR_BYTES},
     earlier_log::EarlierLog,
     eviction::{self, EVICTION_INTERVAL_BYTES, REWRITE_DISTANCE_BYTES},
     file_identity::FileId,
     gaps::{Gaps, RangeStart},
-    item_merge::{PendingBlock, merge_records},
     manifest::{CheckpointLocation, CheckpointPrefix, Manifest, get_batch_key},
+    pending_block::{PendingBlock, merge_records},
     record::{Location, MAX_RECORD_BODY_BYTES, RecordKind},
-    segments::Segment,
+    segment_name::Segment,
+    stored_block::{StoredBlock, UnpublishedBlock},
 };
 
 pub struct Appender {

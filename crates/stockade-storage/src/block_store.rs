@@ -14,7 +14,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use stockade_types::{DeliverySummary, FinalBlock, HeightRanges, SigningState};
@@ -23,62 +22,19 @@ use crate::{
     ReadError, StorageError,
     active_segment::ActiveSegment,
     disk::{Disk, LOG_DIRECTORY},
-    earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     extent::{Extent, Head},
-    findings::Findings,
-    gaps::RangeStart,
+    findings::{AwaitedRepairs, Findings},
     height_index::{self, HeightEntry, HeightIndex},
+    layout::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     record::{LOCATION_BYTES, Location, RecordKind},
-    replay_start::AwaitedRepairs,
-    segments::{Segment, Segments},
+    segment_name::Segment,
+    segments::Segments,
+    stored_block::{BATCH_DIGEST_BYTES, StoredBlock, UnpublishedBlock},
     summary_copies::SummaryCopies,
 };
 
 const CACHE_BYTES: usize = 2 << 20;
 const MAX_CACHED_BLOCKS: usize = 128;
-/// A batch record's body starts with the batch's digest.
-const BATCH_DIGEST_BYTES: usize = 32;
-
-/// The body of a final record.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct StoredBlock {
-    pub block: Arc<FinalBlock>,
-    /// Parallel to `block.batches`.
-    pub batch_locations: Vec<Location>,
-}
-
-impl StoredBlock {
-    pub fn without_batches(block: Arc<FinalBlock>) -> Self {
-        Self { batch_locations: vec![Location::default(); block.batches.len()], block }
-    }
-
-    /// Returns `block` with the locations of the batches that it shares with this record.
-    pub fn with_record(&self, block: Arc<FinalBlock>) -> Self {
-        let digests = self.block.batches.iter().map(|tip| tip.digest);
-        let locations: BTreeMap<_, _> = digests.zip(self.batch_locations.iter().copied()).collect();
-        let batch_locations =
-            block.batches.iter().map(|tip| locations.get(&tip.digest).copied().unwrap_or_default()).collect();
-        Self { block, batch_locations }
-    }
-
-    pub fn has_all_locations(&self) -> bool {
-        !self.batch_locations.contains(&Location::default())
-    }
-
-    pub fn get_start(&self) -> RangeStart {
-        RangeStart { height: self.block.header.height, index: self.block.summary.first_index }
-    }
-}
-
-/// A final record that is written but not yet visible to readers.
-pub struct UnpublishedBlock {
-    pub stored: StoredBlock,
-    pub location: Location,
-    /// Whether every batch has an intact copy.
-    pub is_complete: bool,
-    /// Whether the replica has appended the block, which makes its height final.
-    pub is_appended: bool,
-}
 
 pub struct BlockStore {
     pub disk: Arc<Disk>,

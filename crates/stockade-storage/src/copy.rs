@@ -21,13 +21,13 @@ use crate::{
     block_store::BlockStore,
     commit::{self, COMMIT_AREA_BYTES, Commit},
     disk::{self, AttachedFile, Disk, IDENTITY_FILE, LOG_DIRECTORY, PAGE_BYTES, SECTOR_BYTES},
-    earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     error::IoContext,
     findings::Findings,
     height_index::{HeightEntry, HeightIndex},
     id_index::IdIndex,
+    layout::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     recovery::recover_log,
-    segments::{Segment, parse_segment_names},
+    segment_name::{Segment, parse_segment_names},
     summary_copies::SummaryCopies,
 };
 

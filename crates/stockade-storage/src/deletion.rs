@@ -11,9 +11,7 @@ use std::{
     thread::JoinHandle,
 };
 
-use crate::{
-    Shared, StorageError, block_store::BlockStore, disk, error::IoContext, maintenance::spawn_thread,
-};
+use crate::{Shared, StorageError, block_store::BlockStore, disk, error::IoContext, shared::spawn_thread};
 
 /// The files that one pruning has freed.
 #[derive(Default)]

@@ -23,7 +23,7 @@ use stockade_types::{Digest, PublicKey, encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    STORAGE_FORMAT_VERSION, StorageConfig, StorageError, earlier_log::EARLIER_LOG_DIRECTORY, error::IoContext,
+    STORAGE_FORMAT_VERSION, StorageConfig, StorageError, error::IoContext, layout::EARLIER_LOG_DIRECTORY,
 };
 
 /// The unit that a disk writes atomically.

@@ -18,19 +18,18 @@ use stockade_types::{HeightRanges, encode};
 use crate::{
     StorageError,
     active_segment::ActiveSegment,
-    block_store::{BlockStore, StoredBlock, UnpublishedBlock},
+    block_store::BlockStore,
     commit::COMMIT_AREA_BYTES,
     deletion::Deletion,
     gaps::{Gaps, RangeStart},
     height_index::HeightEntry,
+    layout::FIRST_EARLIER_POSITION,
     record::{Location, RecordKind},
-    reindex::Rewrites,
-    segments::Segment,
+    rewrites::Rewrites,
+    segment_name::Segment,
+    stored_block::{StoredBlock, UnpublishedBlock},
 };
 
-pub const EARLIER_LOG_DIRECTORY: &str = "earlier-log";
-/// Positions from this one on belong to the earlier log.
-pub const FIRST_EARLIER_POSITION: u64 = 1 << 63;
 /// Unless blocks arrive in descending order, a new segment also accepts this many heights above its first record's.
 const SLACK_HEIGHTS: u64 = if cfg!(test) { 16 } else { 1024 };
 

@@ -119,3 +119,9 @@ impl Findings {
         }
     }
 }
+
+/// The blocks that keep the newest checkpoint unusable, in a log that has started below its last range.
+pub struct AwaitedRepairs {
+    pub(crate) checkpoint_height: u64,
+    pub heights: HeightRanges,
+}

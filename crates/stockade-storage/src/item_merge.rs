@@ -6,50 +6,23 @@
 //! a block that arrives in many parts costs about one record per second.
 //! Memory: [`MAX_PENDING_BLOCKS`] records of [`MAX_PENDING_BYTES`] in all, beyond which they are written.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use stockade_types::{Batch, BlockProof, Digest, FinalBlock, HistoryItem, encode, is_bug_planted};
+use stockade_types::{Batch, BlockProof, FinalBlock, HistoryItem, encode};
 
 use crate::{
-    StorageError, appender::Appender, block_store::StoredBlock, earlier_log::FIRST_EARLIER_POSITION,
-    gaps::MAX_GAPS, record::RecordKind, writer::estimate_block_bytes,
+    StorageError,
+    appender::Appender,
+    gaps::MAX_GAPS,
+    layout::FIRST_EARLIER_POSITION,
+    pending_block::{PendingBlock, TargetLog, merge_records},
+    queue::estimate_block_bytes,
+    record::RecordKind,
+    stored_block::StoredBlock,
 };
 
 const MAX_PENDING_BLOCKS: usize = 256;
 const MAX_PENDING_BYTES: usize = 16 << 20;
-
-#[derive(Clone, Copy)]
-enum TargetLog {
-    Main,
-    Earlier,
-}
-
-/// A block whose record is not yet written.
-pub struct PendingBlock {
-    stored: StoredBlock,
-    /// The index of each batch that has no intact copy. Such a batch keeps its location, since its read may only have failed.
-    missing_batches: BTreeMap<Digest, usize>,
-    log: TargetLog,
-    /// Whether `stored` differs from the readable record.
-    is_changed: bool,
-}
-
-/// Returns the record that replaces `local` once `fetched` has arrived.
-pub fn merge_records(local: &Arc<FinalBlock>, fetched: &Arc<FinalBlock>) -> Arc<FinalBlock> {
-    let certificate = local.certificate.as_ref().or(fetched.certificate.as_ref());
-    let record = if fetched.is_unconfirmed()
-        && !local.is_unconfirmed()
-        && !is_bug_planted("unconfirmed_record_replaces_confirmed")
-    {
-        local
-    } else {
-        fetched
-    };
-    if record.certificate.is_some() || certificate.is_none() {
-        return record.clone();
-    }
-    Arc::new(FinalBlock { certificate: certificate.cloned(), ..FinalBlock::clone(record) })
-}
 
 impl Appender {
     /// See [`crate::Writer::store_items`].

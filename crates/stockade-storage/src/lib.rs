@@ -33,6 +33,7 @@ mod detached_proofs;
 mod disk;
 mod earlier_log;
 mod error;
+mod event;
 mod eviction;
 mod extent;
 mod file_identity;
@@ -43,33 +44,33 @@ mod id_index;
 mod id_run;
 mod import;
 mod item_merge;
+mod layout;
 mod maintenance;
 mod manifest;
 mod page_cache;
+mod pending_block;
 mod proof_reader;
 mod pruning;
+mod queue;
 mod reader;
 mod record;
 mod recovery;
 mod reindex;
 mod replay_start;
+mod rewrites;
 mod scrub;
+mod segment_name;
 mod segments;
+mod shared;
 mod space;
+mod stored_block;
 mod stored_epochs;
 mod summary_copies;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::{
-    io,
-    ops::RangeInclusive,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 pub use config::StorageConfig;
 pub use copy::{CopyReport, LogCopy, UnreadEnds, copy_log, copy_log_with_bad_sectors, open_copy};
@@ -77,43 +78,28 @@ pub use disk::{lock_directory, needs_conversion};
 pub use error::{ReadError, StorageError};
 pub use id_index::IdLookup;
 pub use import::{LogImport, delete_id_runs_above, finish_import, list_replaced_logs};
+pub use queue::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES};
 pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;
 use stockade_types::{Checkpoint, PublicKey, RecoveredState, SigningState};
 pub use stored_epochs::read_epoch_proofs;
-pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
+pub use writer::Writer;
 
 use crate::{
-    appender::Appender, block_store::BlockStore, disk::Disk, earlier_log::EarlierLog, id_index::IdIndex,
-    manifest::Manifest, space::SpaceMonitor,
+    appender::Appender, block_store::BlockStore, disk::Disk, earlier_log::EarlierLog, manifest::Manifest,
+    space::SpaceMonitor,
 };
+pub use event::StorageEvent;
+pub use layout::STORAGE_FORMAT_VERSION;
+use shared::Shared;
 
 /// In a data directory, it shows that the replica last ran with an embedded service, which no configuration names.
 pub const EMBEDDED_SERVICE_FILE: &str = "embedded-service";
 
-/// Version of the layout of a data directory. [`open`] raises an earlier version, so that the releases that would
-/// misread the new records refuse the directory.
-pub const STORAGE_FORMAT_VERSION: u16 = 3;
 /// File descriptors to reserve for an open directory: the segments of two logs, 48 runs of the id index, and 16 other
 /// files. An operation that gets no descriptor waits for one.
 pub const MAX_OPEN_FILES: usize = 2 * segments::MAX_OPEN_SEGMENTS + id_run::MAX_OPEN_RUNS + 1 + 16;
-
-/// Passed to the callback of [`open`], on any thread. The callback must not block.
-#[derive(Debug)]
-pub enum StorageEvent {
-    /// Everything up to the [`Writer::sync`] with this token is durable.
-    Synced { token: u64 },
-    /// Reported on each change; the initial value is `false`.
-    SpaceLow(bool),
-    /// Reported on each change. While `true`, the reserve is nearly used and the caller must not append.
-    SpaceExhausted(bool),
-    /// Damage has set the start back below a gap, and the blocks that the newest checkpoint needs are now repaired. Opening
-    /// the directory again continues the log. Repeated until then, or until the final height reaches that checkpoint.
-    CheckpointRepaired,
-    /// A write or a sync failed, or the directory was deleted or moved. Nothing is written or reported as synced afterwards, so the process must stop.
-    Failed(StorageError),
-}
 
 pub struct Storage {
     pub recovered: RecoveredState,
@@ -121,46 +107,6 @@ pub struct Storage {
     pub replay: Replay,
     pub writer: Writer,
     pub reader: Reader,
-}
-
-/// What the threads of one open directory share.
-struct Shared {
-    config: StorageConfig,
-    blocks: Arc<BlockStore>,
-    ids: IdIndex,
-    space: SpaceMonitor,
-    queue: writer::Queue,
-    /// See [`Reader::set_result_bytes`].
-    result_bytes: AtomicU64,
-    on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
-}
-
-impl Shared {
-    fn new(
-        config: StorageConfig,
-        blocks: Arc<BlockStore>,
-        on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
-    ) -> Result<Self, StorageError> {
-        let (ids, space) = (IdIndex::open(blocks.clone())?, SpaceMonitor::new(&config));
-        Ok(Self {
-            config,
-            blocks,
-            ids,
-            space,
-            queue: Default::default(),
-            result_bytes: AtomicU64::new(0),
-            on_event,
-        })
-    }
-
-    fn get_used_bytes(&self) -> u64 {
-        self.blocks.get_used_bytes() + self.ids.get_used_bytes() + self.result_bytes.load(Ordering::Relaxed)
-    }
-
-    fn update_space(&self) {
-        let used_bytes = self.get_used_bytes();
-        self.space.update_usage(used_bytes, self.blocks.disk.is_full.load(Ordering::Relaxed), &self.on_event);
-    }
 }
 
 /// Creates a voting disk, whose signing state is the default value. Fails if the directory already has a log.

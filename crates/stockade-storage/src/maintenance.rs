@@ -4,7 +4,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering},
-    thread::{self, JoinHandle},
+    thread::JoinHandle,
     time::{Duration, Instant},
 };
 
@@ -12,8 +12,8 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::{
     Shared, StorageError, StorageEvent,
-    error::IoContext,
     scrub::{AutomaticRate, Scrub},
+    shared::spawn_thread,
 };
 
 const INDEX_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 250 });
@@ -21,16 +21,6 @@ const MERGE_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else 
 const SCRUB_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 1000 });
 /// The least rate of the scrub while a replica that does not vote waits for the scrub.
 const AWAITED_SCRUB_BYTES_PER_S: u64 = 256 << 20;
-
-pub fn spawn_thread(
-    name: &str,
-    shared: &Arc<Shared>,
-    run: impl FnOnce(&Shared) + Send + 'static,
-) -> Result<JoinHandle<()>, StorageError> {
-    let thread_shared = shared.clone();
-    let result = thread::Builder::new().name(name.into()).spawn(move || run(&thread_shared));
-    result.add_context("start a thread for", &shared.config.directory)
-}
 
 #[derive(Default)]
 struct StopSignal {

@@ -10,12 +10,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Batch, Digest, EpochProof, FinalBlock, LaneId, LaneTip, Proposal, encode};
 
 use crate::{
-    block_store::StoredBlock,
     detached_proofs::DetachedProofs,
     file_identity::Provenance,
     gaps::{Gaps, RangeStart},
     record::{Location, RecordKind},
-    reindex::Rewrites,
+    rewrites::Rewrites,
+    stored_block::StoredBlock,
 };
 
 /// Beyond it, every second checkpoint of the older half is forgotten.

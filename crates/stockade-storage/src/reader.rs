@@ -15,9 +15,8 @@ use stockade_types::{
 };
 
 use crate::{
-    DiskUsage, IdLookup, ReadError, Shared, StorageError,
-    block_store::{BlockStore, StoredBlock},
-    writer::MAX_DEFERRAL,
+    DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::BlockStore, queue::MAX_DEFERRAL,
+    stored_block::StoredBlock,
 };
 
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.

@@ -23,12 +23,13 @@ use crate::{
     commit::COMMIT_AREA_BYTES,
     earlier_log::EarlierLog,
     eviction,
+    findings::AwaitedRepairs,
     gaps::RangeStart,
     height_index::HeightEntry,
     manifest::Manifest,
     record::RecordKind,
-    replay_start::{AwaitedRepairs, choose_replay_start, has_epoch_proofs, is_certified, read_checkpoint},
-    segments::Segment,
+    replay_start::{choose_replay_start, has_epoch_proofs, is_certified, read_checkpoint},
+    segment_name::Segment,
 };
 
 /// Bound on the batches that become unordered again when damage sets the start back. Peers supply the others.

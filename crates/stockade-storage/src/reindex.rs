@@ -1,53 +1,29 @@
 //! Rebuilds entries of the height index from the segments.
 //!
 //! Invariant: the newest intact record of a height wins. A height's first record is in the segment that the names and
-//! manifests select, and any later one is in a segment that [`Rewrites`] lists. No record in the earlier log is newer than
+//! manifests select, and any later one is in a segment that [`crate::rewrites::Rewrites`] lists. No record in the earlier log is newer than
 //! an unpruned record of the same height in the main log.
-//! Memory: twice [`MAX_REWRITE_SEGMENTS`] entries. A rebuild holds 32 bytes per block of the segments that it reads.
+//! Memory: twice `MAX_REWRITE_SEGMENTS` entries. A rebuild holds 32 bytes per block of the segments that it reads.
 
 use std::{
     collections::BTreeMap,
-    ops::{ControlFlow, RangeInclusive},
+    ops::ControlFlow,
     time::{Duration, Instant},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::{
     StorageError,
-    block_store::{BlockStore, StoredBlock},
-    earlier_log::{self, EarlierManifest, FIRST_EARLIER_POSITION},
+    block_store::BlockStore,
+    earlier_log::{self, EarlierManifest},
     height_index::HeightEntry,
+    layout::FIRST_EARLIER_POSITION,
     record::{Location, RecordKind},
-    segments::Segment,
+    segment_name::Segment,
+    stored_block::StoredBlock,
 };
 
 /// Minimum time between two scans of one segment to rebuild index entries.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
-/// Per log. Beyond it the oldest segment is forgotten, and a lost index entry then reverts its block to the first record.
-const MAX_REWRITE_SEGMENTS: usize = 1024;
-
-/// The lowest and the highest height of the records that are out of sequence, by the base position of their segment.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Rewrites(BTreeMap<u64, (u64, u64)>);
-
-impl Rewrites {
-    pub fn add_record(&mut self, segment_base: u64, height: u64) {
-        let (lowest, highest) = self.0.entry(segment_base).or_insert((height, height));
-        (*lowest, *highest) = (height.min(*lowest), height.max(*highest));
-        if self.0.len() > MAX_REWRITE_SEGMENTS {
-            self.0.pop_first();
-        }
-    }
-
-    pub fn remove_heights_below(&mut self, height: u64) {
-        self.0.retain(|_, (_, highest)| *highest >= height);
-    }
-
-    fn get_heights(&self, segment: Segment) -> Option<RangeInclusive<u64>> {
-        self.0.get(&segment.base).map(|&(lowest, highest)| lowest..=highest)
-    }
-}
 
 /// Orders the records of one height from the oldest to the newest.
 fn get_write_order(entry: &HeightEntry) -> (bool, Location) {

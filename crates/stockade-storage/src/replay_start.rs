@@ -6,12 +6,13 @@
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
-use stockade_types::{Checkpoint, HeightRanges};
+use stockade_types::Checkpoint;
 
 use crate::{
     StorageError,
     block_store::BlockStore,
     error::IoContext,
+    findings::AwaitedRepairs,
     manifest::{CheckpointLocation, CheckpointPrefix, Manifest},
     record::RecordKind,
 };
@@ -65,38 +66,6 @@ pub fn choose_replay_start(
     Ok((Some(Arc::new(snapshot)), reached_height))
 }
 
-/// The blocks that keep the newest checkpoint unusable, in a log that has started below its last range.
-pub struct AwaitedRepairs {
-    checkpoint_height: u64,
-    pub heights: HeightRanges,
-}
-
-impl AwaitedRepairs {
-    pub fn from_manifest(blocks: &BlockStore, manifest: &Manifest) -> Self {
-        let checkpoint = (manifest.checkpoints.iter().rev())
-            .filter(|stored| {
-                (manifest.get_last_range_height()..=manifest.stored_height).contains(&stored.height)
-            })
-            .find(|stored| read_checkpoint(blocks, stored).is_some());
-        let replay_heights =
-            checkpoint.into_iter().flat_map(|stored| stored.replay_from_height.max(1)..=stored.height);
-        Self {
-            checkpoint_height: checkpoint.map_or(0, |stored| stored.height),
-            heights: replay_heights.filter(|&height| !is_replayable(blocks, manifest, height)).collect(),
-        }
-    }
-
-    /// Returns whether a new start would use the checkpoint, and the replica has not reached it in another way.
-    pub fn is_checkpoint_usable(&mut self, blocks: &BlockStore) -> bool {
-        while let Some(height) = self.heights.get_first_height()
-            && blocks.read_uncached_block(height).is_ok_and(|stored| !stored.block.is_unconfirmed())
-        {
-            self.heights.remove_range(height..=height);
-        }
-        self.heights.is_empty() && blocks.get_extent().final_height < self.checkpoint_height
-    }
-}
-
 /// Returns whether the state at `height` borders on a held range, and the proof of its epoch is stored.
 fn is_usable_state(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
     blocks.get_extent().gaps.find_gap_end(height).is_none_or(|next| next.height == height + 1)
@@ -111,12 +80,12 @@ pub fn is_certified(blocks: &BlockStore, height: u64) -> bool {
     blocks.read_uncached_block(height).is_ok_and(|stored| blocks.get_extent().is_certified(&stored.block))
 }
 
-fn is_unconfirmed(blocks: &BlockStore, height: u64) -> bool {
+pub(crate) fn is_unconfirmed(blocks: &BlockStore, height: u64) -> bool {
     blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.is_unconfirmed())
 }
 
 /// Returns whether the block at `height` is intact and confirmed, and the proofs up to its epoch are stored.
-fn is_replayable(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
+pub(crate) fn is_replayable(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
     blocks.read_uncached_block(height).is_ok_and(|stored| {
         !stored.block.is_unconfirmed() && has_epoch_proofs(manifest, stored.block.header.epoch)
     })
@@ -178,4 +147,30 @@ fn choose_checkpoint(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<Ch
     }
     verify_from(1, &mut final_height);
     (None, final_height)
+}
+
+impl AwaitedRepairs {
+    pub fn from_manifest(blocks: &BlockStore, manifest: &Manifest) -> Self {
+        let checkpoint = (manifest.checkpoints.iter().rev())
+            .filter(|stored| {
+                (manifest.get_last_range_height()..=manifest.stored_height).contains(&stored.height)
+            })
+            .find(|stored| read_checkpoint(blocks, stored).is_some());
+        let replay_heights =
+            checkpoint.into_iter().flat_map(|stored| stored.replay_from_height.max(1)..=stored.height);
+        Self {
+            checkpoint_height: checkpoint.map_or(0, |stored| stored.height),
+            heights: replay_heights.filter(|&height| !is_replayable(blocks, manifest, height)).collect(),
+        }
+    }
+
+    /// Returns whether a new start would use the checkpoint, and the replica has not reached it in another way.
+    pub fn is_checkpoint_usable(&mut self, blocks: &BlockStore) -> bool {
+        while let Some(height) = self.heights.get_first_height()
+            && blocks.read_uncached_block(height).is_ok_and(|stored| !stored.block.is_unconfirmed())
+        {
+            self.heights.remove_range(height..=height);
+        }
+        self.heights.is_empty() && blocks.get_extent().final_height < self.checkpoint_height
+    }
 }

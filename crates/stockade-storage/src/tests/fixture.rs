@@ -69,7 +69,9 @@ pub fn mutate_file(path: &Path, mutate: impl FnOnce(&mut Vec<u8>)) {
 /// Rewrites the newest commit as storage version 1 wrote it: with one `fdatasync` for all records from `previous_length`.
 pub fn rewrite_commit_as_version_1(config: &StorageConfig, previous_length: usize) {
     let (disk, path) = (Disk::open(config).unwrap(), get_newest_segment(config));
-    let base = segments::parse_segment_names([path.file_name().unwrap().to_str().unwrap().into()])[0].base;
+    let base = crate::segment_name::parse_segment_names([path.file_name().unwrap().to_str().unwrap().into()])
+        [0]
+    .base;
     let file = disk::AttachedFile::new(fs::File::open(&path).unwrap(), path.clone()).unwrap();
     let mut commit = commit::recover_commit(&disk, &file, base).unwrap();
     mutate_file(&path, |content| {
