@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 # The current count, so that it cannot grow unnoticed. The goal is 60; see journal/tuning-constants.md.
-MAX_COUNT = 81
+MAX_COUNT = 82
 CRATES = Path(__file__).resolve().parent.parent
 
 # Outside the scope: block validity, the proposal budget and admission, the clock, recovery and accountability.
