@@ -19,7 +19,7 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
 /// How long a member is avoided after a reply with `is_late`, unless the view ends. It then gets one message as a probe.
 const LATENESS_LIFETIME: Duration = Duration::from_secs(30);
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
-/// The backoff doubles with each offence, and halves for each `BACKOFF_HALF_LIFE` without one.
+/// The backoff doubles with each stall, and halves for each `BACKOFF_HALF_LIFE` without one.
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(128);
 const BACKOFF_HALF_LIFE: Duration = Duration::from_secs(16);
@@ -247,7 +247,7 @@ impl EntrySelector {
     }
 
     /// Records that `replica` held a message until another replica saved it. Further messages that it holds
-    /// during the backoff belong to the same offence. Returns whether a new backoff starts.
+    /// during the backoff belong to the same stall. Returns whether a new backoff starts.
     pub fn record_stall(&mut self, now: Instant, replica: ReplicaId) -> bool {
         let Entry { stalled_until, suspected_until, stall_backoff, .. } = self.entries[replica.to_index()];
         let is_new = now >= stalled_until && (now < suspected_until || self.can_avoid_more(now));

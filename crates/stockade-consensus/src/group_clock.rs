@@ -65,7 +65,7 @@ impl GroupClock {
             let peer_offsets =
                 peers.iter().filter(|peer| peer.is_responsive(now.instant)).filter_map(|peer| {
                     Some(
-                        to_clock_offset(peer.heard_at?, peer.position.clock_ms)
+                        to_clock_offset(peer.status_received_at?, peer.position.clock_ms)
                             + get_delay(peer).as_millis() as i128,
                     )
                 });
@@ -148,7 +148,7 @@ mod tests {
                 peers.members.insert(member);
                 peers[member] = Peer {
                     is_linked: true,
-                    heard_at: Some(now.instant),
+                    status_received_at: Some(now.instant),
                     round_trip: Duration::ZERO,
                     status_round_trip: Duration::from_secs(status_round_trip_s),
                     ..Peer::default()

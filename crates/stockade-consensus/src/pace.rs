@@ -85,7 +85,7 @@ impl Pace {
     /// Returns whether the vote that `peer` has not sent yet can still be timely.
     fn is_timely_voter(&self, now: Instant, peer: &Peer, max_round_trip: Duration) -> bool {
         let index = self.quorum_heights.partition_point(|entry| entry.1 <= peer.get_voted_height());
-        peer.is_heard_within(now, PEAK_LIFETIME)
+        peer.has_status_within(now, PEAK_LIFETIME)
             && self
                 .quorum_heights
                 .get(index)
@@ -96,7 +96,7 @@ impl Pace {
         let quorum_height = select_largest(peers.iter().map(Peer::get_voted_height), thresholds.quorum - 1);
         self.record_quorum_height(now, quorum_height.unwrap_or(0));
         // A member can inflate its own round trip, but one of `f + 1` links is to a correct member.
-        let round_trips = peers.iter().filter(|peer| peer.is_heard_within(now, PEAK_LIFETIME));
+        let round_trips = peers.iter().filter(|peer| peer.has_status_within(now, PEAK_LIFETIME));
         let max_round_trip = select_largest(round_trips.map(|peer| peer.round_trip), thresholds.one_honest)
             .unwrap_or_default();
         let voters = peers.iter().filter(|peer| self.is_timely_voter(now, peer, max_round_trip));
@@ -142,7 +142,7 @@ mod tests {
             pace.record_cpu_wait(waiting_share);
             for index in 1..13 {
                 let peer = &mut peers[ReplicaId::from_index(index)];
-                (peer.is_linked, peer.heard_at) = (true, Some(now));
+                (peer.is_linked, peer.status_received_at) = (true, Some(now));
                 let honest_ms = if index <= loaded_count { pace.get_requested_ms() } else { 0 };
                 peer.position.requested_pace_ms =
                     if index >= 9 { hostile_ms.unwrap_or(0) } else { honest_ms };
@@ -176,7 +176,7 @@ mod tests {
                 let now = Instant(0) + Duration::from_millis(80 * height);
                 for index in 1..13 {
                     let peer = &mut peers[ReplicaId::from_index(index)];
-                    (peer.is_linked, peer.heard_at) = (true, Some(now));
+                    (peer.is_linked, peer.status_received_at) = (true, Some(now));
                     peer.round_trip = Duration::from_millis(round_trips_ms[usize::from(index >= 9)]);
                     peer.commit_height = height - if index >= 9 { lag_blocks } else { 0 };
                 }

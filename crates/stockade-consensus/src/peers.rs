@@ -83,7 +83,7 @@ pub struct Peer {
     /// When the newest status with an echo arrived.
     pub echoed_at: Option<Instant>,
     pub position: PeerState,
-    pub heard_at: Option<Instant>,
+    pub status_received_at: Option<Instant>,
     /// When the peer's last symbol arrived.
     pub symbol_received_at: Option<Instant>,
     /// The number of forwarded symbols that its newest status claims.
@@ -110,7 +110,7 @@ impl Default for Peer {
             peak_round_trip: Duration::ZERO,
             echoed_at: None,
             position: PeerState::default(),
-            heard_at: None,
+            status_received_at: None,
             symbol_received_at: None,
             forwarded_count: 0,
             unfulfilled_claim_count: 0,
@@ -153,15 +153,16 @@ impl Peer {
 
     /// Returns when the last status or symbol arrived. On a slow link, a status queues behind the symbols of a large body.
     pub(crate) fn get_last_activity(&self) -> Option<Instant> {
-        self.heard_at.max(self.symbol_received_at)
+        self.status_received_at.max(self.symbol_received_at)
     }
 
-    pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {
-        self.is_linked && self.heard_at.is_some_and(|heard_at| now - heard_at < timeout)
+    pub fn has_status_within(&self, now: Instant, timeout: Duration) -> bool {
+        self.is_linked
+            && self.status_received_at.is_some_and(|status_received_at| now - status_received_at < timeout)
     }
 
     pub fn is_responsive(&self, now: Instant) -> bool {
-        self.is_heard_within(now, RESPONSIVE_TIMEOUT)
+        self.has_status_within(now, RESPONSIVE_TIMEOUT)
     }
 }
 

@@ -98,7 +98,7 @@ pub(crate) const LARGE_MESSAGE_MARGIN: Duration = from_ms(5_000);
 pub(crate) const MAX_LARGE_MESSAGE_WAIT: Duration = from_ms(60_000);
 /// With 200 ms, hosts that pause 3% of the time let `f` liars replace seven honest leaders in three minutes.
 pub(crate) const LATENESS_LIMIT: Duration = from_ms(400);
-/// That much overdue time is forgiven within this time. Where a group needs slack on its deadline, the slack decays and
+/// That much overdue time decays within this time. Where a group needs slack on its deadline, the slack decays and
 /// so causes a view change this often.
 pub(crate) const LATENESS_MEMORY: Duration = from_ms(120_000);
 /// A leader that changes its victims reaches `f + 1` late members within this time.

@@ -113,7 +113,7 @@ impl LaneCollector {
         self.queue.len() >= MAX_MEMBERS
     }
 
-    /// Like [`Self::collect_batch`] for each queued batch, but hashes those that extend a chain in parallel. Returns the offences.
+    /// Like [`Self::collect_batch`] for each queued batch, but hashes those that extend a chain in parallel. Returns the violations.
     pub fn collect_queued_batches(
         &mut self,
         membership: &Membership,

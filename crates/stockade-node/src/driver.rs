@@ -33,7 +33,7 @@ const DRAINING_NODE_STATUS_INTERVAL: Duration = Duration::from_millis(30);
 const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const FULL_DISK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const BACK_PRESSURE_RETRY_AFTER: Duration = Duration::from_millis(100);
-/// A peer is read at the base quota for this long after its last offence.
+/// A peer is read at the base quota for this long after its last violation.
 const THROTTLE_DURATION: Duration = Duration::from_secs(600);
 /// Each one may have a lookup thread.
 const MAX_EARLIER_ADDRESSES: usize = 3;
@@ -494,21 +494,8 @@ mod tests {
         let (genesis, group_id) = (&group.membership.epoch, group.membership.group_id);
         let parameters = Parameters { lane_window_bytes: 1 << 20, ..genesis.parameters };
         let epoch = Epoch { number: 1, previous: group_id, parameters, ..genesis.clone() };
-        let closing_header = BlockHeader {
-            format_version: FORMAT_VERSION,
-            group_id,
-            epoch: 0,
-            view: 0,
-            height: 1,
-            parent: group_id,
-            timestamp_ms: 0,
-            backlog_bytes: 0,
-            cut: Vec::new(),
-            next_epoch: Some(epoch.compute_digest()),
-        };
-        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
-        let (certificate, mut epochs) = (group.create_certificate(block, Digest::ZERO), group.epochs.clone());
-        epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        let mut epochs = group.epochs.clone();
+        epochs.append_proof(group.create_epoch_proof(epoch).into()).unwrap();
         assert!(super::get_max_frame_bytes(&epochs) > 16 << 20);
     }
 }

@@ -8,7 +8,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::NodeStatus;
+use crate::{NodeStatus, mutex::lock};
 
 /// Beyond it, submissions fail with [`SubmitError::QueueFull`].
 pub const MAX_QUEUED_SUBMISSION_BYTES: usize = 8 << 20;
@@ -110,10 +110,6 @@ impl Shared {
     fn wake_event_loop(&self) {
         self.waker.iter().for_each(Waker::wake_within_tick);
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics while it holds a queue lock")
 }
 
 pub(crate) fn get_charged_bytes(messages: &[Message]) -> usize {

@@ -73,6 +73,7 @@ mod history_server;
 mod identity;
 mod latency;
 mod memory;
+mod mutex;
 mod node;
 mod node_status;
 mod service;

@@ -104,15 +104,7 @@ fn run_replica<P: Protocol>(
     memory.check_limit(config.max_memory_bytes)?;
 
     let latencies = notifier.latencies.clone();
-    let mut api_config = config.clone();
-    if memory.max_connections < config.api.max_connections {
-        tracing::warn!(
-            connection_count = memory.max_connections,
-            "max_memory_bytes lowers api.max_connections"
-        );
-    }
-    api_config.api.max_connections =
-        limit_connections(memory.max_connections, epochs.get_newest().members.len())?;
+    let api_config = limit_api_config(config, &memory, epochs.get_newest().members.len())?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     let limits = get_transport_limits(config, &epochs.get_newest().epoch, &memory);
@@ -184,6 +176,23 @@ fn run_replica<P: Protocol>(
         mark_abandoned(&config.data_directory);
     }
     result
+}
+
+/// Returns `config` with the connections that `memory` and the descriptor limit allow.
+fn limit_api_config(
+    config: &NodeConfig,
+    memory: &MemoryBudget,
+    member_count: usize,
+) -> Result<NodeConfig, NodeError> {
+    let mut api_config = config.clone();
+    if memory.max_connections < config.api.max_connections {
+        tracing::warn!(
+            connection_count = memory.max_connections,
+            "max_memory_bytes lowers api.max_connections"
+        );
+    }
+    api_config.api.max_connections = limit_connections(memory.max_connections, member_count)?;
+    Ok(api_config)
 }
 
 /// Reads the key and the group file, and refuses a foreign key for a new directory, or an abandoned log.

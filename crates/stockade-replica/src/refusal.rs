@@ -56,11 +56,6 @@ impl BusyCause {
             Self::Service => "service",
         }
     }
-
-    /// Returns whether the limit is the whole group's, so that more load at another entry replica saves no more.
-    pub fn is_group_wide(self) -> bool {
-        matches!(self, Self::GroupCapacity | Self::PendingLifetime | Self::GroupDiskSpace)
-    }
 }
 
 /// How much of each limit a message may use, from 0 to 100. The API gives its heaviest client 0, which is the default,

@@ -337,7 +337,7 @@ fn is_first_leader(group: &Group, member: ReplicaId) -> bool {
 /// keep the replica from ever leading. The bound therefore fails if `f` of those reporters conceal their view.
 fn find_highest_started_view(group: &Group) -> (u64, u64) {
     let others = group.membership.members.without(group.id).iter().map(|member| &group.peers[member]);
-    let views = others.map(|peer| match peer.heard_at {
+    let views = others.map(|peer| match peer.status_received_at {
         Some(_) => (peer.position.epoch, peer.position.view),
         None => (u64::MAX, u64::MAX),
     });

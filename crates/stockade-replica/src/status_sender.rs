@@ -210,7 +210,7 @@ impl StatusSender {
                 stamp_ms: to_stamp(now),
                 echo_ms: link
                     .received
-                    .filter(|_| content.may_echo && context.peers[peer].is_heard_within(now, ECHO_TIMEOUT))
+                    .filter(|_| content.may_echo && context.peers[peer].has_status_within(now, ECHO_TIMEOUT))
                     .map(|(_, offset_ms)| to_stamp(now).wrapping_add(offset_ms)),
                 forwarded_count: content.forwarded_count,
                 acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),

@@ -215,10 +215,6 @@ impl Disk {
         (self.installed_epoch_proofs, self.synced_record_count) = (epoch_proofs, self.records.len());
     }
 
-    pub fn count_unconfirmed_blocks(&self) -> u64 {
-        self.describe_history().unconfirmed_ranges.count_heights()
-    }
-
     /// Merges `items` with the intact ones, and syncs if there is a record or a batch among them.
     pub(crate) fn store_items(&mut self, items: Vec<HistoryItem>) {
         for item in items {

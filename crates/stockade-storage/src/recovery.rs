@@ -116,15 +116,7 @@ pub fn recover_log_with_snapshots(
     // The reader of a copy can still continue from a snapshot.
     if final_height + 1 < manifest.get_last_range_height() && !blocks.disk.is_read_only {
         blocks.disk.check_reads()?;
-        let awaited_repairs = AwaitedRepairs::from_manifest(blocks, &manifest);
-        suspects.extend(awaited_repairs.heights.iter_ranges());
-        tracing::warn!(
-            first_height = manifest.get_last_range_height(),
-            awaited_heights = %awaited_repairs.heights,
-            "the blocks from first_height on have no usable checkpoint or snapshot; the replica restores a peer's \
-             snapshot, or continues them once awaited_heights are repaired"
-        );
-        *blocks.awaited_repairs.lock() = Some(awaited_repairs).filter(|repairs| !repairs.heights.is_empty());
+        register_awaited_repairs(blocks, &manifest, &mut suspects);
     }
     blocks.restore_findings(&suspects);
     blocks.disk.find_bad_sector()?;
@@ -177,6 +169,19 @@ pub fn recover_log_with_snapshots(
         unreplayed_checkpoints,
     };
     Ok((recovered, replay, appender))
+}
+
+/// Records the heights whose repair makes the newest checkpoint usable, and adds them to `suspects`.
+fn register_awaited_repairs(blocks: &BlockStore, manifest: &Manifest, suspects: &mut HeightRanges) {
+    let awaited_repairs = AwaitedRepairs::from_manifest(blocks, manifest);
+    suspects.extend(awaited_repairs.heights.iter_ranges());
+    tracing::warn!(
+        first_height = manifest.get_last_range_height(),
+        awaited_heights = %awaited_repairs.heights,
+        "the blocks from first_height on have no usable checkpoint or snapshot; the replica restores a peer's \
+         snapshot, or continues them once awaited_heights are repaired"
+    );
+    *blocks.awaited_repairs.lock() = Some(awaited_repairs).filter(|repairs| !repairs.heights.is_empty());
 }
 
 /// Bounds the cost of reading a copy, whose manifest is untrusted, by the size of its files.

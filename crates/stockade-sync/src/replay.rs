@@ -38,10 +38,6 @@ impl Replay {
         self.history.as_ref().map_or(0, HistoryFetcher::get_certified_height)
     }
 
-    pub fn get_deadline(&self) -> Instant {
-        self.deadline
-    }
-
     /// Returns since when a peer has claimed a block after the delivered one.
     pub fn get_behind_since(&self) -> Option<Instant> {
         self.behind_since.map(|(_, since)| since)

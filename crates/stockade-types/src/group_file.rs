@@ -108,28 +108,14 @@ impl GroupFile {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BlockHeader, BlockRef, FORMAT_VERSION, testing::TestGroup};
+    use crate::testing::TestGroup;
 
     fn create_file_with_two_epochs() -> GroupFile {
         let group = TestGroup::new(4);
         let group_id = group.epochs.get_group_id();
         let epoch = Epoch { number: 1, previous: group_id, ..group.membership.epoch.clone() };
-        let closing_header = BlockHeader {
-            format_version: FORMAT_VERSION,
-            group_id,
-            epoch: 0,
-            view: 0,
-            height: 1,
-            parent: group_id,
-            timestamp_ms: 1,
-            backlog_bytes: 0,
-            cut: Vec::new(),
-            next_epoch: Some(epoch.compute_digest()),
-        };
-        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
-        let certificate = group.create_certificate(block, Digest::ZERO);
-        let mut epochs = group.epochs;
-        epochs.append_proof(Arc::new(EpochProof { closing_header, certificate, epoch })).unwrap();
+        let mut epochs = group.epochs.clone();
+        epochs.append_proof(Arc::new(group.create_epoch_proof(epoch))).unwrap();
         GroupFile { epochs }
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    BlockRef, Certificate, CommitSignature, CommitStatement, Digest, Epoch, EpochChain, Member, Membership,
-    Parameters, ReplicaId, SecretKey,
+    BlockHeader, BlockRef, Certificate, CommitSignature, CommitStatement, Digest, Epoch, EpochChain,
+    EpochProof, FORMAT_VERSION, Member, Membership, Parameters, ReplicaId, SecretKey,
 };
 
 pub struct TestGroup {
@@ -57,5 +57,24 @@ impl TestGroup {
             signature: self.keys[index].sign_statement(self.membership.signing_id, &statement),
         });
         Certificate { block, summary, signatures: signatures.collect() }
+    }
+
+    /// Returns the proof that an empty first block closes the genesis epoch and starts `epoch`.
+    pub fn create_epoch_proof(&self, epoch: Epoch) -> EpochProof {
+        let group_id = self.membership.group_id;
+        let closing_header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id,
+            epoch: 0,
+            view: 0,
+            height: 1,
+            parent: group_id,
+            timestamp_ms: 1,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: Some(epoch.compute_digest()),
+        };
+        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
+        EpochProof { closing_header, certificate: self.create_certificate(block, Digest::ZERO), epoch }
     }
 }

@@ -59,7 +59,7 @@ impl FailureDetector {
 }
 
 /// Returns when `leader` was last heard as a voter, or `None` if it has no link or has stopped voting.
-pub(super) fn get_last_heard_time(context: &Context, leader: ReplicaId) -> Option<Instant> {
+pub(super) fn get_last_arrival_time(context: &Context, leader: ReplicaId) -> Option<Instant> {
     if leader == context.id {
         return Some(context.now.instant);
     }

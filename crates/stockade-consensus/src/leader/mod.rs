@@ -39,7 +39,7 @@ pub use self::{
     timeliness::Timeliness,
 };
 use self::{
-    failure_detector::{FailureDetector, get_last_heard_time, get_silence_timeout, is_view_blocked},
+    failure_detector::{FailureDetector, get_last_arrival_time, get_silence_timeout, is_view_blocked},
     inclusion::{InclusionMonitor, InclusionReport, Timers},
     next_view::{LeaderHistory, find_handover_view, select_next_view},
     timeliness::LatenessMeter,
@@ -255,8 +255,8 @@ impl LeaderMonitor {
         };
         let report = self.inclusion.update_timers(context.now.instant, timers, deadlines, view);
         if self.view.detector.has_view_progress() {
-            let heard_at = get_last_heard_time(context, context.membership.get_leader(view.view));
-            let silence = heard_at.map_or(Duration::ZERO, |heard_at| context.now.instant - heard_at);
+            let arrived_at = get_last_arrival_time(context, context.membership.get_leader(view.view));
+            let silence = arrived_at.map_or(Duration::ZERO, |arrived_at| context.now.instant - arrived_at);
             let excess = report.finality_age.saturating_sub(base.finality);
             self.timeouts.deadline_slack.record_use(excess);
             self.timeouts.timeout_slack.record_use(
@@ -273,7 +273,7 @@ impl LeaderMonitor {
     fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
         let timeout = get_silence_timeout(context) + self.timeouts.timeout_slack.get_duration(context);
         let timeout = self.timeouts.scale_timeout(context, timeout, MAX_TIMEOUT) - lead;
-        let due_at = get_last_heard_time(context, leader).map(|heard_at| heard_at + timeout);
+        let due_at = get_last_arrival_time(context, leader).map(|arrived_at| arrived_at + timeout);
         let due_at = due_at.filter(|&due_at| due_at > context.now.instant);
         self.review_at = due_at.or(self.review_at);
         due_at.is_none()

@@ -1,4 +1,4 @@
-//! The facts that the monitor gets with each update, as plain values.
+//! The observations that the monitor gets with each update, as plain values.
 
 use std::time::Duration;
 

@@ -120,7 +120,7 @@ impl Member {
             for member in (self.group.peers.members - self.silent_peers).iter() {
                 let peer = &mut self.group.peers[member];
                 peer.is_linked = true;
-                peer.heard_at = Some(now);
+                peer.status_received_at = Some(now);
                 peer.echoed_at = Some(now);
                 peer.position.is_voter = true;
                 peer.position.view = self.view.view;
@@ -189,7 +189,7 @@ fn member_is_late_once_the_excess_over_the_deadline_adds_up_to_the_limit() {
     }
 }
 
-/// Each delay exceeds the deadline by 50 ms, of which 7 ms are forgiven within 2 s.
+/// Each delay exceeds the deadline by 50 ms, of which 7 ms decay within 2 s.
 #[test]
 fn short_delays_add_up_unless_they_are_rare() {
     for (period_ms, expected_delay_count) in [(2_000, Some(10)), (60_000, None)] {

@@ -42,7 +42,7 @@ impl Timeliness {
 /// The lateness within one view.
 #[derive(Debug, Default)]
 pub(super) struct LatenessMeter {
-    /// The time in which the replica was served late, less what is forgiven.
+    /// The time in which the replica was served late, less its decay.
     late_time: Duration,
     /// The end of the time that `late_time` covers.
     counted_until: Instant,
@@ -64,9 +64,9 @@ impl LatenessMeter {
     /// Records that the replica has been overdue for `overdue_time`, which may be zero.
     pub fn record_overdue_time(&mut self, now: Instant, overdue_time: Duration, retry_cost: Duration) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        let forgiven_time = LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(LATENESS_MEMORY));
+        let decayed_time = LATENESS_LIMIT.mul_f64(elapsed.div_duration_f64(LATENESS_MEMORY));
         let (was_late, had_recent_delays) = (self.is_late(now), self.has_recent_delays(now));
-        self.late_time = self.late_time.min(LATENESS_LIMIT).saturating_sub(forgiven_time);
+        self.late_time = self.late_time.min(LATENESS_LIMIT).saturating_sub(decayed_time);
         if !overdue_time.is_zero() {
             self.late_time += overdue_time.min(now - std::mem::replace(&mut self.counted_until, now));
         }

@@ -1,6 +1,6 @@
 //! Chained PBFT with a stable leader, as one component that owns the blocks, votes, views and ledger.
 //!
-//! Inputs only record facts. [`Orderer::make_progress`] then derives every action from the current state, so a lost,
+//! Inputs only record state. [`Orderer::make_progress`] then derives every action from the current state, so a lost,
 //! repeated or reordered frame needs no special handling. Nothing that [`OrderEvent::Signed`] carries may leave the
 //! replica before the log and [`Orderer::take_changed_state`] are synced, unless a synced state reserves it.
 

@@ -164,7 +164,7 @@ impl Allocation {
     }
 
     /// Call it before each block at which the agreed pace shows a shortage of CPU. Shedding starts only once the load uses
-    /// a part of what would be shed, so the normal load keeps its room to start, and to recover from a pause.
+    /// a part of what would be shed, so the normal load keeps the capacity to start, and to recover from a pause.
     pub fn record_cpu_shortage(&mut self, parameters: &Parameters) {
         let provisioned_rate = parameters.provisioned_bytes_per_s.min(parameters.capacity_bytes_per_s);
         let margin = SHORTAGE_FRACTION * SHED_FRACTION * (1.0 - self.shortage);

@@ -7,7 +7,7 @@
 //! - The limit is the allocation's, or the same function of the rates at which batches arrive if that is higher. A burst
 //!   at most members thus raises it before any of the burst is final. A backlog counts only once, when it arrives.
 //! - If a block leaves `f + k` main lanes waiting, `k` of them are honest. The next *relieves* the `k` shortest backlogs first,
-//!   and has room for them, up to the limit again. So load that moves to another member beside filler is still served.
+//!   and has capacity for them, up to the limit again. So load that moves to another member beside filler is still served.
 //! - Large messages travel at three times the bulk rate while no main lane waits and earlier blocks have left that much
 //!   unused. All members share those savings, so their mean rate is no higher.
 //!

@@ -98,8 +98,8 @@ impl Leader {
 
     fn collect_batches(&mut self, batches: &[Arc<Batch>]) -> Result<(), Reason> {
         batches.iter().for_each(|batch| _ = self.collector.queue_batch(OWNER, batch.encoding.clone()));
-        let offences = self.collector.collect_queued_batches(&self.group.membership, |_| self.base);
-        offences.first().map_or(Ok(()), |&(_, reason)| Err(reason))
+        let violations = self.collector.collect_queued_batches(&self.group.membership, |_| self.base);
+        violations.first().map_or(Ok(()), |&(_, reason)| Err(reason))
     }
 
     fn count_chain(&self, base: LaneTip) -> usize {

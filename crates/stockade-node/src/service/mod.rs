@@ -22,8 +22,7 @@ mod screener;
 mod snapshots;
 mod status;
 
-use std::sync::{Mutex, MutexGuard};
-
+use crate::mutex::lock;
 pub use application::{
     Application, BlockOutcome, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES, QueryError, ServiceBlock,
     ServiceError,
@@ -38,10 +37,6 @@ pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
 pub use status::{HeldResults, ServiceState, ServiceStatus};
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};
 pub use stockade_types::{Digest, MAX_RESULT_BYTES, Membership, Message, ReplicaId};
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics while it holds a service lock")
-}
 
 fn spawn_thread(
     name: &str,

@@ -265,24 +265,25 @@ fn recover_from_archive(snapshot_heights: &[usize], retention_s: Option<u64>) ->
     recover_prefix_from_archive(snapshot_heights, retention_s, 0, 0)
 }
 
-/// Like [`recover_from_archive`], but the archive has joined by a state sync to `sync_height` unless that is 0, and the
+/// Like [`recover_from_archive`], but the archive has joined by a state sync to `snapshot_height` unless that is 0, and the
 /// member's disk has the blocks up to `stored_height`.
 fn recover_prefix_from_archive(
     snapshot_heights: &[usize],
     retention_s: Option<u64>,
-    sync_height: usize,
+    snapshot_height: usize,
     stored_height: usize,
 ) -> u64 {
     let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
     let chain = fixture.build_expiring_chain(12);
     let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain[..10]).into());
     let records = [list_records(&chain[..10], &[]), vec![checkpoint], list_records(&chain[10..], &[])];
-    if sync_height == 0 {
+    if snapshot_height == 0 {
         fixture.write_disk(0, records.concat(), None);
     } else {
-        std::fs::remove_dir_all(fixture.write_pruned_disk(0, &chain[..10], sync_height).directory).unwrap();
+        std::fs::remove_dir_all(fixture.write_pruned_disk(0, &chain[..10], snapshot_height).directory)
+            .unwrap();
         let directory = fixture.write_disk(0, records[1..].concat(), None).directory;
-        fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..sync_height]), 2);
+        fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..snapshot_height]), 2);
     }
     if stored_height > 0 {
         fixture.write_disk(2, list_records(&chain[..stored_height], &[]), None);
@@ -480,7 +481,7 @@ fn keeps_the_log_of_a_lagging_embedded_service_without_a_snapshot() {
 }
 
 #[test]
-fn gives_a_pruning_member_only_the_retained_blocks_of_a_state_synced_archive() {
+fn gives_a_pruning_member_only_the_retained_blocks_of_an_archive_that_restored_a_snapshot() {
     assert_eq!(recover_prefix_from_archive(&[6, 8], Some(0), 3, 0), 7);
     assert_eq!(recover_prefix_from_archive(&[6, 8], None, 3, 0), 3);
 }

@@ -92,11 +92,11 @@ impl LaneForwarder {
         let margin = 2 * get_tolerance(interval) + 2 * context.timing.processing_delay;
         let status_timeout = interval.max(context.get_leader_heartbeat()) + margin;
         // Only a status shows that a batch is lost. Without statuses the leader is slow, and a copy would add to its queue.
-        let is_leader_heard = context.peers[leader].is_heard_within(context.now.instant, status_timeout);
+        let has_leader_status = context.peers[leader].has_status_within(context.now.instant, status_timeout);
         let timeout = context.get_round_trip(leader).max(context.peers[leader].status_round_trip)
             + interval
             + margin
-            + if is_leader_heard { Duration::ZERO } else { OVERDUE_INTERVAL };
+            + if has_leader_status { Duration::ZERO } else { OVERDUE_INTERVAL };
         let send_batches = |sender: &mut LaneSender| {
             sender.send_batches(context.now.instant, timeout, |channel, batch| {
                 gossip.send_batch(leader, channel, &batch.encoding, false)

@@ -35,8 +35,9 @@ fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
 /// Returns whether the leader was heard recently. Without its link, large messages get only a low rate.
 fn has_leader_link(context: &Context, orderer: &Orderer) -> bool {
     let leader = orderer.get_leader(context.membership);
-    let is_recent = |heard_at: Instant| context.now.instant - heard_at < LEADER_LINK_TIMEOUT;
-    leader == context.id || context.peers[leader].heard_at.is_some_and(is_recent)
+    let is_recent =
+        |status_received_at: Instant| context.now.instant - status_received_at < LEADER_LINK_TIMEOUT;
+    leader == context.id || context.peers[leader].status_received_at.is_some_and(is_recent)
 }
 
 /// Returns the time from the admission of a small message until its proposal is normally seen.

@@ -6,8 +6,8 @@ use stockade_accountability::Governance;
 use stockade_consensus::{Allocation, GroupClock, LeaderMonitor, Orderer, Peer, compute_allocation};
 use stockade_sync::{CatchUp, CatchUpEvent, CatchUpRequest, FetchedBlock, ServiceOutput};
 use stockade_types::{
-    Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LaneId, LogRecord,
-    MAX_MEMBERS, Member, MemberSet, Now, RecoveredState, ReplicaId,
+    Batch, Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LaneId, LogRecord,
+    MAX_MEMBERS, Member, MemberSet, Now, Proposal, RecoveredState, ReplicaId,
 };
 
 use super::Replica;
@@ -114,25 +114,25 @@ impl Replica {
         replica.start_view();
         replica.update_linked_members();
         newest_certificates.iter().for_each(|certificate| replica.statements.record_certificate(certificate));
+        replica.restore_unfinalized(recovered.proposals, recovered.batches);
+        Ok(replica)
+    }
+
+    /// Restores what storage holds above the final height.
+    fn restore_unfinalized(&mut self, proposals: Vec<Arc<Proposal>>, batches: Vec<Arc<Batch>>) {
         // The stored prepare certificate has the only votes above the final height that survive a restart.
-        replica
-            .orderer
+        self.orderer
             .get_signing_state()
             .prepared
             .iter()
-            .for_each(|prepared| replica.statements.record_prepare_certificate(prepared));
-        for batch in &recovered.batches {
-            replica.statements.record_batch(batch.to_statement(), batch.signature);
-            if batch.header.lane.get_owner() == id {
-                replica.own_lanes.sealer.restore_batch(batch.clone());
+            .for_each(|prepared| self.statements.record_prepare_certificate(prepared));
+        for batch in &batches {
+            self.statements.record_batch(batch.to_statement(), batch.signature);
+            if batch.header.lane.get_owner() == self.group.id {
+                self.own_lanes.sealer.restore_batch(batch.clone());
             }
         }
-        replica.orderer.restore_unfinalized(
-            &replica.group.to_context(),
-            recovered.proposals,
-            recovered.batches,
-        );
-        Ok(replica)
+        self.orderer.restore_unfinalized(&self.group.to_context(), proposals, batches);
     }
 
     /// Returns whether there was such a block.

@@ -1,6 +1,6 @@
 //! The replica: it routes inputs to its components, runs their rules in order, and holds actions until they are synced.
 //!
-//! Inputs only record facts. [`Protocol::make_progress`] then derives every action from the current state, so a
+//! Inputs only record state. [`Protocol::make_progress`] then derives every action from the current state, so a
 //! lost, repeated or reordered frame needs no special handling. [`step`] has the phases of a step, [`ingress`] routes
 //! frames, and [`log`] follows the final blocks, snapshots and epochs.
 

@@ -1,6 +1,6 @@
 //! The phases of a step, in their fixed order.
 //!
-//! 1. *Ingest*: [`crate::Protocol::handle_input`] and the submissions record facts.
+//! 1. *Ingest*: [`crate::Protocol::handle_input`] and the submissions record state.
 //! 2. *Decide*: the rules derive actions from the current state. Whatever they sign enters the [`crate::outbox`],
 //!    which releases it at once if a synced state reserves it.
 //! 3. *Persist*: a sync is requested if an action waits for one, or half of a reservation is used.

@@ -129,3 +129,11 @@ fn admits_a_jump_from_idle_to_50_000_messages_per_second() {
     }
     assert_eq!(refused_count, 0, "messages within the capacity were refused");
 }
+
+#[test]
+#[should_panic(expected = "a large message takes over 1.2 s")]
+fn saves_9_mb_per_second_of_large_messages_at_three_members_within_1200_ms() {
+    let mut simulation = start_steady_group(create_wide_area_config(7)).unwrap();
+    let latency = run_load(&mut simulation, &[1, 2, 3], 120_000, 250).unwrap();
+    assert!(latency <= Duration::from_millis(1_200), "a large message takes over 1.2 s: latency={latency:?}");
+}

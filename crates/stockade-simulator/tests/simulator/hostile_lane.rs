@@ -1,5 +1,5 @@
 //! Forks, invalid signatures and unreachable batches, sent to the honest leader (host 0). The script controls the
-//! lanes of host 6. No lane may cost a view change, a repair or an honest member's standing.
+//! lanes of host 6. No lane may cost a view change, a repair or an honest member's membership.
 
 use std::time::Duration;
 

@@ -152,11 +152,6 @@ impl CatchUp {
         self.is_lagging(context) && !matches!(self.mode, Mode::Blocked(_))
     }
 
-    /// Returns until when history is, or was last, requested.
-    pub fn get_history_deadline(&self) -> Instant {
-        self.replay.get_deadline()
-    }
-
     /// Returns `false` while the replica lacks blocks that the group retains, as of the last tick. It may vote, but must
     /// not be ready.
     pub fn has_retained_history(&self) -> bool {

@@ -231,7 +231,7 @@ impl Certifier {
                         self.has_work = true;
                         break;
                     }
-                    // A failure is no offence: the sender may know another epoch.
+                    // A failure is no violation: the sender may know another epoch.
                     if membership.verify_statement(*signer, &id, signature) {
                         verified.insert(*signer, *signature);
                     }

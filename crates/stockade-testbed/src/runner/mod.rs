@@ -92,7 +92,7 @@ pub async fn execute_run(
 ) -> anyhow::Result<HostMeasurements> {
     let fleet = options.fleet.as_ref();
     let host_count = fleet.map_or(1, |fleet| fleet.inventory.hosts.len() as u64);
-    let (placements, _ports) = placement::place_groups(scenario, options)?;
+    let (placements, _ports) = placement::assign_hosts(scenario, options)?;
     let run = Arc::new(Run {
         scenario: scenario.clone(),
         kind,

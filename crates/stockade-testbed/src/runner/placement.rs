@@ -29,12 +29,12 @@ pub(super) struct GroupPlacement {
 }
 
 /// Returns the groups that have a member on this host, and the reservations of their ports.
-pub(super) fn place_groups(
+pub(super) fn assign_hosts(
     scenario: &Scenario,
     options: &RunOptions,
 ) -> anyhow::Result<(Vec<GroupPlacement>, Vec<PortPair>)> {
     if let Some(fleet) = &options.fleet {
-        return Ok((place_on_fleet(scenario, fleet, options.base_port)?, Vec::new()));
+        return Ok((assign_fleet_hosts(scenario, fleet, options.base_port)?, Vec::new()));
     }
     let ports = reserve_ports(
         options.base_port,
@@ -59,7 +59,7 @@ pub(super) fn place_groups(
     Ok((groups, ports))
 }
 
-fn place_on_fleet(
+fn assign_fleet_hosts(
     scenario: &Scenario,
     fleet: &FleetOptions,
     base_port: u16,

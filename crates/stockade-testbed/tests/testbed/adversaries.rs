@@ -471,3 +471,16 @@ fn throttling_leader_passes_the_filler_of_its_colluders() {
         ["0.throttling_leader.released_bytes", "1.filler.payload_bytes"].map(|name| counters[name]);
     assert!(released_bytes < 500_000.0 && filler_bytes > 2_000_000.0, "{counters:?}");
 }
+
+/// The clients follow the libraries, which spread when their entry replica refuses, and then return to it.
+#[test]
+#[should_panic(expected = "p99 alternates")]
+fn load_that_prefers_one_entry_replica_has_a_steady_p99_above_its_share() {
+    let text = "replicas = 7\nduration_s = 12\nnetwork.rtt_ms = 24\n\
+        load = { rate_per_s = 1200, entry_skew = 2.2, client_count = 3, sizes = [{ bytes = 8000, weight = 1 }] }";
+    let outcome =
+        simulation::simulate_run(&Scenario::from_toml(text, &[]).unwrap(), RunKind::Baseline).unwrap();
+    let p99s_ms: Vec<_> = outcome.seconds[3..12].iter().map(|second| second.p99_ms as u64).collect();
+    let mean_ms = p99s_ms.iter().sum::<u64>() / p99s_ms.len() as u64;
+    assert!(p99s_ms.iter().all(|&p99_ms| p99_ms <= mean_ms * 120 / 100), "p99 alternates: {p99s_ms:?}");
+}

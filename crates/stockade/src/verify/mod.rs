@@ -177,7 +177,7 @@ fn verify_document(
 /// Returns the signers of verified `evidence` whose keys the newest epoch does not have.
 fn list_retired_signers(evidence: &Evidence, epochs: &EpochChain) -> Vec<ReplicaId> {
     let signers: MemberSet = match evidence {
-        Evidence::Proof(proof) => MemberSet::EMPTY.with(proof.get_culprit()),
+        Evidence::Proof(proof) => MemberSet::EMPTY.with(proof.get_accused()),
         Evidence::ComplaintCertificate(certificate) => {
             certificate.complaints.iter().map(|complaint| complaint.statement.accuser).collect()
         }
@@ -264,21 +264,9 @@ mod tests {
         let (genesis, mut epochs) = (&group.membership, group.epochs.clone());
         let mut epoch = Epoch { number: 1, previous: genesis.epoch_digest, ..genesis.epoch.clone() };
         edit_epoch(&mut epoch);
-        let closing_header = BlockHeader {
-            format_version: FORMAT_VERSION,
-            group_id: genesis.group_id,
-            epoch: 0,
-            view: 0,
-            height: 1,
-            parent: genesis.group_id,
-            timestamp_ms: 1,
-            backlog_bytes: 0,
-            cut: Vec::new(),
-            next_epoch: Some(epoch.compute_digest()),
-        };
-        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
-        let certificate = group.create_certificate(block, Digest::ZERO);
-        epochs.append_proof(Arc::new(EpochProof { closing_header, certificate, epoch }))?;
+        let epoch_proof = Arc::new(group.create_epoch_proof(epoch));
+        let block = epoch_proof.certificate.block;
+        epochs.append_proof(epoch_proof)?;
         let [first, second] = [Digest::ZERO, block.digest].map(|digest| {
             let statement = PrepareStatement { block: BlockRef { digest, ..block } };
             (statement, group.keys[2].sign_statement(genesis.signing_id, &statement))

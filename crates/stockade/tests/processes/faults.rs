@@ -3,16 +3,12 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use nix::sys::signal::Signal;
-use stockade_client::{
-    Client, ClientConfig,
-    load::{ConstantLoad, start_load},
-};
+use stockade_client::{Client, ClientConfig, load::start_load};
 
-use crate::harness::{Group, REPLICA_COUNT, create_request, wait_until};
+use crate::harness::{Group, LIGHT_LOAD, REPLICA_COUNT, create_request, wait_until};
 
 #[test]
 fn receipts_survive_kills_pauses_and_a_restart_of_the_whole_group() {
@@ -20,14 +16,7 @@ fn receipts_survive_kills_pauses_and_a_restart_of_the_whole_group() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
     let epochs = group.read_epochs();
-    let load = ConstantLoad {
-        rate_per_s: 200.0,
-        duration: Duration::MAX,
-        payload_bytes: 100,
-        zipf_exponent: Some(0.0),
-        seed: 1,
-    };
-    let schedule = load.into_schedule(epochs.get_newest().members);
+    let schedule = LIGHT_LOAD.into_schedule(epochs.get_newest().members);
     let receipts = Arc::new(Mutex::new(Vec::new()));
     let run = start_load(&Client::new(epochs, ClientConfig::default()), schedule, {
         let receipts = receipts.clone();

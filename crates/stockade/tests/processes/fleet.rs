@@ -178,8 +178,8 @@ fn followers_come_up_with_tls_on_a_host_without_members() {
     }
 }
 
-#[test]
-fn three_groups_come_up_with_tls_and_follow_the_manifest() {
+/// Returns a healthy fleet with a client directory for each of the roles `monitor` and `write`.
+fn start_fleet_with_clients() -> Fleet {
     let mut fleet = Fleet::install();
     let path = &fleet.get_path().to_owned();
     for role in ["monitor", "write"] {
@@ -189,6 +189,13 @@ fn three_groups_come_up_with_tls_and_follow_the_manifest() {
     }
     (0..4).for_each(|host| fleet.start_host(host));
     fleet.wait_until_healthy(0);
+    fleet
+}
+
+#[test]
+fn three_groups_come_up_with_tls_and_follow_the_manifest() {
+    let mut fleet = start_fleet_with_clients();
+    let path = &fleet.get_path().to_owned();
     let submit = |name: &str| format!("submit hello --timeout-s 60 --group fleet/groups/{name}.toml");
     assert_command_fails(path, &submit("votes"), "--tls-ca-file");
     assert_command_fails(path, &format!("{} --profile monitor/profile.toml", submit("votes")), "monitor");
@@ -422,15 +429,8 @@ fn another_hosts_name_changes_no_key_and_no_certificate() {
 
 #[test]
 fn keygen_publishes_a_rotated_key_that_only_the_replicas_group_file_has() {
-    let mut fleet = Fleet::install();
+    let mut fleet = start_fleet_with_clients();
     let path = &fleet.get_path().to_owned();
-    for role in ["monitor", "write"] {
-        let options =
-            format!("--authority-directory private --name {role} --role {role} --output-directory {role}");
-        run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
-    }
-    (0..4).for_each(|host| fleet.start_host(host));
-    fleet.wait_until_healthy(0);
     let profile = "--profile write/profile.toml";
     let key = run_command(path, "keygen --output-file new.key").trim().to_owned();
     let propose = format!("member propose --config state/host0/orders/config.toml --rekey 3,{key} {profile}");

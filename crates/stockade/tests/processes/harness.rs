@@ -5,15 +5,25 @@ use std::{
     ops::{Deref, DerefMut},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    time::Duration,
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
+use stockade_client::load::ConstantLoad;
 use stockade_test_support::{Conditions, Launcher, PortReservation, Relay};
 pub use stockade_test_support::{TIMEOUT, wait_until};
 use stockade_types::{EpochChain, GroupFile};
 
 pub const REPLICA_COUNT: usize = 4;
+/// Spread evenly over the members, without an end.
+pub const LIGHT_LOAD: ConstantLoad = ConstantLoad {
+    rate_per_s: 200.0,
+    duration: Duration::MAX,
+    payload_bytes: 100,
+    zipf_exponent: Some(0.0),
+    seed: 1,
+};
 
 /// `STOCKADE_TEST_BINARY` selects another build, to confirm that a regression test fails on it.
 pub fn get_binary_path() -> PathBuf {

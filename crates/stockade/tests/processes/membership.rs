@@ -215,21 +215,7 @@ fn member_that_missed_the_key_rotation_of_all_others_follows_its_group_file() {
     let path = group.get_path().to_owned();
     let first_group_file = fs::read(path.join("group.toml")).unwrap();
     // The commands would wait for a stopped replica 3, so it takes part, and then loses its data.
-    for replica in 0..3 {
-        let public_key = run_command(&path, "keygen --output-file new.key");
-        let mut arguments = ("propose", format!("--rekey {replica},{}", public_key.trim()));
-        for signer in (0..4).filter(|signer| *signer != replica) {
-            let command =
-                format!("member {} --config replica-{signer}/config.toml {}", arguments.0, arguments.1);
-            arguments = ("approve", run_json_command(&path, &command)["id"].as_str().unwrap().to_owned());
-        }
-        run_command(&path, "group update --group group.toml");
-        group.stop_replica(replica, Signal::SIGINT);
-        fs::rename(path.join("new.key"), path.join(format!("replica-{replica}/replica.key"))).unwrap();
-        run_command(&path, &format!("replica adopt-key --config replica-{replica}/config.toml"));
-        group.start_replica(replica);
-        group.wait_until_ready();
-    }
+    (0..3).for_each(|replica| crate::retired_keys::replace_key(&mut group, replica));
     group.stop_replica(3, Signal::SIGINT);
     fs::remove_dir_all(path.join("replica-3/data")).unwrap();
     let newest_group_file = fs::read(path.join("group.toml")).unwrap();

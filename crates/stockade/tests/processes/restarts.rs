@@ -1,14 +1,9 @@
 //! Kills of one, `f + 1` and all members while they send statements under a reservation.
 
-use std::time::Duration;
-
 use nix::sys::signal::Signal;
-use stockade_client::{
-    Client, ClientConfig,
-    load::{ConstantLoad, start_load},
-};
+use stockade_client::{Client, ClientConfig, load::start_load};
 
-use crate::harness::{Group, REPLICA_COUNT, wait_until};
+use crate::harness::{Group, LIGHT_LOAD, REPLICA_COUNT, wait_until};
 
 #[test]
 fn members_that_are_killed_under_load_continue_without_a_rejoin_or_a_proof() {
@@ -16,14 +11,7 @@ fn members_that_are_killed_under_load_continue_without_a_rejoin_or_a_proof() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
     let epochs = group.read_epochs();
-    let load = ConstantLoad {
-        rate_per_s: 200.0,
-        duration: Duration::MAX,
-        payload_bytes: 100,
-        zipf_exponent: Some(0.0),
-        seed: 1,
-    };
-    let schedule = load.into_schedule(epochs.get_newest().members);
+    let schedule = LIGHT_LOAD.into_schedule(epochs.get_newest().members);
     let run = start_load(&Client::new(epochs, ClientConfig::default()), schedule, |_| {});
     for killed_count in [1, 2, REPLICA_COUNT] {
         let offered_count = run.get_total().offered_count;

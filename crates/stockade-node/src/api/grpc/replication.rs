@@ -11,9 +11,12 @@ use stockade_types::{Digest, HeightRanges, encode};
 use tonic::{Request, Response, Status};
 
 use super::caller::{Caller, StreamOutput, encode_stream_message, split_request};
-use crate::api::{
-    limits::{ApiError, ClientQuota, lock},
-    operations::{Api, BlockCursor, History, ReadMode, WindowedPage, choose_page_bytes},
+use crate::{
+    api::{
+        limits::{ApiError, ClientQuota},
+        operations::{Api, BlockCursor, History, ReadMode, WindowedPage, choose_page_bytes},
+    },
+    mutex::lock,
 };
 
 type GrpcResult<T> = Result<Response<T>, Status>;

@@ -15,10 +15,11 @@ use bytes::Bytes;
 use stockade_proto::{self as proto, ErrorCode};
 use tokio::sync::watch;
 
-use crate::api::limits::{
-    ApiConfig, ApiError, ClientQuota, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, Quotas, lock,
-};
 use crate::api::operations::PinnedProofs;
+use crate::{
+    api::limits::{ApiConfig, ApiError, ClientQuota, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, Quotas},
+    mutex::lock,
+};
 
 /// How long a page is kept for subscribers that are still sending the previous one.
 const RETENTION: Duration = Duration::from_millis(200);

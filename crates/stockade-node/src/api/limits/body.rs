@@ -24,11 +24,11 @@ use super::{
     budget::{Budget, Charge},
     connection::Connection,
     error::ApiError,
-    mutex::lock,
     quota::ClientQuota,
     sizes::{REQUEST_OVERHEAD_BYTES, WAITER_PERCENT},
     unsent::PendingFrames,
 };
+use crate::mutex::lock;
 
 /// Each received byte extends the timeout of an upload by this, so one of 100 kB/s or more never times out. An
 /// upload holds its charge for a whole timeout without sending anything, so this makes that no cheaper.

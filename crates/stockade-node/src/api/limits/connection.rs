@@ -16,9 +16,9 @@ use futures_util::task::AtomicWaker;
 use tokio::time::Instant;
 
 use super::{
-    config::ApiConfig, error::ApiError, mutex::lock, quota::ClientQuota, role::ClientRole,
-    unsent::UnsentResponses,
+    config::ApiConfig, error::ApiError, quota::ClientQuota, role::ClientRole, unsent::UnsentResponses,
 };
+use crate::mutex::lock;
 
 /// For the request of a connection beyond a limit, and again for the acknowledgement of its GOAWAY.
 const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);

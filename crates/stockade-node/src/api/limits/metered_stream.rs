@@ -21,10 +21,10 @@ use super::{
     budget::Charge,
     connection::Connection,
     frames::{DATA, FrameScanner, PREFACE},
-    mutex::lock,
     sizes::{PREPAID_READ_BYTES, READ_BYTES_PER_TURN},
     stream_table::StreamTable,
 };
+use crate::mutex::lock;
 
 /// The library's entry for a DATA frame below this size exceeds the frame.
 const SMALL_FRAME_BYTES: usize = 256;

@@ -8,7 +8,6 @@ mod error;
 mod frames;
 mod identity;
 mod metered_stream;
-mod mutex;
 mod quota;
 mod role;
 mod sizes;
@@ -24,7 +23,6 @@ pub use connection::{Connection, Phase};
 pub(crate) use error::ApiError;
 pub use identity::{ClientKey, ClientPolicy};
 pub use metered_stream::{MAX_PENDING_RESET_STREAMS, MeteredStream};
-pub use mutex::lock;
 pub use quota::{ClientQuota, Quotas};
 pub use role::ClientRole;
 pub use sizes::{

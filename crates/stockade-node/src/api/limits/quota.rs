@@ -18,10 +18,10 @@ use super::{
     config::ApiConfig,
     error::ApiError,
     identity::{ClientIdentity, ClientKey},
-    mutex::lock,
     sizes::{MONITORING_BYTES, QUERY_CHARGE_BYTES},
     usage::{UsageTable, WaitingBytes},
 };
+use crate::mutex::lock;
 
 /// Submissions that ended with an error, by its code and its cause. The replica's source has a fixed set of causes.
 #[derive(Default)]

@@ -14,7 +14,8 @@ use hyper::body::Frame;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::{budget::Budget, config::ApiConfig, error::ApiError, mutex::lock};
+use super::{budget::Budget, config::ApiConfig, error::ApiError};
+use crate::mutex::lock;
 
 /// The frames of one response, oldest first.
 pub struct PendingFrames {

@@ -51,7 +51,7 @@ impl Demand {
         }
     }
 
-    fn scale(self, factor: f64) -> Self {
+    fn scale_by(self, factor: f64) -> Self {
         self.combine(self, |amount, _| amount * factor)
     }
 
@@ -155,7 +155,7 @@ impl UsageTable {
     pub fn record_saved(&mut self, identity: &Arc<ClientIdentity>, demand: Demand) {
         let Some(entry) = self.get_entry(identity) else { return };
         entry.saved += demand;
-        let weighted = entry.saved.scale(1.0 / f64::from(identity.policy.weight));
+        let weighted = entry.saved.scale_by(1.0 / f64::from(identity.policy.weight));
         self.highest = self.highest.combine(weighted, f64::max);
     }
 
@@ -195,7 +195,7 @@ impl UsageTable {
     fn measure_usage(&self, identity: &ClientIdentity, unsaved: Demand) -> Demand {
         let mut usage = self.entries.get(&identity.key).map(|entry| entry.saved).unwrap_or_default();
         usage += unsaved;
-        usage.scale(1.0 / f64::from(identity.policy.weight))
+        usage.scale_by(1.0 / f64::from(identity.policy.weight))
     }
 
     /// Returns the precedence of `offered`, from the resource of which the client has the largest share. `waiting` includes
@@ -258,9 +258,9 @@ impl UsageTable {
             heaviest_writers: list_heaviest(|entry| entry.saved.get_bytes()),
             heaviest_readers: list_heaviest(|entry| entry.read_bytes),
         };
-        self.highest = self.highest.scale(factor);
+        self.highest = self.highest.scale_by(factor);
         self.entries.retain(|_, entry| {
-            entry.saved = entry.saved.scale(factor);
+            entry.saved = entry.saved.scale_by(factor);
             entry.read_bytes *= factor;
             entry.busy_count *= factor;
             entry.saved.get_bytes() + entry.read_bytes >= MIN_USAGE_BYTES || entry.paid_at > Some(now)
@@ -322,7 +322,12 @@ mod tests {
                 let charges: Vec<_> =
                     (0..count).map(|_| (index, waiting[index].charge_demand(MESSAGE))).collect();
                 let limit = table
-                    .compute_precedence(now, &identities[index], MESSAGE.scale(count.into()), &waiting[index])
+                    .compute_precedence(
+                        now,
+                        &identities[index],
+                        MESSAGE.scale_by(count.into()),
+                        &waiting[index],
+                    )
                     .scale_hard_limit(1_000);
                 let admitted_count = count.min((limit as u32).saturating_sub(queue.len() as u32));
                 queue.extend(charges.into_iter().take(admitted_count as usize));
@@ -351,14 +356,14 @@ mod tests {
     #[test]
     fn client_is_heavy_only_in_the_resources_that_it_needs() {
         let (mut table, now) = (UsageTable::default(), Instant::now());
-        let [uploader, streamer, chatter] =
+        let [uploader, streamer, frequent_writer] =
             [0, 1, 2].map(|host| create_identity(host, ClientPolicy::default()));
         let upload = Demand { large_bytes: 1e6, table_ms: 30_000.0, ..Demand::default() };
-        table.record_saved(&uploader, upload.scale(100.0));
-        table.record_saved(&streamer, Demand { small_bytes: 1e7, ..MESSAGE.scale(400.0) });
-        table.record_saved(&chatter, Demand { small_bytes: 1e6, ..MESSAGE.scale(20_000.0) });
+        table.record_saved(&uploader, upload.scale_by(100.0));
+        table.record_saved(&streamer, Demand { small_bytes: 1e7, ..MESSAGE.scale_by(400.0) });
+        table.record_saved(&frequent_writer, Demand { small_bytes: 1e6, ..MESSAGE.scale_by(20_000.0) });
         let list_percents = |table: &mut UsageTable, offered| {
-            [&uploader, &streamer, &chatter]
+            [&uploader, &streamer, &frequent_writer]
                 .map(|client| offer_demand(table, now, client, offered, Demand::default()).0)
         };
         assert_eq!(list_percents(&mut table, MESSAGE), [100, 0, 84].map(Precedence::from_percent));
@@ -372,7 +377,7 @@ mod tests {
         let (mut table, now) = (UsageTable::default(), Instant::now());
         let [light, greedy] = [0, 1].map(|host| create_identity(host, ClientPolicy::default()));
         table.decay_usage(now);
-        let _flood = offer_demand(&mut table, now, &greedy, MESSAGE, MESSAGE.scale(1_000.0));
+        let _flood = offer_demand(&mut table, now, &greedy, MESSAGE, MESSAGE.scale_by(1_000.0));
         let later = now + Duration::from_millis(500);
         table.decay_usage(later);
         let (precedence, _) = offer_demand(&mut table, later, &light, MESSAGE, Demand::default());
@@ -383,9 +388,9 @@ mod tests {
     fn light_client_has_precedence_before_a_flood_has_saved_anything() {
         let (mut table, now) = (UsageTable::default(), Instant::now());
         let [light, greedy] = [0, 1].map(|host| create_identity(host, ClientPolicy::default()));
-        table.record_saved(&light, MESSAGE.scale(19.0));
+        table.record_saved(&light, MESSAGE.scale_by(19.0));
         let mut offer = |client, offered| offer_demand(&mut table, now, client, offered, Demand::default());
-        let (precedence, _charges) = offer(&greedy, MESSAGE.scale(2_000.0));
+        let (precedence, _charges) = offer(&greedy, MESSAGE.scale_by(2_000.0));
         assert_eq!(precedence, Precedence::default());
         assert_eq!(offer(&light, MESSAGE).0, Precedence::from_percent(95));
     }
@@ -412,7 +417,7 @@ mod tests {
         let heavy = create_identity(u32::MAX, ClientPolicy::default());
         for _ in 0..80 {
             table.decay_usage(now);
-            table.record_saved(&heavy, MESSAGE.scale(100.0));
+            table.record_saved(&heavy, MESSAGE.scale_by(100.0));
             now += Duration::from_millis(500);
         }
         for host in 0..2 * MAX_CLIENTS as u32 {

@@ -18,11 +18,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{
-    NodeHandle, NodeStatus,
-    api::limits::{ApiError, lock},
-    node_status::get_boot_time,
-};
+use crate::{NodeHandle, NodeStatus, api::limits::ApiError, mutex::lock, node_status::get_boot_time};
 
 /// How often a waiting request checks whether its barrier can still pass.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(200);

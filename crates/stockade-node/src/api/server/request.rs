@@ -22,11 +22,14 @@ use tokio::runtime::Handle;
 use tonic::body::Body;
 
 use super::{browser::check_browser_request, subscriber_threads::StreamExecutor};
-use crate::api::{
-    grpc::{self, GrpcRouter},
-    json,
-    limits::{ActiveRequest, ApiError, ClientQuota, ClientRole, Connection, RequestBody, ResponseBody, lock},
-    operations::{Api, parse_value},
+use crate::{
+    api::{
+        grpc::{self, GrpcRouter},
+        json,
+        limits::{ActiveRequest, ApiError, ClientQuota, ClientRole, Connection, RequestBody, ResponseBody},
+        operations::{Api, parse_value},
+    },
+    mutex::lock,
 };
 
 /// Returns the part of a request head that handlers read, and its size. The original can pin many read buffers.

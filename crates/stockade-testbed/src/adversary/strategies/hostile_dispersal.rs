@@ -9,7 +9,7 @@ use stockade_gossip::{BodyId, CodedBody, Symbol};
 use stockade_replica::wire::Frame;
 use stockade_types::ReplicaId;
 
-use super::{Achievement, Strategy, create_junk_body, is_repair_request};
+use super::{Achievement, Strategy, create_invalid_body, is_repair_request};
 use crate::adversary::context::{Context, Outgoing, Pacer};
 
 /// With fewer slices per body, the colluders' slices are too few to be decoded by anybody.
@@ -55,7 +55,7 @@ impl HostileDispersal {
             self.run_count += 1;
             self.substitute = Some((
                 symbol.body,
-                create_junk_body(source, relay_count.into(), body_bytes as usize, self.run_count)?,
+                create_invalid_body(source, relay_count.into(), body_bytes as usize, self.run_count)?,
             ));
         }
         self.substitute.as_ref()?.1.symbols.get(usize::from(symbol.index)).cloned()
@@ -74,7 +74,8 @@ impl Strategy for HostileDispersal {
             // Receivers keep the symbols that name the leader as their source, and those of their own source.
             let source = if self.run_count.is_multiple_of(4) { context.id } else { leader };
             let body_bytes = self.run_bytes.unwrap_or(128) as usize;
-            let Some(body) = create_junk_body(source, members.len() - 1, body_bytes, self.run_count) else {
+            let Some(body) = create_invalid_body(source, members.len() - 1, body_bytes, self.run_count)
+            else {
                 return;
             };
             let slice_length = body.symbols[0].layout.slice_length;

@@ -145,7 +145,7 @@ fn corrupt_symbol(symbol: &Symbol) -> Symbol {
 }
 
 /// Returns symbols with valid Merkle paths that are not the coding of any block. They depend only on the arguments.
-fn create_junk_body(
+fn create_invalid_body(
     source: ReplicaId,
     relay_count: usize,
     body_bytes: usize,

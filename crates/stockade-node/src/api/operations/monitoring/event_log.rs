@@ -112,7 +112,7 @@ impl EventLog {
                 (unix_ms.saturating_sub(changed_ms) <= age_ms).then_some(leader)
             });
             let (cause, message) =
-                (Some(rise.stage_name.to_owned()), rise.describe(observation, replaced_leader));
+                (Some(rise.stage_name.to_owned()), rise.format_message(observation, replaced_leader));
             let peak_latency_ms = self.peak_latency_ms;
             let event = self.record_event(unix_ms, (EventKind::LatencyRise, None), None, String::new());
             // The event describes its worst second.

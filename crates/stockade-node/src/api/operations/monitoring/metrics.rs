@@ -22,10 +22,7 @@ use super::{
     status::{StatusDocument, StatusSource},
 };
 use crate::{
-    Cause,
-    api::limits::{HeaviestClients, lock},
-    follower::FollowerStatus,
-    latency::StageLatencies,
+    Cause, api::limits::HeaviestClients, follower::FollowerStatus, latency::StageLatencies, mutex::lock,
 };
 
 const REFUSAL_CODES: [ErrorCode; 7] = [

@@ -28,7 +28,7 @@ pub struct Observation {
 impl LatencyRise {
     /// Names the stage, and the members and the client that stand out in `observation`, which is of the same second.
     /// `replaced_leader` was the leader when the slowest messages were submitted, if that has changed.
-    pub fn describe(&self, observation: &Observation, replaced_leader: Option<ReplicaId>) -> String {
+    pub fn format_message(&self, observation: &Observation, replaced_leader: Option<ReplicaId>) -> String {
         let Self { latency_ms, median_ms, stage_description, stage_growth_ms, .. } = self;
         let describe_members = |label: &str, members: MemberSet| {
             let ids: Vec<_> = members.iter().map(|member| member.to_string()).collect();

@@ -13,9 +13,7 @@ use super::{
     status::StatusSource,
 };
 use crate::{
-    NodeStatus,
-    api::{limits::lock, operations::submissions::Submissions},
-    latency::StageLatencies,
+    NodeStatus, api::operations::submissions::Submissions, latency::StageLatencies, mutex::lock,
     node_status::get_unix_ms,
 };
 

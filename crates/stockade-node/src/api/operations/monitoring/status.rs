@@ -16,10 +16,11 @@ use super::event_log::EventLog;
 use crate::{
     Event, NodeConfig,
     api::{
-        limits::{HeaviestClients, Quotas, TlsContext, lock},
+        limits::{HeaviestClients, Quotas, TlsContext},
         operations::{encode_json, log_progress::LogProgress},
     },
     health::Health,
+    mutex::lock,
     node_status::get_boot_time,
 };
 

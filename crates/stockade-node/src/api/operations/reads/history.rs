@@ -18,9 +18,12 @@ use stockade_types::{
     encode,
 };
 
-use crate::api::{
-    limits::{ApiError, ClientQuota, lock},
-    operations::log_progress::LogProgress,
+use crate::{
+    api::{
+        limits::{ApiError, ClientQuota},
+        operations::log_progress::LogProgress,
+    },
+    mutex::lock,
 };
 
 /// A page ends after the message that reaches this size.

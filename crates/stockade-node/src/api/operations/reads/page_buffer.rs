@@ -21,7 +21,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::api::limits::{ApiError, Charge, ClientQuota, lock};
+use crate::{
+    api::limits::{ApiError, Charge, ClientQuota},
+    mutex::lock,
+};
 
 /// The HTTP library holds at most two chunks of a stream.
 const CHUNK_BYTES: usize = 16 << 10;

@@ -12,7 +12,7 @@ use std::{
 use stockade_proto::ErrorCode;
 use tokio::sync::oneshot;
 
-use crate::api::limits::{ApiError, lock};
+use crate::{api::limits::ApiError, mutex::lock};
 
 const READ_THREAD_COUNT: usize = 4;
 

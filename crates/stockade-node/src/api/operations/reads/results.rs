@@ -14,7 +14,8 @@ use stockade_types::{BlockResultProof, encode, is_bug_planted};
 
 use super::history::Page;
 use crate::{
-    api::limits::{ApiError, lock},
+    api::limits::ApiError,
+    mutex::lock,
     service::{ProofNeed, ResultQuery, ResultSection, ServiceGateway},
 };
 

@@ -22,7 +22,7 @@ use super::waiters::{HistoryWaiter, Refusals, Reply, Session, SessionLeaves, Wai
 use crate::{
     EventReceiver, NodeEvent, NodeHandle,
     api::{
-        limits::{ApiError, ClientQuota, Demand, Quotas, WAITER_PERCENT, lock},
+        limits::{ApiError, ClientQuota, Demand, Quotas, WAITER_PERCENT},
         operations::{
             encoding::encode_base64,
             latency_recorder::LatencyRecorder,
@@ -31,6 +31,7 @@ use crate::{
         },
     },
     latency::StageLatencies,
+    mutex::lock,
     node_status::get_unix_ms,
 };
 

@@ -17,10 +17,11 @@ use tokio::{sync::mpsc, time::Instant};
 use crate::{
     Cause, NodeStatus,
     api::{
-        limits::{ApiError, Charge, ClientQuota, Demand, lock},
+        limits::{ApiError, Charge, ClientQuota, Demand},
         operations::{latency_recorder::LatencyRecorder, reads::EncodedProof},
     },
     latency::{Stage, StageLatencies},
+    mutex::lock,
 };
 
 /// Keeps one reply within the default message limit of gRPC libraries.

@@ -3,5 +3,5 @@
 use std::sync::{Mutex, MutexGuard};
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics while it holds an API lock")
+    mutex.lock().expect("no thread panics while it holds a lock")
 }
