@@ -128,7 +128,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 |---|---|
 | [Result proofs](result-proofs.md) | |
 | [The cost of results](result-cost.md) | |
-| [Durability of results](result-durability.md) | |
+| [Durability of results](result-durability.md) | Its last section is superseded by [kept-roots](kept-roots.md) |
+| [Roots of pruned results](kept-roots.md) | |
 | [Shared subscription pages](shared-pages.md) | |
 | [Stored results](stored-results.md) | Its rule for syncing and its append-only store are superseded by [result-proofs](result-proofs.md) |
 | [Service results and divergence](service-results.md) | Its results in memory are superseded by [stored-results](stored-results.md) |

@@ -1,4 +1,4 @@
-//! Copies results and their certificates between data directories, for backups.
+//! Copies results, their certificates and the kept roots between data directories, for backups.
 //!
 //! Invariant: the target's results do not change, and the source is only read, so its replica may run.
 //! Memory: the entries of one segment, or the certificates of one file.
@@ -10,11 +10,12 @@ use stockade_types::{EpochChain, HeightRanges, ResultChain, is_bug_planted};
 use crate::{
     RESULT_DIRECTORY, ResultLog, ResultStore,
     buffer::copy_range,
-    certificates::CertificateStore,
+    certificates::{CertificateStore, chunk_by_window},
     entry::Entry,
     files::{self, FileKind},
     inserted::InsertedSegments,
     prover::covers_height,
+    roots::{RootStore, ValidRoots},
     segment::{Segment, StoredBlock},
 };
 
@@ -61,8 +62,9 @@ pub fn copy_results(
     copy.target.sync_results()?;
     let certificates = CertificateStore::open(&source)?;
     for heights in certificates.list_spans().into_iter().filter(|heights| *heights.start() <= max_height) {
-        copy.target.add_certificates(&certificates.list_certificates(&heights))?;
+        copy.target.add_certificates(&certificates.list_records(&heights))?;
     }
+    copy.target.roots.copy_records(&RootStore::open(&source)?, &copy.withdrawn_heights)?;
     copy.report.damaged_block_count += copy.damaged_heights.count_heights() + damaged_slot_count;
     Ok(copy.report)
 }
@@ -133,8 +135,8 @@ pub fn copy_proven_results(
             let Some(summary) = summary.filter(|_| !withdrawn_heights.contains_height(block.height)) else {
                 continue;
             };
-            let certified = certificates.list_certificates(&(block.height..=block.height)).into_iter().find(
-                |certified| {
+            let certified =
+                certificates.list_records(&(block.height..=block.height)).into_iter().find(|certified| {
                     let certificate = &certified.certificate;
                     certified.blocks.binary_search(&block).is_ok()
                         && covers_height(certificate, epochs, block.height)
@@ -142,8 +144,7 @@ pub fn copy_proven_results(
                         && (verified_statements.contains(&certificate.statement)
                             || certificate.verify(epochs).is_ok())
                         && certified.is_well_formed()
-                },
-            );
+                });
             let Some(certified) = certified else { continue };
             if verified_statements.insert(certified.certificate.statement) {
                 target.add_certificates(&[certified])?;
@@ -177,8 +178,11 @@ pub fn copy_proven_results(
                 }));
             }
         }
+        let proven = Vec::from_iter(insertions.iter().map(|(entry, _)| entry.to_block_results()));
         block_count += target.insert_blocks(insertions)? as u64;
-        Ok(())
+        // The replica may prune these results before its reconciler has inspected them.
+        let valid = ValidRoots::new(&target, epochs);
+        chunk_by_window(&proven).try_for_each(|blocks| valid.add_blocks(blocks.to_vec()))
     })?;
     Ok(block_count)
 }

@@ -21,6 +21,8 @@ pub enum FileKind {
     Appended,
     Inserted,
     Certificates,
+    Roots,
+    Statements,
 }
 
 impl FileKind {
@@ -29,6 +31,8 @@ impl FileKind {
             Self::Appended => ".results",
             Self::Inserted => ".inserted",
             Self::Certificates => ".certificates",
+            Self::Roots => ".roots",
+            Self::Statements => ".statements",
         }
     }
 }

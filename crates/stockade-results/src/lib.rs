@@ -2,7 +2,7 @@
 //!
 //! A [`ResultRecorder`] stores or compares each applied block's results, and any thread reads them from the
 //! [`ResultStore`]. A [`ResultProver`] signs them and builds their proofs, and a [`ResultReconciler`] fetches the
-//! results and signatures that the store lacks. The crate's `README.md` specifies the format.
+//! results, signatures and roots that the store lacks. The crate's `README.md` specifies the format.
 //!
 //! Invariant: a read returns a result only once it is durable, and never returns two results for one message of a log.
 //! Memory: a few words per file, and the bounds of those three and of [`ResultBuffer`].
@@ -18,6 +18,9 @@ mod memory;
 mod prover;
 mod reconciler;
 mod recorder;
+mod records;
+mod root_report;
+mod roots;
 mod segment;
 mod serving;
 mod signatures;

@@ -3,9 +3,12 @@
 use stockade_types::{BlockResults, DeliverySummary, Digest, ReplicaId, Signature};
 
 use crate::{
-    certificates::{MAX_CACHED_FILES, SPAN_BLOCKS, WINDOW_BLOCKS},
+    certificates::{SPAN_BLOCKS, WINDOW_BLOCKS},
     prover::{MAX_CACHED_BLOCKS, MAX_CACHED_RESULTS},
     reconciler::{MAX_BACKGROUND_JOBS, MAX_DEMANDED_JOBS},
+    records::MAX_CACHED_FILES,
+    root_report::MAX_LISTED_WINDOWS,
+    roots::PAGE_BLOCKS,
     serving::MAX_RESPONSE_BYTES,
     signatures::{FUTURE_BLOCKS, PAST_BLOCKS},
 };
@@ -25,5 +28,14 @@ pub fn get_max_proof_memory_bytes(member_count: usize) -> u64 {
     let member_bytes = MAX_RESPONSE_BYTES as u64 + WINDOW_BLOCKS * block_bytes;
     let target_bytes = WINDOW_BLOCKS * (size_of::<DeliverySummary>() as u64 + 3 * block_bytes);
     let job_bytes = member_count as u64 * member_bytes + target_bytes;
-    prover_bytes + certificate_bytes + (MAX_BACKGROUND_JOBS + MAX_DEMANDED_JOBS) as u64 * job_bytes
+    // A kept root or statement takes up to three times a block's size, with its record or in the map of a comparison.
+    let (statement_count, item_bytes) = (PAGE_BLOCKS / WINDOW_BLOCKS, 3 * block_bytes);
+    let report_bytes =
+        MAX_RESPONSE_BYTES as u64 + (statement_count + MAX_LISTED_WINDOWS * WINDOW_BLOCKS) * item_bytes;
+    let root_bytes = MAX_CACHED_FILES as u64 * (SPAN_BLOCKS + statement_count) * item_bytes
+        + member_count as u64 * report_bytes;
+    prover_bytes
+        + certificate_bytes
+        + root_bytes
+        + (MAX_BACKGROUND_JOBS + MAX_DEMANDED_JOBS) as u64 * job_bytes
 }

@@ -1,7 +1,7 @@
 //! Signs stored results, and builds their proofs.
 //!
-//! Invariant: a member signs only durable results of blocks in its own log, under the signing id of that log. A crash or
-//! a recovery can therefore not make it sign two results for one message.
+//! Invariant: a member signs only durable results of blocks in its own log, and the roots that it keeps of pruned ones, under the
+//! signing id of that log. A crash or a recovery can therefore not make it sign two results for one message.
 //! Memory: [`MAX_CACHED_BLOCKS`] blocks with [`MAX_CACHED_RESULTS`] leaves, or one larger block, and the recent signatures.
 
 use std::{collections::VecDeque, io, ops::RangeInclusive, sync::Arc};
@@ -10,12 +10,13 @@ use parking_lot::Mutex;
 use stockade_types::{
     BlockResultProof, BlockResults, DeliverySummary, Digest, EpochChain, FORMAT_VERSION, HeightRanges,
     Inclusion, Membership, MerkleTree, ReplicaId, ResultCertificate, ResultProof, ResultStatement, SecretKey,
-    Signature, is_bug_planted,
+    Signature, Statement, is_bug_planted,
 };
 
 use crate::{
     ResultLookup, ResultStore,
     certificates::{CertifiedBlocks, get_window},
+    roots::ValidRoots,
     segment::StoredBlock,
     signatures::RecentSignatures,
 };
@@ -137,6 +138,11 @@ impl ResultProver {
         group.signing_id = Some(signing_id);
     }
 
+    /// Returns whether [`Self::set_epochs`] has been called.
+    pub fn has_signing_id(&self) -> bool {
+        self.group.lock().signing_id.is_some()
+    }
+
     pub fn get_signer(&self) -> Option<ReplicaId> {
         self.signer.as_ref().map(|(replica, _)| *replica)
     }
@@ -147,13 +153,23 @@ impl ResultProver {
 
     /// Returns the entries at `heights` that this member may sign and serve.
     pub(crate) fn list_own_blocks(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<StoredBlock>> {
+        self.select_own_blocks(heights, |_| true)
+    }
+
+    /// Like [`Self::list_own_blocks`], but reads the log only at the heights that `is_selected` accepts.
+    pub(crate) fn select_own_blocks(
+        &self,
+        heights: RangeInclusive<u64>,
+        is_selected: impl Fn(u64) -> bool,
+    ) -> io::Result<Vec<StoredBlock>> {
         // Only a recovery leaves entries of other blocks.
         let has_recovery = self.get_epochs().get_newest().last_recovery.is_some();
         self.store.list_blocks(heights, |entry| {
             let is_in_log = |summary: DeliverySummary| summary.compute_digest() == entry.summary_digest;
-            !has_recovery
-                || self.log.read_summary(entry.get_height()).is_some_and(is_in_log)
-                || is_bug_planted("abandoned_results_are_signed")
+            is_selected(entry.get_height())
+                && (!has_recovery
+                    || self.log.read_summary(entry.get_height()).is_some_and(is_in_log)
+                    || is_bug_planted("abandoned_results_are_signed"))
         })
     }
 
@@ -214,7 +230,19 @@ impl ResultProver {
     /// `statement` is of blocks from [`Self::list_own_blocks`].
     pub(crate) fn sign_statement(&self, statement: &ResultStatement) -> Option<Signature> {
         let signing_id = self.group.lock().signing_id?;
+        self.sign_under_id(signing_id, statement)
+    }
+
+    pub(crate) fn sign_under_id(&self, signing_id: Digest, statement: &impl Statement) -> Option<Signature> {
         Some(self.signer.as_ref()?.1.sign_statement(signing_id, statement))
+    }
+
+    /// Returns `None` until the delivered log includes the newest known recovery.
+    pub(crate) fn get_valid_roots(&self) -> Option<ValidRoots<'_>> {
+        let group = self.group.lock();
+        let (epochs, signing_id) = (group.known_epochs.clone(), group.signing_id?);
+        drop(group);
+        (signing_id == epochs.get_newest().signing_id).then(|| ValidRoots::new(&self.store, &epochs))
     }
 
     /// Returns this member's signature of `block` alone, if its results are durable. `block` is in the log.

@@ -1,6 +1,6 @@
 //! The responses to a peer's [`ResultRequest`].
 //!
-//! Bound for any request: one window of entries, one signature, and [`FULL_RESPONSE_BYTES`] plus one result or certificate.
+//! Bound for any request: one window of entries or one report of roots, one signature, and [`FULL_RESPONSE_BYTES`] plus one result or certificate.
 
 use std::{io, ops::RangeInclusive};
 
@@ -10,6 +10,8 @@ use stockade_types::{BlockResults, Digest, ResultRequest, ResultStatement, Signa
 use crate::{
     ResultProver,
     certificates::{CertifiedBlocks, get_window},
+    root_report::RootQuery,
+    roots::ValidRoots,
     segment::count_charged_bytes,
 };
 
@@ -48,7 +50,25 @@ impl ResultProver {
             ResultRequest::Results { first_height, last_height, first_position } => {
                 encode(&self.read_chunks(limit_heights(first_height, last_height), first_position)?)
             }
+            ResultRequest::Roots { first_height, last_height, first_listed_height, .. } => {
+                encode(&self.report_roots(&RootQuery::new(first_height, last_height, first_listed_height)))
+            }
         })
+    }
+
+    /// Returns the blocks at `heights` whose results or roots this replica has.
+    pub(crate) fn list_known_blocks(
+        &self,
+        heights: RangeInclusive<u64>,
+        valid: Option<&ValidRoots>,
+    ) -> io::Result<Vec<BlockResults>> {
+        let kept = valid.map(|valid| valid.list_blocks(&heights)).unwrap_or_default();
+        let stored = self.list_own_blocks(heights)?;
+        let mut blocks =
+            Vec::from_iter(stored.iter().map(|block| block.entry.to_block_results()).chain(kept));
+        blocks.sort_by_key(|block| block.height);
+        blocks.dedup_by_key(|block| block.height);
+        Ok(blocks)
     }
 
     pub(crate) fn sign_blocks(
@@ -56,14 +76,23 @@ impl ResultProver {
         heights: RangeInclusive<u64>,
         known_root: Digest,
     ) -> io::Result<Option<SignedBlocks>> {
-        let mut blocks =
-            Vec::from_iter(self.list_own_blocks(heights)?.iter().map(|block| block.entry.to_block_results()));
-        let statement = ResultStatement::from_blocks(&blocks);
-        let signature = (!blocks.is_empty()).then(|| self.sign_statement(&statement)).flatten();
+        let valid = self.get_valid_roots();
+        let kept = valid.as_ref().and_then(|valid| valid.find_statement(&heights));
+        let (statement, mut blocks) = match kept.filter(|kept| kept.root == known_root) {
+            Some(kept) => (kept, Vec::new()),
+            None => {
+                let blocks = self.list_known_blocks(heights, valid.as_ref())?;
+                (ResultStatement::from_blocks(&blocks), blocks)
+            }
+        };
+        let signature = (statement.block_count > 0).then(|| match valid {
+            Some(valid) => self.sign_under_id(valid.signing_id, &statement),
+            None => self.sign_statement(&statement),
+        });
         if statement.root == known_root {
             blocks.clear();
         }
-        Ok(signature.map(|signature| SignedBlocks { blocks, signature }))
+        Ok(signature.flatten().map(|signature| SignedBlocks { blocks, signature }))
     }
 
     fn select_certificates(&self, heights: RangeInclusive<u64>) -> Vec<CertifiedBlocks> {

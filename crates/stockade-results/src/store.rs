@@ -1,4 +1,4 @@
-//! A results directory: the appended segments, the inserted ones, the certificates and the withdrawn heights.
+//! A results directory: the appended segments, the inserted ones, the certificates, the kept roots and the withdrawn heights.
 //!
 //! Invariant: all entries of one block have the same root, so it does not matter which is read.
 //! Memory: that of the parts.
@@ -24,6 +24,7 @@ use crate::{
     entry::Entry,
     files,
     inserted::InsertedSegments,
+    roots::RootStore,
     segment::StoredBlock,
 };
 
@@ -59,12 +60,13 @@ pub struct ResultStore {
     pub(crate) appended: AppendedSegments,
     inserted: InsertedSegments,
     certificates: CertificateStore,
+    pub(crate) roots: RootStore,
     withdrawn: Mutex<HeightRanges>,
     pruned_height: AtomicU64,
     /// Held from the search for a block's entries until one is added.
     pub(crate) entry_lock: Mutex<()>,
-    /// Held while inserted segments or certificates change.
-    insertion_lock: Mutex<()>,
+    /// Held while inserted segments, certificates or roots change.
+    pub(crate) insertion_lock: Mutex<()>,
 }
 
 impl ResultStore {
@@ -75,6 +77,7 @@ impl ResultStore {
             appended: AppendedSegments::open(&directory, segment_bytes)?,
             inserted: InsertedSegments::open(&directory)?,
             certificates: CertificateStore::open(&directory)?,
+            roots: RootStore::open(&directory)?,
             withdrawn: files::list_withdrawn_heights(&directory)?.into(),
             pruned_height: AtomicU64::default(),
             entry_lock: Mutex::default(),
@@ -89,11 +92,19 @@ impl ResultStore {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.appended.get_used_bytes() + self.inserted.get_used_bytes() + self.certificates.get_used_bytes()
+        self.appended.get_used_bytes()
+            + self.inserted.get_used_bytes()
+            + self.certificates.get_used_bytes()
+            + self.roots.get_used_bytes()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.get_last_height() == 0 && self.inserted.is_empty()
+        self.get_last_height() == 0 && self.inserted.is_empty() && !self.has_roots()
+    }
+
+    /// Returns whether it keeps roots or statements, with which a member signs results that it no longer has.
+    pub fn has_roots(&self) -> bool {
+        !self.roots.is_empty()
     }
 
     /// Returns the greatest height at which results are appended, or 0.
@@ -253,13 +264,13 @@ impl ResultStore {
 
     /// Returns the certificates with a block from the first to the last of `heights`, which lie in one window.
     pub(crate) fn list_certificates(&self, heights: &RangeInclusive<u64>) -> Vec<Arc<CertifiedBlocks>> {
-        self.certificates.list_certificates(heights)
+        self.certificates.list_records(heights)
     }
 
     /// Durably adds well-formed certificates of one window, or of one file of another store.
     pub(crate) fn add_certificates(&self, certificates: &[Arc<CertifiedBlocks>]) -> io::Result<()> {
         let _insertion = self.insertion_lock.lock();
-        self.certificates.add_certificates(certificates)
+        self.certificates.add_records(certificates)
     }
 
     /// Stores `certified` in place of a certificate of the same statement with fewer signatures, if there is one.

@@ -49,7 +49,7 @@ impl StorageConfig {
     }
 
     /// Returns how many of the newest pruned blocks keep their summaries.
-    pub(crate) fn get_pruned_summary_count(&self) -> u64 {
+    pub fn get_pruned_summary_count(&self) -> u64 {
         MAX_PRUNED_BYTES.min(self.max_disk_bytes / 16) / ENTRY_BYTES
     }
 }

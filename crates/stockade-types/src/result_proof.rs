@@ -60,7 +60,7 @@ impl BlockResults {
     }
 }
 
-/// The signer's log has these blocks, and its disk has their results.
+/// The signer's history has these blocks. Its disk has their results, or their kept roots or statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ResultStatement {
     pub block_count: u32,
@@ -201,10 +201,13 @@ impl ResultProof {
 /// first one's window. The holder ignores `holder`, by which the requester tells its requests apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum ResultRequest {
-    /// Its signature of all blocks whose results it has, and those blocks unless their statement has `known_root`.
+    /// Its signature of all blocks whose results or roots it has, and those blocks unless their statement has `known_root`.
     Signature { first_height: u64, last_height: u64, known_root: Digest, holder: ReplicaId },
     /// Its stored certificates.
     Certificates { first_height: u64, last_height: u64, holder: ReplicaId },
     /// The results themselves, those of the first block from `first_position` on.
     Results { first_height: u64, last_height: u64, first_position: u32 },
+    /// Its kept statements of the whole windows up to the end of the first one's page, and its kept roots from
+    /// `first_listed_height` on, in at most the last two windows.
+    Roots { first_height: u64, last_height: u64, first_listed_height: u64, holder: ReplicaId },
 }

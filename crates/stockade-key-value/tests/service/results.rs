@@ -1,6 +1,6 @@
 //! Stored results, under changed rules, lost responses, restores and pruning.
 
-use std::{fs, ops::Range, os::unix::fs::MetadataExt};
+use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::PathBuf};
 
 use serde_json::Value;
 use stockade_node::{MAX_RESULT_BYTES, NodeConfig};
@@ -313,7 +313,9 @@ fn results_are_pruned_with_their_blocks() {
     let max_segment_count = (message_count - first_index) as usize / 16 + 2;
     wait_until("the expired segments are deleted", || {
         let paths = directory.read_dir().unwrap().map(|file| file.unwrap().path());
-        paths.filter(|path| path.extension().unwrap() != "certificates").count() <= max_segment_count
+        let is_segment =
+            |path: &PathBuf| ["results", "inserted"].iter().any(|&name| path.extension().unwrap() == name);
+        paths.filter(is_segment).count() <= max_segment_count
     });
     for index in first_index..message_count {
         let (status, reply) = counters.group.get(0, &format!("/v1/results/{index}"));
@@ -323,7 +325,6 @@ fn results_are_pruned_with_their_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "the archive has no proof")]
 fn only_archive_proves_a_result_that_the_others_pruned_while_its_service_was_down() {
     let counters = CounterGroup::start(|config| {
         enable_retention(config);

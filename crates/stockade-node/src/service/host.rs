@@ -155,6 +155,9 @@ impl ServiceHost {
         host.attachment = service
             .map(|service| Attachment::start(service, config, identity, stores, notifier))
             .transpose()?;
+        if let Some((retention, attachment)) = host.retention.as_ref().zip(host.attachment.as_ref()) {
+            retention.attach_results(&attachment.results);
+        }
         Ok(host)
     }
 

@@ -78,6 +78,9 @@ pub struct HeldResults {
     pub expired_end_index: u64,
     /// The service has yet to apply the messages from this index. `None` until its first block after a start or a restore.
     pub next_index: Option<u64>,
+    /// Whether it can sign results that it has pruned.
+    #[serde(skip)]
+    pub has_roots: bool,
 }
 
 /// The `Option`s about the service are `None` without one.

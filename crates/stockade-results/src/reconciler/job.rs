@@ -15,7 +15,10 @@ use super::{
     targets::{Targets, find_holders},
     transfer::Transfer,
 };
-use crate::{ResultProver, certificates::CertifiedBlocks};
+use crate::{
+    ResultProver,
+    certificates::{CertifiedBlocks, get_window},
+};
 
 /// After `f + 1` signatures, the others are awaited this long. With more, a certificate outlasts more changes of keys.
 const SPARE_SIGNATURE_DELAY: Duration = Duration::from_secs(1);
@@ -58,8 +61,14 @@ pub(super) struct Job {
 }
 
 impl Job {
-    pub fn new(targets: Targets, priority: Priority, start_height: u64) -> Self {
-        let (phase, deadline, signing_ranges) = (Phase::Start, Instant::default(), vec![ALL_HEIGHTS]);
+    pub fn new(prover: &ResultProver, targets: Targets, priority: Priority, start_height: u64) -> Self {
+        let (phase, deadline, mut signing_ranges) = (Phase::Start, Instant::default(), vec![ALL_HEIGHTS]);
+        // Members that have pruned a window long ago sign only all of it.
+        let window = get_window(start_height);
+        let has_statement =
+            |window: &_| prover.get_valid_roots().is_some_and(|valid| valid.find_statement(window).is_some());
+        signing_ranges
+            .extend(Some(window).filter(|window| !targets.blocks.is_empty() && has_statement(window)));
         Self {
             targets,
             priority,
@@ -192,11 +201,13 @@ impl Job {
         self.deadline = context.now + self.priority.get_timeout();
         while let Some(heights) = self.signing_ranges.pop().filter(|_| self.round_count < MAX_SIGNING_ROUNDS)
         {
-            if let Some((first, last)) = self.targets.find_uncertified(heights) {
-                let holders = find_holders(context.claims, &first, &last);
+            if let Some((first, last)) = self.targets.find_uncertified(heights.clone()) {
+                let is_window = heights == get_window(self.start_height);
+                let heights = if is_window { heights } else { first.height..=last.height };
+                // A member that no longer claims these results has their roots.
+                let signers = context.claims.keys().copied().collect();
                 self.round_count += 1;
-                self.phase =
-                    Phase::Signing(SigningRound::start(prover, first.height..=last.height, holders)?);
+                self.phase = Phase::Signing(SigningRound::start(prover, heights, signers)?);
                 return Ok(());
             }
         }

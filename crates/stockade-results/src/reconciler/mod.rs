@@ -1,4 +1,4 @@
-//! Obtains what the store lacks below the service's height: certificates with a quorum of current keys, and results.
+//! Obtains what the store lacks below the service's height: certificates with a quorum of current keys, results, and kept roots.
 //!
 //! Invariants:
 //! - Only results that a certificate with `f + 1` current keys proves are stored, so any one holder can supply them.
@@ -7,8 +7,9 @@
 //!
 //! Every height is inspected once after it is applied, after a start and after a change of keys; again while something is
 //! lacking; and by the scrub, which also reads the bodies. A client's read goes first.
-//! Memory: [`MAX_BACKGROUND_JOBS`] and [`MAX_DEMANDED_JOBS`] jobs, and [`MAX_RANGES`] ranges per set of heights.
+//! Memory: [`MAX_BACKGROUND_JOBS`] and [`MAX_DEMANDED_JOBS`] jobs, one comparison, and [`MAX_RANGES`] ranges per set of heights.
 
+mod comparison;
 mod completeness;
 mod job;
 mod signing;
@@ -22,6 +23,7 @@ use stockade_types::{
 };
 
 use self::{
+    comparison::Comparison,
     completeness::Completeness,
     job::{Job, Priority},
     targets::Targets,
@@ -44,7 +46,7 @@ const SCRUB_BYTES_PER_S: f64 = 4e6;
 /// Before each pass.
 const SCRUB_DELAY: Duration = Duration::from_secs(600);
 
-/// The indexes whose results each linked member claims.
+/// The indexes whose results each linked member claims. A member that has only kept roots claims `u64::MAX`.
 pub type ResultClaims = BTreeMap<ReplicaId, HeightRanges>;
 
 /// The replica's state, which may change between any two calls.
@@ -55,6 +57,9 @@ pub struct ReconcilerContext<'a> {
     pub held_heights: &'a HeightRanges,
     /// The service has applied or skipped the blocks up to this height, in this process or an earlier one.
     pub applied_height: u64,
+    /// This process has not seen the results up to this height. Readiness waits until
+    /// [`ResultReconciler::get_compared_height`] has reached it.
+    pub skipped_height: u64,
     /// The held heights that readiness waits for, until [`ResultReconciler::take_settled_heights`] has returned them.
     pub awaited_heights: &'a HeightRanges,
     pub claims: &'a ResultClaims,
@@ -89,6 +94,7 @@ pub struct ResultReconciler {
     paused_until: Instant,
     keys: Option<(Digest, Vec<PublicKey>)>,
     completeness: Completeness,
+    comparison: Comparison,
     contradicted_height: Option<u64>,
 }
 
@@ -109,6 +115,7 @@ fn take_heights(queue: &mut HeightRanges, held_heights: &HeightRanges) -> Option
 impl ResultReconciler {
     pub fn new(prover: Arc<ResultProver>) -> Self {
         Self {
+            comparison: Comparison::new(&prover),
             prover,
             jobs: Vec::new(),
             queued_height: 0,
@@ -131,12 +138,22 @@ impl ResultReconciler {
 
     /// Returns each request with the peers that may answer it.
     pub fn list_needs(&self, claims: &ResultClaims) -> Vec<(ResultRequest, MemberSet)> {
-        self.jobs.iter().flat_map(|job| job.list_needs(claims)).collect()
+        self.jobs
+            .iter()
+            .flat_map(|job| job.list_needs(claims))
+            .chain(self.comparison.list_needs(claims))
+            .collect()
     }
 
     /// Call it when a peer claims results that it did not claim before.
     pub fn record_new_claim(&mut self, now: Instant) {
         (self.retry_at, self.retry_delay) = (self.retry_at.min(now + MIN_RETRY_DELAY), MIN_RETRY_DELAY);
+        self.comparison.request_pass(u64::MAX);
+    }
+
+    /// Returns the height up to which this replica has the roots and statements that `f + 1` peers keep.
+    pub fn get_compared_height(&self) -> u64 {
+        self.comparison.settled_height
     }
 
     /// Returns heights whose results are stored, or that no peer can be relied on to supply.
@@ -171,6 +188,7 @@ impl ResultReconciler {
         body: &[u8],
     ) -> io::Result<()> {
         let body = if body.len() <= MAX_RESPONSE_BYTES { body } else { &[] };
+        self.comparison.handle_response(context, peer, request, body);
         for job in &mut self.jobs {
             let unreadable_count = job.targets.iter_unreadable().count();
             job.handle_response(&self.prover, context, (peer, request), body)?;
@@ -209,12 +227,13 @@ impl ResultReconciler {
             match job.advance_phase(&self.prover, context) {
                 Ok(true) => self.jobs.push(job),
                 result => {
-                    self.finish_job(context, &job, result.is_ok());
-                    outcome = outcome.and(result.map(drop));
+                    let recording = self.finish_job(context, &job, result.is_ok());
+                    outcome = outcome.and(result.map(drop)).and(recording);
                 }
             }
         }
         outcome = outcome.and(self.completeness.settle_ranges(&self.prover, context));
+        outcome = outcome.and(self.comparison.advance_pass(&self.prover, context, self.queued_height));
         if context.claims.is_empty() {
             return outcome;
         }
@@ -325,16 +344,16 @@ impl ResultReconciler {
         .inspect_err(|_| self.failed_heights.insert_range(heights.clone()))?;
         self.suspect_heights.remove_range(heights);
         let read_bytes = targets.read_bytes;
-        let mut job = Job::new(targets, priority, start_height);
+        let mut job = Job::new(&self.prover, targets, priority, start_height);
         let outcome = job.advance_phase(&self.prover, context);
         match outcome {
             Ok(true) => self.jobs.push(job),
-            _ => self.finish_job(context, &job, outcome.is_ok()),
+            _ => self.finish_job(context, &job, outcome.is_ok())?,
         }
         outcome.map(|_| read_bytes)
     }
 
-    fn finish_job(&mut self, context: &ReconcilerContext, job: &Job, has_succeeded: bool) {
+    fn finish_job(&mut self, context: &ReconcilerContext, job: &Job, has_succeeded: bool) -> io::Result<()> {
         let (now, targets) = (context.now, &job.targets);
         if has_succeeded && job.is_conclusive(&self.prover, context) {
             let heights = context.awaited_heights.compute_intersection(&targets.heights);
@@ -350,5 +369,6 @@ impl ResultReconciler {
             self.failed_heights.insert_range(heights);
         }
         targets.list_damaged_heights().for_each(|height| self.suspect_heights.insert_range(height..=height));
+        self.comparison.record_window(&self.prover, job.start_height, self.queued_height)
     }
 }

@@ -1,4 +1,4 @@
-//! One round in which the holders sign the results that they have in a range of heights.
+//! One round in which the members sign the results and roots that they have in a range of heights.
 //!
 //! Invariant: only verified signatures of the newest epoch's members are kept, one per member.
 //! Memory: one window of blocks per member.
@@ -28,13 +28,21 @@ impl SigningRound {
         heights: RangeInclusive<u64>,
         holders: MemberSet,
     ) -> io::Result<Self> {
-        let own = prover.sign_blocks(heights.clone(), Digest::ZERO)?;
-        let own_blocks = own.as_ref().map(|own| own.blocks.clone()).unwrap_or_default();
+        // A member that has only the statement of a window signs it for a requester that states its root.
+        let valid = prover.get_valid_roots();
+        let stated_blocks = valid.as_ref().and_then(|valid| {
+            let (statement, blocks) = (valid.find_statement(&heights)?, valid.list_blocks(&heights));
+            (ResultStatement::from_blocks(&blocks) == statement).then_some(blocks)
+        });
+        let own_blocks =
+            stated_blocks.map_or_else(|| prover.list_known_blocks(heights.clone(), valid.as_ref()), Ok)?;
+        let own_root = ResultStatement::from_blocks(&own_blocks).root;
+        let own = prover.sign_blocks(heights.clone(), own_root)?;
         let mut round = Self {
             heights,
             awaited: holders,
             membership: prover.get_epochs().get_newest().clone(),
-            own_root: ResultStatement::from_blocks(&own_blocks).root,
+            own_root,
             own_blocks,
             candidates: BTreeMap::new(),
         };

@@ -98,7 +98,9 @@ impl Targets {
                 complete_blocks.iter().map(|block| u64::from(block.entry.result_count)).sum();
             if first.first_index + result_count == last.get_end_index() {
                 return Ok(targets);
-            } else if find_holders(context.claims, &first, &last).is_empty() {
+            } else if complete_blocks.len() == own_blocks.len()
+                && find_holders(context.claims, &first, &last).is_empty()
+            {
                 return Ok(Self { deferred_heights: heights.into(), ..targets });
             }
         }
@@ -113,8 +115,9 @@ impl Targets {
             match prover.log.read_summary(height) {
                 Some(summary) if summary.message_count == 0 => {}
                 Some(summary)
-                    if !find_holders(context.claims, &summary, &summary).is_empty()
-                        && (is_readable || !context.is_space_low) =>
+                    if is_readable
+                        || !(context.is_space_low
+                            || find_holders(context.claims, &summary, &summary).is_empty()) =>
                 {
                     let target = Target {
                         summary,

@@ -1,5 +1,7 @@
 //! Seven members whose reconcilers exchange requests on a virtual clock, beside members that lie.
 
+mod roots;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
@@ -41,6 +43,8 @@ enum Behavior {
     /// It also has these keys of epoch 0, and sends certificates of its results with them.
     LeakedKeys([usize; 3]),
     RandomBytes,
+    /// It signs and reports the roots of its results, also without a proof.
+    FalseRoots,
 }
 
 struct Member {
@@ -50,6 +54,8 @@ struct Member {
     behavior: Behavior,
     /// The heights that its readiness waits for.
     awaited_heights: HeightRanges,
+    /// The heights among those of the group that its log lacks.
+    pruned_heights: HeightRanges,
 }
 
 struct Group {
@@ -116,18 +122,23 @@ impl Group {
             prover,
             behavior: Behavior::Honest,
             awaited_heights: (1..=BLOCK_COUNT).into(),
+            pruned_heights: HeightRanges::default(),
         }
     }
 
     fn restart_members(&mut self) {
         for (index, member) in std::mem::take(&mut self.members).into_iter().enumerate() {
-            self.members
-                .push(Member { behavior: member.behavior, ..self.start_member(index, member.replica) });
+            let Member { behavior, pruned_heights, replica, .. } = member;
+            self.members.push(Member { behavior, pruned_heights, ..self.start_member(index, replica) });
         }
     }
 
     /// Closes the epoch above the log, with new keys for `indexes`. A `view` of a recovery changes the signing id.
     fn start_epoch(&mut self, indexes: &[usize], view: u64) {
+        self.start_epoch_at(BLOCK_COUNT + 10, indexes, view);
+    }
+
+    fn start_epoch_at(&mut self, height: u64, indexes: &[usize], view: u64) {
         let previous = self.keys.epochs.get_newest().clone();
         let mut epoch = Epoch { number: 1, previous: previous.epoch_digest, ..previous.epoch.clone() };
         epoch.format_version = if view == RECOVERY_VIEW { RECOVERED_EPOCH_VERSION } else { FORMAT_VERSION };
@@ -136,8 +147,7 @@ impl Group {
             keys[index] = SecretKey::from_seed([index as u8; 32]);
             epoch.members[index].public_key = keys[index].get_public_key();
         }
-        let (group_id, height, next_epoch) =
-            (previous.group_id, BLOCK_COUNT + 10, Some(epoch.compute_digest()));
+        let (group_id, next_epoch) = (previous.group_id, Some(epoch.compute_digest()));
         let closing_header = BlockHeader {
             format_version: FORMAT_VERSION,
             group_id,
@@ -160,10 +170,11 @@ impl Group {
     fn list_claims(&self, requester: usize) -> ResultClaims {
         let claims = self.members.iter().enumerate().filter(|(index, _)| *index != requester).map(
             |(index, member)| {
-                let indexes = match member.behavior {
+                let mut indexes = match member.behavior {
                     Behavior::Honest => member.replica.store.list_stored_indexes(100).unwrap(),
                     _ => (0..=u64::MAX).into(),
                 };
+                indexes.extend(member.replica.store.has_roots().then_some(u64::MAX..=u64::MAX));
                 (ReplicaId::from_index(index), indexes)
             },
         );
@@ -204,13 +215,13 @@ impl Group {
                     ResultCertificate { epoch: 0, statement, signatures: signers.map(sign).into() };
                 encode(&vec![CertifiedBlocks { blocks, certificate }])
             }
+            (Behavior::FalseRoots, ResultRequest::Roots { .. }) => self.forge_report(holder, request),
             _ => body,
         })
     }
 
     /// Each need goes to one holder per step, a hostile one in three of four cases if there is one.
     fn run_for(&mut self, duration_s: u64) {
-        let held_heights = self.held_heights.clone();
         for _ in 0..duration_s * 10 {
             self.now = self.now + STEP_DURATION;
             for index in 0..MEMBER_COUNT {
@@ -218,6 +229,7 @@ impl Group {
                     continue;
                 }
                 let (now, claims) = (self.now, &self.list_claims(index));
+                let held_heights = self.held_heights.compute_difference(&self.members[index].pruned_heights);
                 let awaited_heights = self.members[index].awaited_heights.compute_intersection(&held_heights);
                 let context = ReconcilerContext {
                     awaited_heights: &awaited_heights,
@@ -225,6 +237,7 @@ impl Group {
                     now,
                     held_heights: &held_heights,
                     applied_height: BLOCK_COUNT,
+                    skipped_height: BLOCK_COUNT,
                     claims,
                     is_space_low: false,
                 };
@@ -608,7 +621,7 @@ impl Group {
 
 #[test]
 #[should_panic(expected = "the only holder has no proof with current keys")]
-fn result_of_the_only_holder_is_proven_after_the_keys_of_its_certificate_are_retired() {
+fn result_is_proven_after_its_keys_are_retired_and_all_other_disks_are_lost_at_once() {
     let mut group = Group::new(|_, _| Some(0));
     group.run_for(5);
     assert_eq!(group.list_proven_heights(0), list_result_heights());

@@ -27,7 +27,7 @@ pub struct ResultGroup {
     pub signing_id: Digest,
     /// The indexes whose results each linked member claims. Empty while the links are needed for newer blocks.
     pub claims: BTreeMap<ReplicaId, HeightRanges>,
-    /// Whether `claims` rests on the inventories of a quorum, which includes this replica.
+    /// Whether `claims` rests on the inventories of a quorum, which includes this replica and states no later epoch.
     pub has_quorum_claims: bool,
 }
 
@@ -95,7 +95,11 @@ impl ResultExchange {
             (peers.iter_inventories().map(|(peer, inventory)| (peer, &inventory.result_indexes)))
                 .filter(|(peer, indexes)| !is_paused && context.peers.contains(*peer) && !indexes.is_empty())
         };
-        let stating_count = (peers.get_stating_peers() & context.peers).len();
+        // A later epoch may have retired the keys of other peers, which would then count beside the hostile members.
+        let is_in_known_epoch =
+            |&peer: &ReplicaId| peers.get_head(peer).epoch <= known_epochs.get_newest().epoch.number;
+        let stating_count =
+            (peers.get_stating_peers() & context.peers).iter().filter(is_in_known_epoch).count();
         let has_quorum_claims =
             !is_paused && stating_count + 1 >= known_epochs.get_newest().thresholds.quorum;
         let is_unchanged = self.group.as_ref().is_some_and(|group| {

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Mutex, mpsc},
+    sync::{Arc, Mutex, atomic::Ordering, mpsc},
     time::{self, Duration},
 };
 
@@ -148,6 +148,7 @@ impl FetchThread {
             now,
             held_heights: &held_heights,
             applied_height: applied_height.min(results.reader.get_final_height()),
+            skipped_height: results.get_skipped_height(),
             awaited_heights: &awaited_heights,
             claims: &self.claims,
             has_quorum_claims: self.has_quorum_claims,
@@ -175,6 +176,7 @@ impl FetchThread {
             };
         }
         lock(&results.settled_heights).extend(self.reconciler.take_settled_heights().iter_ranges());
+        results.compared_height.store(self.reconciler.get_compared_height(), Ordering::Relaxed);
         if let Some(height) = self.reconciler.take_contradicted_height() {
             results.report_contradiction(height);
         }

@@ -35,7 +35,9 @@ use tokio::sync::watch;
 use self::fetching::{FetchEvent, FetchQueue, FetchThread};
 pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
 pub(super) use self::waiting::ProofBarrier;
-use super::{HeldResults, ProofNeed, ServiceSetupError, lock, progress::Progress, spawn_thread};
+use super::{
+    HeldResults, ProofNeed, ServiceSetupError, ServiceState, lock, progress::Progress, spawn_thread,
+};
 use crate::{NodeConfig, driver::Notifier, follower::FOLLOWER_KEY};
 
 /// Of pruning, and of the listing of the stored results.
@@ -86,6 +88,12 @@ pub(super) struct Results {
     has_quorum_claims: AtomicBool,
     /// See [`Self::record_skipped_height`].
     skipped_height: AtomicU64,
+    /// See [`stockade_results::ResultReconciler::get_compared_height`].
+    compared_height: AtomicU64,
+    /// The number of pruned blocks that keep their roots, as they keep their summaries.
+    pruned_root_count: u64,
+    /// [`Self::prepare_pruning`] has passed the heights below this one.
+    kept_root_height: AtomicU64,
     /// Readiness does not wait for their results.
     settled_heights: Mutex<HeightRanges>,
     requests: mpsc::SyncSender<Request>,
@@ -93,7 +101,8 @@ pub(super) struct Results {
 }
 
 impl HeldResults {
-    /// Includes the future results while the service's results are stored.
+    /// Includes the future results while the service's results are stored. Peers ask only a member with a claim, so kept
+    /// roots give it that of `u64::MAX`.
     pub(crate) fn list_claimed_indexes(&self) -> HeightRanges {
         let mut indexes = self.index_ranges.clone();
         if let Some(last_index) =
@@ -101,6 +110,7 @@ impl HeldResults {
         {
             indexes.insert_range(last_index..=u64::MAX);
         }
+        indexes.extend(self.has_roots.then_some(u64::MAX..=u64::MAX));
         indexes
     }
 }
@@ -135,7 +145,7 @@ impl Results {
             reader,
             progress,
             notifier,
-            data_directory: storage.directory,
+            data_directory: storage.directory.clone(),
             changes: watch::Sender::default(),
             arrivals: watch::Sender::default(),
             resultless_indexes: Mutex::default(),
@@ -148,6 +158,9 @@ impl Results {
             signed_end_index: watch::Sender::default(),
             is_quorum_expected: true.into(),
             has_quorum_claims: AtomicBool::default(),
+            compared_height: AtomicU64::default(),
+            kept_root_height: AtomicU64::default(),
+            pruned_root_count: storage.get_pruned_summary_count(),
             settled_heights: Mutex::default(),
             requests,
             fetch_queue,
@@ -221,10 +234,14 @@ impl Results {
         };
         let mut height = self.reader.get_lowest_height().min(expired_height);
         // Large results of small messages can fill the disk before the log has a segment to delete.
+        let mut root_count = self.pruned_root_count;
         if self.reader.get_disk_usage().is_space_low {
-            height = height.max(self.prunable_height.load(Ordering::Relaxed));
+            (height, root_count) = (height.max(self.prunable_height.load(Ordering::Relaxed)), 0);
         }
-        let outcome = self.store.prune_below(height);
+        let outcome = self
+            .store
+            .prune_below(height)
+            .and(self.prover.prune_roots_below(height.saturating_sub(root_count)));
         self.reader.set_result_bytes(self.store.get_used_bytes());
         outcome
     }
@@ -239,7 +256,8 @@ impl Results {
         let mut held_results = lock(&self.held_results);
         let expired_end_index =
             expired_block.map_or(held_results.expired_end_index, |block| block.summary.get_end_index());
-        *held_results = HeldResults { index_ranges, expired_end_index, next_index };
+        *held_results =
+            HeldResults { index_ranges, expired_end_index, next_index, has_roots: self.store.has_roots() };
         Ok(())
     }
 
@@ -347,7 +365,8 @@ impl Results {
 
     /// Blocks on the disk. A replica whose service is disputed signs nothing.
     pub fn serve_request(&self, request: ResultRequest) -> Vec<u8> {
-        let is_refused = matches!(request, ResultRequest::Signature { .. }) && self.progress.is_disputed();
+        let is_refused = matches!(request, ResultRequest::Signature { .. } | ResultRequest::Roots { .. })
+            && self.progress.is_disputed();
         let body = (!is_refused).then(|| self.prover.serve_request(request).ok()).flatten();
         // The requester would repeat a request that gets no body.
         body.unwrap_or_else(|| vec![0])
@@ -357,6 +376,23 @@ impl Results {
     pub fn stop_threads(&self) {
         self.fetch_queue.send_event(FetchEvent::Stop);
         self.requests.send(Request::Stop).ok();
+    }
+
+    /// Blocks on the disk, and keeps the roots of the results at `heights`. Returns whether the log may now prune those
+    /// blocks, which it may also after a failure, since the disk may be full.
+    pub fn prepare_pruning(&self, heights: Range<u64>) -> bool {
+        if self.prover.get_signer().is_none() {
+            return true;
+        } else if !self.prover.has_signing_id() {
+            return false;
+        }
+        let first_height = heights.start.max(self.kept_root_height.fetch_max(heights.end, Ordering::Relaxed));
+        let is_diverged = self.progress.is_disputed()
+            || self.progress.find_outage().is_some_and(|outage| outage.state == ServiceState::Diverged);
+        if !is_diverged && let Err(error) = self.prover.keep_pruned_roots(first_height..=heights.end - 1) {
+            tracing::error!(%error, "cannot keep the roots of the results that are pruned");
+        }
+        true
     }
 
     pub fn allow_pruning(&self, height: u64) {

@@ -1,7 +1,7 @@
 //! What readiness, snapshots and the applier wait for from the peers.
 //!
 //! Invariants:
-//! - A ready replica has the results that its service has skipped, as far as the peers can supply them.
+//! - A ready replica has the results that its service has skipped, and the roots of pruned ones, as far as the peers can supply them.
 //! - A snapshot is complete only once this disk has the proofs of its new results. Every result that a client saw proven
 //!   therefore has, on each disk that holds it, a stored proof or a state below it from which members can recompute it.
 
@@ -80,19 +80,21 @@ impl Results {
 
     /// Returns the greatest height whose results readiness waits for, and wakes the thread that decides about it.
     pub fn check_awaited_height(&self) -> Option<u64> {
-        let height = self
-            .list_awaited_heights()
-            .get_last_height()
+        let uncompared_height = Some(self.get_skipped_height())
+            .filter(|&height| height > self.compared_height.load(Ordering::Relaxed));
+        let height = (self.list_awaited_heights().get_last_height().or(uncompared_height))
             .filter(|_| !is_bug_planted("ready_without_results"))?;
         self.fetch_queue.send_event(FetchEvent::Change);
         Some(height)
     }
 
-    pub(super) fn list_awaited_heights(&self) -> HeightRanges {
+    pub(super) fn get_skipped_height(&self) -> u64 {
         // Nobody discards a disk because a follower is ready.
-        let skipped_height =
-            self.prover.get_signer().map_or(0, |_| self.skipped_height.load(Ordering::Relaxed));
-        let skipped_heights = HeightRanges::from(1..=skipped_height);
+        self.prover.get_signer().map_or(0, |_| self.skipped_height.load(Ordering::Relaxed))
+    }
+
+    pub(super) fn list_awaited_heights(&self) -> HeightRanges {
+        let skipped_heights = HeightRanges::from(1..=self.get_skipped_height());
         self.list_kept_heights()
             .compute_intersection(&skipped_heights)
             .compute_difference(&lock(&self.settled_heights))

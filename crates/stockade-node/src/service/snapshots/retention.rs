@@ -7,7 +7,7 @@
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering},
         mpsc,
     },
@@ -19,7 +19,7 @@ use stockade_types::HeightRanges;
 
 use crate::{
     driver::{Notification, Notifier},
-    service::{ServiceNotification, spawn_thread},
+    service::{ServiceNotification, results::Results, spawn_thread},
 };
 
 const PRUNE_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,6 +31,8 @@ pub struct Retention {
     prunable_heights: mpsc::Sender<u64>,
     /// The greatest height that is known to be older than `retention_s`, or 0.
     expired_height: Arc<AtomicU64>,
+    /// They keep the roots of the blocks first.
+    results: Arc<OnceLock<Weak<Results>>>,
 }
 
 impl Retention {
@@ -38,7 +40,9 @@ impl Retention {
         let (prunable_heights, receiver) = mpsc::channel();
         let expired_height =
             Arc::new(AtomicU64::new(find_expired_height(&reader, retention_s, Duration::ZERO)));
-        let retention = Self { prunable_heights, expired_height: expired_height.clone() };
+        let results = Arc::<OnceLock<Weak<Results>>>::default();
+        let retention =
+            Self { prunable_heights, expired_height: expired_height.clone(), results: results.clone() };
         spawn_thread("retention", move || {
             let mut prunable_height = 0;
             let (mut newest_height, mut newest_since) = (None, Instant::now());
@@ -54,7 +58,11 @@ impl Retention {
                 );
                 let expired_height = expired_height.load(Ordering::Relaxed);
                 let height = expired_height.min(prunable_height);
-                if heights.get_first_height().is_some_and(|lowest_height| height > lowest_height) {
+                if let Some(lowest_height) =
+                    heights.get_first_height().filter(|&lowest_height| height > lowest_height)
+                    && (results.get().and_then(Weak::upgrade))
+                        .is_none_or(|results| results.prepare_pruning(lowest_height..height))
+                {
                     notifier.send_notification(Notification::Service(ServiceNotification::Prune { height }));
                 }
                 let may_backfill = first_height > expired_height.max(1);
@@ -70,6 +78,11 @@ impl Retention {
             }
         })?;
         Ok(retention)
+    }
+
+    /// Call it before [`Self::allow_pruning`].
+    pub(in crate::service) fn attach_results(&self, results: &Arc<Results>) {
+        self.results.get_or_init(|| Arc::downgrade(results));
     }
 
     pub fn allow_pruning(&self, height: u64) {

@@ -1,0 +1,341 @@
+//! Member 0 is the only archive. The others prune, and keep only roots or statements.
+
+use std::{fs, ops::Range};
+
+use super::*;
+use crate::{
+    certificates::{get_window, iter_windows},
+    root_report::{RootQuery, RootReport},
+};
+
+const ALL_MEMBERS: [usize; MEMBER_COUNT] = [0, 1, 2, 3, 4, 5, 6];
+
+/// What a member has left of the blocks that it has pruned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Remainder {
+    Roots,
+    Statements,
+}
+
+impl Group {
+    /// Every member has applied every block, and has stored its proof.
+    fn with_proven_results() -> Self {
+        let mut group = Self::new(|_, _| Some(0));
+        group.run_for(5);
+        assert_eq!(group.list_proven_heights(0), list_result_heights());
+        group
+    }
+
+    fn delete_files(&self, index: usize, extensions: &[&str]) {
+        let files = self.members[index].replica.directory.path().join(RESULT_DIRECTORY).read_dir().unwrap();
+        let paths = files.map(|file| file.unwrap().path());
+        let deleted =
+            paths.filter(|path| extensions.iter().any(|deleted| path.extension().unwrap() == *deleted));
+        deleted.for_each(|path| fs::remove_file(path).unwrap());
+    }
+
+    /// Unlike `prune_below`, it also deletes the newest segment.
+    fn prune_members(&mut self, indexes: Range<usize>, remainder: Remainder) {
+        for index in indexes {
+            if remainder == Remainder::Statements {
+                self.members[index].prover.prune_roots_below(u64::MAX).unwrap();
+            }
+            self.delete_files(index, &["results", "inserted", "certificates"]);
+            self.members[index].pruned_heights = (1..=BLOCK_COUNT).into();
+        }
+        self.restart_members();
+    }
+
+    /// Runs only until the new disk is ready.
+    fn replace_pruned_disk(&mut self, index: usize) {
+        let pruned_heights = (1..=BLOCK_COUNT).into();
+        self.members[index] = Member { pruned_heights, ..self.create_member(index, |_| None) };
+        let deadline = self.now + Duration::from_secs(10);
+        while self.members[index].reconciler.get_compared_height() < BLOCK_COUNT {
+            assert!(self.now < deadline, "member {index} is not ready");
+            self.run_for(1);
+        }
+    }
+
+    pub(super) fn forge_report(&self, index: usize, request: ResultRequest) -> Vec<u8> {
+        let ResultRequest::Roots { first_height, last_height, first_listed_height, .. } = request else {
+            panic!("{request:?} asks for no roots");
+        };
+        let (query, prover) =
+            (RootQuery::new(first_height, last_height, first_listed_height), &self.members[index].prover);
+        let list_blocks = |heights| prover.list_known_blocks(heights, None).unwrap();
+        let windows =
+            iter_windows(query.heights.clone()).filter(|window| window.end() <= query.heights.end());
+        let statements =
+            windows.map(|window| (*window.start(), ResultStatement::from_blocks(&list_blocks(window))));
+        let report =
+            RootReport { statements: statements.collect(), blocks: list_blocks(query.listed_heights) };
+        let signature = prover.sign_under_id(self.keys.epochs.get_newest().signing_id, &report).unwrap();
+        encode(&Some((report, signature)))
+    }
+
+    /// Returns the heights whose results of `rule` the member signs, for a requester that has them or one that has none.
+    fn list_signed_heights(&self, index: usize, rule: u8) -> Vec<u64> {
+        let source = self.create_member(0, |_| Some(rule));
+        let (prover, membership) = (&self.members[index].prover, self.keys.epochs.get_newest());
+        let mut heights = Vec::new();
+        for window in iter_windows(1..=BLOCK_COUNT) {
+            let blocks = source.prover.list_known_blocks(window.clone(), None).unwrap();
+            let known_root = ResultStatement::from_blocks(&blocks).root;
+            let Some(signed) = prover.sign_blocks(window, known_root).unwrap() else { continue };
+            let signed_blocks = if signed.blocks.is_empty() { &blocks } else { &signed.blocks };
+            let statement = ResultStatement::from_blocks(signed_blocks);
+            assert!(membership.verify_statement(ReplicaId::from_index(index), &statement, &signed.signature));
+            heights.extend(
+                signed_blocks.iter().filter(|block| blocks.contains(block)).map(|block| block.height),
+            );
+        }
+        heights
+    }
+}
+
+#[test]
+fn result_of_the_only_holder_is_proven_after_the_keys_of_its_certificate_are_retired() {
+    for remainder in [Remainder::Roots, Remainder::Statements] {
+        let mut group = Group::with_proven_results();
+        group.prune_members(1..MEMBER_COUNT, remainder);
+        group.start_epoch(&ALL_MEMBERS, 0);
+        assert_eq!(group.list_proven_heights(0), [0; 0]);
+        group.run_for(5);
+        assert_eq!(group.list_quorum_heights(0), list_result_heights(), "{remainder:?}");
+    }
+}
+
+#[test]
+fn only_holder_proves_its_results_after_every_other_disk_and_then_every_key_was_replaced_without_it() {
+    let mut group = Group::with_proven_results();
+    group.prune_members(1..MEMBER_COUNT, Remainder::Statements);
+    group.members[0].behavior = Behavior::Silent;
+    (1..MEMBER_COUNT).for_each(|index| group.replace_pruned_disk(index));
+    group.start_epoch(&ALL_MEMBERS, 0);
+    group.members[0].behavior = Behavior::Honest;
+    group.run_for(5);
+    assert_eq!(group.list_quorum_heights(0), list_result_heights());
+
+    group.members[1] = group.create_member(1, |_| None);
+    group.run_for(10);
+    assert_eq!(group.list_quorum_heights(1), list_result_heights(), "a new archive lacks results");
+}
+
+#[test]
+fn only_holder_proves_results_that_it_has_computed_after_the_others_pruned_them() {
+    for remainder in [Remainder::Roots, Remainder::Statements] {
+        let mut group = Group::with_proven_results();
+        group.prune_members(1..MEMBER_COUNT, remainder);
+        group.members[0] = group.create_member(0, |_| Some(0));
+        group.run_for(5);
+        assert_eq!(group.list_quorum_heights(0), list_result_heights(), "{remainder:?}");
+    }
+}
+
+#[test]
+fn only_holder_proves_results_that_the_others_pruned_before_any_certificate() {
+    for remainder in [Remainder::Roots, Remainder::Statements] {
+        let mut group = Group::new(|_, _| Some(0));
+        group.start_epoch(&[], RECOVERY_VIEW);
+        for member in &group.members[1..] {
+            [1..=13, 10..=BLOCK_COUNT]
+                .into_iter()
+                .for_each(|heights| member.prover.keep_pruned_roots(heights).unwrap());
+        }
+        group.prune_members(1..MEMBER_COUNT, remainder);
+        group.run_for(5);
+        assert_eq!(group.list_quorum_heights(0), list_result_heights(), "{remainder:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the holder lacks the other roots of the window")]
+fn holder_of_part_of_a_window_proves_it_although_no_member_has_the_other_roots() {
+    let mut group = Group::with_proven_results();
+    group.prune_members(1..MEMBER_COUNT, Remainder::Statements);
+    group.members[0] = group.create_member(0, |height| (height <= 12).then_some(0));
+    group.members[0].pruned_heights = (13..=BLOCK_COUNT).into();
+    group.run_for(60);
+    let heights = group.list_quorum_heights(0);
+    assert!(heights.contains(&8), "the whole window has no proof");
+    assert!(heights.contains(&12), "the holder lacks the other roots of the window");
+}
+
+#[test]
+fn holder_of_part_of_a_window_gets_the_other_roots_while_the_members_have_them() {
+    let is_held = |height: &u64| (4..=12).contains(height) || *height > 18;
+    let mut group = Group::with_proven_results();
+    group.prune_members(1..MEMBER_COUNT, Remainder::Roots);
+    group.members[0] = group.create_member(0, |height| is_held(&height).then_some(0));
+    group.members[0].pruned_heights = HeightRanges::from_iter([1..=3, 13..=18]);
+    group.run_for(15);
+    group.prune_members(1..MEMBER_COUNT, Remainder::Statements);
+    group.start_epoch(&ALL_MEMBERS, 0);
+    group.run_for(5);
+    assert_eq!(
+        group.list_quorum_heights(0),
+        Vec::from_iter(list_result_heights().into_iter().filter(is_held))
+    );
+}
+
+#[test]
+fn members_that_each_lack_another_block_agree_on_the_statement_of_its_window() {
+    let mut group = Group::new(|index, height| (index == 0 || height != 8 + index as u64).then_some(0));
+    for index in 1..MEMBER_COUNT {
+        group.members[index].pruned_heights = (8 + index as u64..=8 + index as u64).into();
+    }
+    group.members[0].behavior = Behavior::Silent;
+    group.run_for(60);
+    group.prune_members(1..MEMBER_COUNT, Remainder::Statements);
+    (1..MEMBER_COUNT)
+        .for_each(|index| assert_eq!(group.list_signed_heights(index, 0), list_result_heights()));
+}
+
+#[test]
+fn new_disks_adopt_the_right_roots_whatever_f_members_report() {
+    for behavior in [Behavior::FalseRoots, Behavior::Silent, Behavior::RandomBytes] {
+        let mut group = Group::new(|index, _| Some(u8::from(index > 4 && behavior == Behavior::FalseRoots)));
+        group.members[5..].iter_mut().for_each(|member| member.behavior = behavior);
+        group.run_for(10);
+        group.prune_members(1..5, Remainder::Statements);
+        (1..5).for_each(|index| group.replace_pruned_disk(index));
+        for index in 1..5 {
+            assert_eq!(group.list_signed_heights(index, 0), list_result_heights(), "{behavior:?}");
+            assert_eq!(group.list_signed_heights(index, 1), [0; 0], "{behavior:?}");
+        }
+    }
+}
+
+#[test]
+fn f_members_with_retired_keys_get_no_signature_of_false_results() {
+    for has_true_roots in [false, true] {
+        let mut group = Group::new(|index, _| if index > 4 { Some(1) } else { has_true_roots.then_some(0) });
+        group.members[5..].iter_mut().for_each(|member| member.behavior = Behavior::FalseRoots);
+        group.run_for(10);
+        group.start_epoch(&[0, 1, 2, 3, 4], 0);
+        group.members[5].behavior = Behavior::LeakedKeys([2, 3, 4]);
+        if has_true_roots {
+            group.prune_members(0..5, Remainder::Roots);
+        }
+        group.members[0] = group.create_member(0, |_| None);
+        group.run_for(30);
+        (0..5).for_each(|index| assert_eq!(group.list_signed_heights(index, 1), [0; 0]));
+        assert!(group.members[0].replica.store.list_stored_indexes(1).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn report_counts_once_per_item_and_only_with_the_signature_of_its_sender() {
+    let group = Group::with_proven_results();
+    let (query, membership) = (RootQuery::new(17, 32, 0), group.keys.epochs.get_newest());
+    let is_accepted = |sender: usize, edit_report: fn(&mut RootReport)| {
+        let (mut report, _) = group.members[1].prover.report_roots(&query).unwrap();
+        edit_report(&mut report);
+        let signature = group.keys.keys[1].sign_statement(membership.signing_id, &report);
+        let body = encode(&Some((report, signature)));
+        RootReport::decode_response(&body, &query, ReplicaId::from_index(sender), membership).is_some()
+    };
+    assert!(is_accepted(1, |report| assert_eq!((report.statements.len(), report.blocks.len()), (2, 13))));
+    assert!(!is_accepted(2, |_| {}));
+    assert!(!is_accepted(1, |report| report.statements[1] = report.statements[0]));
+    assert!(!is_accepted(1, |report| report.statements[1].0 = 26));
+    assert!(!is_accepted(1, |report| report.statements[1].0 = 33));
+    assert!(!is_accepted(1, |report| report.blocks[1] = report.blocks[0]));
+    assert!(!is_accepted(1, |report| report.blocks[12].height = 33));
+}
+
+#[test]
+fn request_with_any_heights_gets_a_bounded_response() {
+    let (group, holder) = (Group::with_proven_results(), ReplicaId::from_index(0));
+    let heights = [0, 1, 8, 9, 17, BLOCK_COUNT, u64::MAX - 8, u64::MAX];
+    for (first_height, last_height) in heights.into_iter().flat_map(|first| heights.map(|last| (first, last)))
+    {
+        let known_root = Digest::ZERO;
+        let requests = heights.map(|first_listed_height| ResultRequest::Roots {
+            first_height,
+            last_height,
+            first_listed_height,
+            holder,
+        });
+        for request in requests.into_iter().chain([ResultRequest::Signature {
+            first_height,
+            last_height,
+            known_root,
+            holder,
+        }]) {
+            let size_bytes = group.members[0].prover.serve_request(request).unwrap().len();
+            assert!(size_bytes <= 2 * 44 + 16 * 72 + 73, "{request:?} gets {size_bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn diverged_member_keeps_no_root_of_its_own_results_beyond_their_pruning() {
+    let mut group = Group::new(|index, _| Some(u8::from(index == 1)));
+    group.run_for(10);
+    assert_eq!(group.list_signed_heights(1, 1), list_result_heights());
+    group.prune_members(1..2, Remainder::Roots);
+    assert_eq!(group.list_signed_heights(1, 1), [0; 0]);
+}
+
+#[test]
+fn withdrawn_results_are_not_signed_from_roots_or_statements() {
+    for remainder in [Remainder::Roots, Remainder::Statements] {
+        let mut group = Group::with_proven_results();
+        group.members[1].replica.store.withdraw_results(20).unwrap();
+        group.restart_members();
+        group.run_for(15);
+        group.prune_members(1..2, remainder);
+        let last_height = if remainder == Remainder::Roots { 19 } else { 16 };
+        let expected =
+            Vec::from_iter(list_result_heights().into_iter().filter(|&height| height <= last_height));
+        assert_eq!(group.list_signed_heights(1, 0), expected, "{remainder:?}");
+
+        let copy = Replica::new();
+        copy_results(group.members[1].replica.directory.path(), copy.directory.path(), 0).unwrap();
+        group.members[2] = group.start_member(2, copy);
+        assert_eq!(group.list_signed_heights(2, 0), expected, "{remainder:?} in a backup");
+    }
+}
+
+#[test]
+fn roots_that_a_recovery_may_have_abandoned_are_not_signed_under_the_new_signing_id() {
+    for (remainder, last_height) in [(Remainder::Roots, 21), (Remainder::Statements, *get_window(9).end())] {
+        let mut group = Group::with_proven_results();
+        group.prune_members(0..MEMBER_COUNT, remainder);
+        group.start_epoch_at(23, &[], RECOVERY_VIEW);
+        group.run_for(15);
+        let expected =
+            Vec::from_iter(list_result_heights().into_iter().filter(|&height| height <= last_height));
+        assert_eq!(group.list_signed_heights(1, 0), expected, "{remainder:?}");
+    }
+}
+
+#[test]
+fn restored_results_keep_their_roots_although_they_are_pruned_at_once() {
+    let mut group = Group::with_proven_results();
+    group.members[1] = group.create_member(1, |_| None);
+    let [source, target] = [0, 1].map(|index| group.members[index].replica.directory.path());
+    copy_proven_results(source, target, &*group.log, &group.keys.epochs).unwrap();
+    group.restart_members();
+    group.prune_members(1..2, Remainder::Statements);
+    assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
+}
+
+#[test]
+fn scrub_repairs_a_damaged_file_of_old_statements() {
+    let mut group = Group::with_proven_results();
+    group.run_for(10);
+    group.prune_members(0..MEMBER_COUNT, Remainder::Statements);
+    let name = format!("{RESULT_DIRECTORY}/{:020}.statements", 17);
+    edit_file(&group.members[1].replica.directory.path().join(name), |content| content[20] ^= 1);
+    group.restart_members();
+    group.run_for(15);
+    assert!(!group.list_signed_heights(1, 0).contains(&17), "the damaged statement is recent");
+    for _ in 0..2 {
+        group.now = group.now + Duration::from_secs(600);
+        group.run_for(1);
+    }
+    assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
+}
