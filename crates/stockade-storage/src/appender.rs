@@ -238,6 +238,9 @@ impl Appender {
             self.blocks.segments.rewrites.lock().add_record(segment.base, stored.block.header.height);
         }
         self.manifest.add_final_block(&stored.block);
+        self.manifest
+            .tail
+            .record_references(&stored, self.blocks.segments.find_base(stored.block.header.height));
         self.unpublished_blocks.push(UnpublishedBlock { stored, location, is_complete, is_appended });
         Ok(())
     }

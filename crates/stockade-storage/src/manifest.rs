@@ -59,6 +59,18 @@ pub struct ManifestTail {
     pub proofs: Arc<DetachedProofs>,
     pub rewrites: Rewrites,
     pub provenance: Provenance,
+    /// No final record that was written in this format refers to a batch that is further than this below the segment in
+    /// which its height begins. A batch is appended again with its block, so this stays near the rewrite distance.
+    pub max_reference_bytes: u64,
+}
+
+impl ManifestTail {
+    /// Call it for each final record of the main log. `segment_base` is that of the segment in which its height begins.
+    pub fn record_references(&mut self, stored: &StoredBlock, segment_base: u64) {
+        let locations = stored.batch_locations.iter().filter(|location| **location != Location::default());
+        let distances = locations.map(|location| segment_base.saturating_sub(location.position));
+        self.max_reference_bytes = distances.fold(self.max_reference_bytes, u64::max);
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

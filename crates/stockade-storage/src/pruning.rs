@@ -75,12 +75,18 @@ impl Appender {
         let Ok(Some(earlier_manifest)) = earlier_manifest else { return Ok(0) };
         let ordered_batches =
             earlier_manifest.batches.iter().filter(|(key, _)| !self.manifest.batches.contains_key(key));
+        // The block that ordered an older one refers to a later copy.
+        let min_batch_position = match earlier_manifest.lacks_tail {
+            true => 0,
+            false => first_segment.base.saturating_sub(self.manifest.tail.max_reference_bytes),
+        };
+        let batch_positions = ordered_batches.map(|(_, location)| location.position.max(min_batch_position));
         let mut checkpoints = self.manifest.checkpoints.clone();
         checkpoints.retain(|stored| stored.replay_from_height >= start.height);
-        let first_position = (ordered_batches.map(|(_, location)| location))
-            .chain(checkpoints.iter().map(|stored| &stored.location))
-            .chain(self.manifest.proposals.iter().map(|(_, location)| location))
-            .fold(first_segment.base, |position, location| position.min(location.position));
+        let first_position = batch_positions
+            .chain(checkpoints.iter().map(|stored| stored.location.position))
+            .chain(self.manifest.proposals.iter().map(|(_, location)| location.position))
+            .fold(first_segment.base, u64::min);
         let segment_count = self.blocks.segments.count_segments_below(first_position);
         if segment_count == 0
             || start.height <= self.manifest.first_height

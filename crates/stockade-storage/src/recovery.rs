@@ -285,6 +285,9 @@ fn scan_newest_segments(
             if let Some(stored) = manifest.apply_record(location, kind, body, u64::MAX) {
                 blocks.summaries.restore_summary(&stored.block.summary);
                 suspects.extend(blocks.select_suspect(&stored));
+                manifest
+                    .tail
+                    .record_references(&stored, blocks.segments.find_base(stored.block.header.height));
                 if stored.block.header.height <= segment.previous_height {
                     manifest.tail.rewrites.add_record(segment.base, stored.block.header.height);
                 }
@@ -308,7 +311,7 @@ fn restore_reverted_records(
     final_height: u64,
     manifest: &mut Manifest,
 ) -> Result<(), StorageError> {
-    let first_base = blocks.segments.find_segment(final_height + 1).map_or(0, |segment| segment.base);
+    let first_base = blocks.segments.find_base(final_height + 1);
     let mut reverted = Manifest::default();
     let (mut has_manifest, mut reverted_bytes) = (false, 0);
     for &segment in segments.iter().filter(|segment| segment.base >= first_base) {

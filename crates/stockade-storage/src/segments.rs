@@ -80,6 +80,11 @@ impl Segments {
         self.table.lock().segments.iter().rfind(|segment| segment.previous_height < height).copied()
     }
 
+    /// Returns the base of [`Self::find_segment`], or 0.
+    pub fn find_base(&self, height: u64) -> u64 {
+        self.find_segment(height).map_or(0, |segment| segment.base)
+    }
+
     /// Adds a durably created segment, and truncates its predecessor, which must already be synced.
     pub fn add_segment(&self, segment: Segment) -> Result<(), StorageError> {
         let previous = self.table.lock().segments.last().copied();

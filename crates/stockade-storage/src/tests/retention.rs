@@ -76,7 +76,6 @@ fn prunes_segments_but_keeps_epoch_proofs_and_unordered_batches() {
 }
 
 #[test]
-#[should_panic(expected = "a superseded copy of a batch prevents pruning")]
 fn prunes_below_a_block_whose_batch_was_pending_since_height_1() {
     let (mut history, directory) = (History::generate(1, 120), create_directory());
     // The log gets a second copy when the batch is ordered, and the block refers to that one.
@@ -89,6 +88,30 @@ fn prunes_below_a_block_whose_batch_was_pending_since_height_1() {
     fixture.sync_state(None).unwrap();
     assert!(fixture.writer.flush_items());
     assert!(!segment_path.exists(), "a superseded copy of a batch prevents pruning");
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn keeps_the_only_copy_of_a_batch_that_was_pending_since_height_1() {
+    let mut history = History::generate(1, 120);
+    let batch = history.blocks.iter().rev().find_map(|model| model.batches.last()).unwrap().clone();
+    history.records.retain(|record| !matches!(record, LogRecord::Batch(other) if *other == batch));
+    history.records.insert(0, LogRecord::Batch(batch));
+    for is_restarted in [false, true] {
+        let directory = create_directory();
+        let config = create_config(directory.path(), &history);
+        let mut fixture = Fixture::create_filled(&config, &history);
+        if is_restarted {
+            drop(fixture);
+            fixture = Fixture::open(&config).unwrap();
+        }
+        let segment_path = list_paths(&directory.path().join("log")).remove(1);
+        fixture.writer.prune_below(100);
+        fixture.sync_state(None).unwrap();
+        assert!(fixture.writer.flush_items());
+        assert!(segment_path.exists(), "is_restarted={is_restarted}");
+        fixture.check_all_reads(&history);
+    }
 }
 
 /// Installs a checkpoint at height 40 on a log of 5 blocks, and appends the blocks up to `last_height`.
