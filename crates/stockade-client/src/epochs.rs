@@ -15,6 +15,7 @@ use crate::{
     ClientError, ErrorCode, Failures, ReplicaFailure,
     connections::Stub,
     group::{EpochCheck, Group},
+    mutex::lock,
     proto,
     recovered_chain::{append_proofs, has_signing_id, report_other_history},
 };
@@ -68,6 +69,9 @@ impl Group {
         }
         let started_at = Instant::now();
         let result = self.check_epoch().await;
+        if result.is_ok() {
+            *lock(&self.confirmed_at) = Some(started_at);
+        }
         *newest_check = Some(EpochCheck { started_at, result: result.clone() });
         result
     }

@@ -39,6 +39,8 @@ pub(crate) struct Group {
     pub id: Digest,
     epochs: Arc<Mutex<Arc<EpochChain>>>,
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
+    /// When the newest successful one of those checks started.
+    pub confirmed_at: Arc<Mutex<Option<Instant>>>,
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
@@ -58,6 +60,7 @@ impl Group {
             id,
             epochs: Arc::new(Mutex::new(epochs.into())),
             epoch_check: Arc::default(),
+            confirmed_at: Arc::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
             exact_query_permits: Arc::new(Semaphore::new(MAX_EXACT_QUERIES)),
@@ -74,6 +77,7 @@ impl Group {
             id: self.id,
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
+            confirmed_at: self.confirmed_at.clone(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
             exact_query_permits: self.exact_query_permits.clone(),

@@ -29,6 +29,7 @@ mod epochs;
 mod error;
 mod failure;
 mod group;
+mod history_check;
 mod linger;
 mod link;
 mod link_queue;

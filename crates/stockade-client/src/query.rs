@@ -1,6 +1,7 @@
 //! Asks members until an answer is established.
 //!
-//! Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and
+//! Invariant: a proven answer is taken from any one replica, once [`Group::confirm_history`] has passed.
+//! Claims are counted among the members of one epoch, and
 //! only once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
 //! states that it lacks it, because any member can be an archive.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
@@ -145,6 +146,24 @@ fn count_timeouts(failures: &Failures) -> usize {
 
 type CallResult<Q> = Result<Answer<<Q as Query>::Output, <Q as Query>::Claim>, ReplicaFailure>;
 
+async fn fetch_confirmed_answer<Q: Query>(
+    group: &Arc<Group>,
+    query: &Q,
+    replica: ReplicaId,
+) -> CallResult<Q> {
+    loop {
+        let recovery = group.get_membership().last_recovery;
+        let answer = query.ask_replica(group, replica).await?;
+        if matches!(answer, Answer::Claimed(_)) {
+            return Ok(answer);
+        }
+        group.confirm_history(replica).await?;
+        if group.get_membership().last_recovery == recovery {
+            return Ok(answer);
+        }
+    }
+}
+
 /// The calls of one round, at most one per member.
 struct RoundCalls<Q: Query> {
     tasks: JoinSet<(ReplicaId, CallResult<Q>)>,
@@ -166,7 +185,7 @@ impl<Q: Query> RoundCalls<Q> {
             && let Some(replica) = self.unasked.pop()
         {
             let (group, query) = (group.clone(), query.clone());
-            self.tasks.spawn(async move { (replica, query.ask_replica(&group, replica).await) });
+            self.tasks.spawn(async move { (replica, fetch_confirmed_answer(&group, &query, replica).await) });
         }
     }
 
@@ -245,9 +264,9 @@ fn evaluate_stale_claims<Q: Query>(
 }
 
 /// Returns the first proven answer. A follower's claims and refusals count for nothing.
-async fn ask_followers<Q: Query>(group: &Group, query: Q) -> Option<Q::Output> {
+async fn ask_followers<Q: Query>(group: &Arc<Group>, query: Q) -> Option<Q::Output> {
     for follower in shuffle_followers(group) {
-        match query.ask_replica(group, follower).await {
+        match fetch_confirmed_answer(group, &query, follower).await {
             Ok(Answer::Proven(output)) => return Some(output),
             Ok(Answer::Claimed(_)) => {}
             Err(failure) => tracing::debug!(%failure, "a follower has failed"),

@@ -16,14 +16,12 @@ use crate::{
     Client, ClientError, ErrorCode, FailureKind, Failures, ReplicaFailure,
     connections::Stub,
     group::Group,
+    history_check::MAX_INDEX,
     log_message::LogMessage,
     log_position::LogPosition,
     proto::{self, MessageState},
     query::{Answer, Query, run_query},
 };
-
-/// A page from this index has no message, and proves the replica's newest block.
-const MAX_INDEX: u64 = 1 << 63;
 
 /// The result of [`Client::lookup_message`].
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -270,8 +270,8 @@ impl Client {
                 None => run_query(group, query, deadline - Instant::now()).await?,
             };
             let summary = proven.proof.proof.summary;
-            let is_verified =
-                group.get_cached_proof(summary.height).is_some_and(|known| known.summaries[0] == summary);
+            let is_verified = group.is_history_current()
+                && group.get_cached_proof(summary.height).is_some_and(|known| known.summaries[0] == summary);
             match group.confirm_result_proofs(&[&proven.proof.proof], is_verified).await {
                 Ok(true) => return Ok(proven),
                 Ok(false) => {}

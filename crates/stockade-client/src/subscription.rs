@@ -97,6 +97,9 @@ async fn read_pages(
     {
         progress.is_verifying.store(true, Ordering::Relaxed);
         let (messages, position) = verify_page(group, replica, request, page).await?;
+        if !messages.is_empty() {
+            group.confirm_history(replica).await?;
+        }
         if group.confirm_page_results(&messages).await != Ok(true) {
             let detail = "fewer than a quorum have signed the page's results, and no quorum confirms that their keys are current";
             return Err(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import time
+from types import SimpleNamespace
 
 import grpc
 import pytest
@@ -11,6 +12,7 @@ from test_retired_keys import refuse_as_pruned
 
 from stockade_client import Client, HistoryReplacedError, HistoryUnverifiableError, UnavailableError
 from stockade_client import stockade_pb2 as pb
+from stockade_client.epochs import MAX_INDEX
 from stockade_client.reads import confirm_block, verify_page
 
 
@@ -252,3 +254,45 @@ def test_subscription_at_a_pruned_block_waits_for_the_archive_after_a_recovery(
         with contextlib.suppress(UnavailableError):
             messages = subscription.receive_messages()
     assert messages[0].index == 1
+
+
+def test_member_with_the_abandoned_history_cannot_serve_it_to_a_new_client(
+    create_group, create_mocked_client, tmp_path
+):
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        client.submit_message(b"kept", entry=0)
+        group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+        client.submit_message(b"lost", entry=0)
+        pages = {
+            index: client._connections.call_method(0, "Read", pb.ReadRequest(from_index=index), pb.Page, 30)
+            for index in (1, MAX_INDEX)
+        }
+    old_group = SimpleNamespace(
+        base_port=group.base_port, group_file=shutil.copy(group.group_file, tmp_path / "old.toml")
+    )
+    recover_group(group, backup)
+    with Client(group.group_file) as client:
+        assert client.submit_message(b"new").index == 1
+
+    def create_deceived_client():
+        """The member that it asks first is the hostile one."""
+        asked_replicas = []
+
+        def create_handlers(replica):
+            def handle_read(forward, request, context):
+                asked_replicas.append(replica)
+                return pages[request.from_index] if replica == asked_replicas[0] else forward(request)
+
+            def handle_subscribe(forward, request, context):
+                response = handle_read(forward, request, context)
+                return iter([response]) if isinstance(response, pb.Page) else response
+
+            return {"Read": handle_read, "Subscribe": handle_subscribe}
+
+        return create_mocked_client({replica: create_handlers(replica) for replica in range(4)}, range(4), old_group)
+
+    assert [message.payload for message in create_deceived_client().read_messages(1, 1)] == [b"new"]
+    with create_deceived_client().subscribe(1) as subscription:
+        assert next(subscription).payload == b"new"

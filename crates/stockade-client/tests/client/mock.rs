@@ -65,12 +65,15 @@ pub enum Behavior {
     MalformedStatus,
     /// Refuses pages and blocks as pruned.
     PruneLog,
+    /// Serves the pages from before the last recovery.
+    ServeAbandonedLog,
     /// Sends a subscriber one block per page.
     ShortPages,
     /// Saves messages, and replies with `is_late`.
     Late,
 }
 
+#[derive(Clone)]
 pub struct Block {
     messages: Vec<Message>,
     tree: MerkleTree,
@@ -81,6 +84,8 @@ pub struct Log {
     /// Its membership and keys sign new blocks.
     pub signers: TestGroup,
     blocks: Vec<Block>,
+    /// The log before the last recovery.
+    abandoned_blocks: Vec<Block>,
     pub behaviors: [Behavior; SERVER_COUNT],
     /// The replicas that show only the first epoch.
     pub epoch_hiders: Vec<usize>,
@@ -176,6 +181,7 @@ impl Log {
 
     /// Abandons the blocks above `height`, and closes the epoch.
     pub fn recover_from_height(&mut self, height: usize) {
+        self.abandoned_blocks.clone_from(&self.blocks);
         self.blocks.truncate(height);
         self.start_epoch(ReplicaId::from_index(3), RECOVERY_VIEW);
     }
@@ -298,14 +304,15 @@ impl Log {
 
     /// Returns at most two blocks.
     fn read_page(&self, replica: usize, from_index: u64) -> proto::Page {
-        if let Some(newest) = self.blocks.last().filter(|_| from_index > u64::MAX / 2) {
+        let behavior = self.behaviors[replica];
+        let log = if behavior == Behavior::ServeAbandonedLog { &self.abandoned_blocks } else { &self.blocks };
+        if let Some(newest) = log.last().filter(|_| from_index > u64::MAX / 2) {
             return proto::Page { block_proof: encode(&newest.proof).into(), ..Default::default() };
         }
-        let behavior = self.behaviors[replica];
         let start_index = from_index + u64::from(behavior == Behavior::OmitFirstMessage);
         let forged_message = Message::new(self.signers.membership.group_id, b"", 0, b"forged").unwrap();
         let forged = (behavior == Behavior::ForgeFirstBlock).then(|| self.forge_first_block(forged_message));
-        let stored = forged.as_ref().map_or(&self.blocks[..], std::slice::from_ref);
+        let stored = forged.as_ref().map_or(&log[..], std::slice::from_ref);
         let unread =
             stored.iter().skip_while(|block| block.proof.summaries[0].get_end_index() <= start_index);
         let blocks: Vec<_> = unread.take(if behavior == Behavior::ShortPages { 1 } else { 2 }).collect();
@@ -647,6 +654,7 @@ impl MockGroup {
         let log = Log {
             signers: TestGroup::new(4),
             blocks: Vec::new(),
+            abandoned_blocks: Vec::new(),
             behaviors,
             epoch_hiders: Vec::new(),
             stale_replicas: Vec::new(),

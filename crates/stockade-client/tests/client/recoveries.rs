@@ -1,9 +1,9 @@
 //! A client that keeps running across a recovery from backups.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use stockade_client::{ClientConfig, ClientError};
-use stockade_types::{FORMAT_VERSION, RECOVERED_EPOCH_VERSION, testing::TestGroup};
+use stockade_client::{ClientConfig, ClientError, ErrorCode};
+use stockade_types::{FORMAT_VERSION, RECOVERED_EPOCH_VERSION, ReplicaId, testing::TestGroup};
 
 use crate::{
     mock::{Behavior, MockGroup},
@@ -247,4 +247,68 @@ async fn subscription_is_unverifiable_after_a_lossless_recovery_if_every_member_
     let mut resumed = group.create_client(ClientConfig::default()).subscribe(subscription.get_next_index());
     let messages = resumed.receive_messages().await.unwrap();
     assert_eq!(Vec::from_iter(messages.iter().map(|message| message.index)), [1, 2]);
+}
+
+/// The spare replica is a hostile follower, and replica 0 a hostile member. The kept block has one message, the abandoned
+/// ones have two each, and the new one has three.
+fn start_group_with_abandoned_log() -> MockGroup {
+    let group = MockGroup::start(&[]);
+    let mut log = group.lock_log();
+    [1, 2, 2, 2].into_iter().for_each(|message_count| log.append_block(message_count, &[]));
+    log.recover_from_height(1);
+    log.append_block(3, &[]);
+    (log.behaviors[0], log.behaviors[4]) = (Behavior::ServeAbandonedLog, Behavior::ServeAbandonedLog);
+    log.epoch_hiders = vec![0, 4];
+    drop(log);
+    group
+}
+
+fn create_follower_config(group: &MockGroup) -> ClientConfig {
+    ClientConfig {
+        followers: vec![group.api_addresses[&ReplicaId::from_index(4)].clone()],
+        ..Default::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_with_epochs_from_before_a_recovery_returns_no_abandoned_message() {
+    let group = start_group_with_abandoned_log();
+    let expected = group.lock_log().list_messages().split_off(1);
+    let create_client = || group.create_client(create_follower_config(&group));
+    let member_subscription = group.create_client(ClientConfig::default()).subscribe(1);
+    for messages in [
+        create_client().read_messages(1, 0).await,
+        create_client().subscribe(1).receive_messages().await,
+        member_subscription.with_preferred_replica(ReplicaId::from_index(0)).receive_messages().await,
+    ] {
+        assert_eq!(Vec::from_iter(messages.unwrap().into_iter().map(|entry| entry.message)), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_history_needs_a_quorum_or_allow_stale() {
+    let group = start_group_with_abandoned_log();
+    group.lock_log().unavailable_replicas = vec![1, 2, 3];
+    group.lock_log().epoch_refusals[1..4].fill(Some(ErrorCode::Unavailable));
+    let error = group.create_client(create_follower_config(&group)).read_messages(1, 0).await.unwrap_err();
+    assert!(
+        matches!(error, ClientError::Unavailable(_)) && error.to_string().contains("no recent block"),
+        "{error}"
+    );
+    let client = group.create_client(ClientConfig { allow_stale: true, ..create_follower_config(&group) });
+    assert_eq!(client.read_messages(1, 0).await.unwrap().len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recent_block_of_the_source_replaces_the_quorum_unless_it_is_from_the_future() {
+    for (lead_ms, asks_members) in [(2_000, false), (60_000, true)] {
+        let group = MockGroup::start(&[]);
+        (0..4).for_each(|_| group.lock_log().append_block(1, &[]));
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        group.lock_log().timestamp_offset_ms = now_ms + lead_ms - 5_000;
+        group.lock_log().append_block(0, &[]);
+        let client = group.create_client(create_follower_config(&group));
+        assert_eq!(client.read_messages(0, 1).await.unwrap().len(), 1);
+        assert_eq!(group.lock_log().epoch_request_counts != [0; 5], asks_members, "lead_ms={lead_ms}");
+    }
 }

@@ -10,7 +10,7 @@ from typing import Self, TypeVar
 
 from .chunks import NONCE_BYTES, Chunk, ChunkWindow, Results
 from .connections import Connections, LogPosition
-from .epochs import EpochChecker
+from .epochs import MAX_INDEX, EpochChecker
 from .errors import (
     BatchError,
     ConfigurationError,
@@ -26,7 +26,7 @@ from .group import Group, decode_block_proof
 from .messages import LogMessage, Message
 from .options import ClientOptions, FilePath
 from .queries import Query, QueryRun
-from .reads import MAX_INDEX, LogEndQuery, LookupQuery, PageQuery, confirm_block
+from .reads import LogEndQuery, LookupQuery, PageQuery, confirm_block
 from .receipts import Receipt
 from .result_proofs import MAX_RESULT_BYTES, ProvenResult
 from .result_verifier import ResultVerifier

@@ -3,6 +3,9 @@
 Invariant: an answer that rests on counting members is returned only after a quorum of those members has confirmed, with
 a read barrier, that there is no later epoch, or has signed that answer.
 The bound of f hostile members holds for the current epoch only; in an older one, replaced members add to it.
+Invariant: without `allow_stale`, a read returns proven data only while the client has verified a block of the last
+MAX_EVIDENCE_AGE_S, or a quorum has confirmed its epoch within that time. An abandoned block keeps its certificate, but
+a recovery completes 5 s after a quorum has stopped, and that group can neither certify a block nor confirm an epoch.
 Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
 """
 
@@ -11,6 +14,7 @@ import threading
 import time
 from contextlib import suppress
 
+from . import stockade_pb2 as pb
 from .calls import CallSet
 from .codec import Epoch
 from .connections import Connections, OtherHistoryError
@@ -18,6 +22,10 @@ from .failures import REPLICA_ERRORS, Failures, ReplicaError
 
 # The interval between the searches for a later epoch while members fail. No answer rests on a check that old.
 EPOCH_CHECK_LIFETIME_S = 2.0
+# The rest of the 5 s covers a local clock that is behind block time.
+MAX_EVIDENCE_AGE_S = 3.0
+# A page from this index has no message, and proves the replica's newest block.
+MAX_INDEX = 2**63
 # A confirmation takes one commit.
 MIN_CHECK_TIMEOUT_S = 5.0
 # A check leaves its calls to silent members open, and each occupies a thread until its timeout.
@@ -30,6 +38,8 @@ class EpochChecker:
         self._lock = threading.Lock()
         self._started_at = -math.inf
         self._is_confirmed = False
+        # When the newest successful check started.
+        self._confirmed_at = -math.inf
         self._has_loaded_parameters = False
         self._call_permits: dict[int, threading.Semaphore] = {}
         # Of the newest check.
@@ -44,7 +54,30 @@ class EpochChecker:
                 while (is_confirmed := self._check_epoch()) is None:
                     pass
                 self._started_at, self._is_confirmed = started_at, is_confirmed
+                if is_confirmed:
+                    self._confirmed_at = started_at
             return self._is_confirmed
+
+    def _is_history_current(self) -> bool:
+        summary = self._connections.newest_summary
+        return (
+            self._connections.options.allow_stale
+            # A block from the future shows that the clocks disagree, and so has no known age.
+            or (summary is not None and abs(time.time() - summary.timestamp_ms / 1000) < MAX_EVIDENCE_AGE_S)
+            or time.monotonic() - self._confirmed_at < MAX_EVIDENCE_AGE_S
+        )
+
+    def confirm_history(self, source: int, timeout_s: float) -> None:
+        """Call it after verifying an answer of `source`. If it reveals a recovery, the caller discards that answer."""
+        if not self._is_history_current():
+            # The block's timestamp is the evidence, so the source needs no read barrier.
+            request = pb.ReadRequest(from_index=MAX_INDEX, allow_stale=True)
+            with suppress(*REPLICA_ERRORS):
+                page = self._connections.call_method(source, "Read", request, pb.Page, timeout_s)
+                self._connections.verify_block_proof(source, page.block_proof)
+        if not (self._is_history_current() or self.confirm_epoch(MAX_EVIDENCE_AGE_S)):
+            detail = "it proves no recent block, and no quorum confirms that no recovery has abandoned its history"
+            raise ReplicaError("unconfirmed", detail)
 
     def load_parameters(self) -> None:
         """Look for a later epoch, until a member has answered once. The group file's parameters may be outdated."""

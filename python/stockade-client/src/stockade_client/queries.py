@@ -1,8 +1,9 @@
 """Asks members until an answer is established.
 
-Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and only
-once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
-states that it lacks it, because any member can be an archive.
+Invariant: a proven answer is taken from any one replica, once `confirm_history` has passed.
+Claims are counted among the members of one epoch, and only once a check that started after them has confirmed that
+epoch as current. History is `pruned` only if every member states that it lacks it, because any member can be an
+archive.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
 
@@ -131,6 +132,16 @@ class QueryRun(Generic[T, Claim]):
                 time.sleep(self._query.prepare_retry(self._claims, epoch))
         raise UnavailableError(self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}"))
 
+    def _fetch_confirmed_answer(self, replica: int, timeout_s: float) -> Proven[T] | Claim:
+        while True:
+            recovery = self._connections.group.last_recovery
+            answer = self._query.ask_replica(self._connections, replica, timeout_s)
+            if not isinstance(answer, Proven):
+                return answer
+            self._checker.confirm_history(replica, timeout_s)
+            if self._connections.group.last_recovery == recovery:
+                return answer
+
     def _ask_followers(self) -> Proven[T] | None:
         """Their claims and refusals count for nothing. They get at most half of the time."""
         connections = self._connections
@@ -139,7 +150,7 @@ class QueryRun(Generic[T, Claim]):
             if (timeout_s := min(self._request_timeout_s, end_time - time.monotonic())) <= 0:
                 break
             try:
-                if isinstance(answer := self._query.ask_replica(connections, follower, timeout_s), Proven):
+                if isinstance(answer := self._fetch_confirmed_answer(follower, timeout_s), Proven):
                     return answer
             except REPLICA_ERRORS as error:
                 if convert_error(error).code not in self._query.REFUSAL_ERRORS:
@@ -152,7 +163,7 @@ class QueryRun(Generic[T, Claim]):
     def _run_round(self, epoch: Epoch) -> Proven[T] | Established[T] | None:
         connections, query, timeout_s = self._connections, self._query, self._request_timeout_s
         unasked = connections.rank_replicas(self._rotation)[::-1]
-        calls = CallSet(lambda replica: query.ask_replica(connections, replica, timeout_s))
+        calls = CallSet(lambda replica: self._fetch_confirmed_answer(replica, timeout_s))
         unanswered: set[int] = set()
         overdue: set[int] = set()
         self._claims = []

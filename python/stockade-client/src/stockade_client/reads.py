@@ -9,7 +9,7 @@ from . import stockade_pb2 as pb
 from .calls import CallSet
 from .codec import Epoch, Summary
 from .connections import Connections, LogPosition
-from .epochs import EpochChecker
+from .epochs import MAX_INDEX, EpochChecker
 from .errors import ExpiredError, HistoryUnverifiableError, UnavailableError, VerificationError
 from .failures import REPLICA_ERRORS, ReplicaError, convert_error, describe_failures
 from .group import decode_block_proof
@@ -20,8 +20,6 @@ from .receipts import Receipt
 from .result_proofs import MAX_RESULT_BYTES, BlockResultProof, verify_result_tree
 from .result_verifier import ResultVerifier
 from .services import SERVICE_REFUSAL_ERRORS
-
-MAX_INDEX = 2**63
 
 
 def get_end_index(position: LogPosition | None) -> int:

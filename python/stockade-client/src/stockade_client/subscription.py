@@ -322,6 +322,8 @@ class Subscription:
         self._waiting_since = None
         self._stream.acknowledge_response()
         messages, position = verify_page(self._connections, replica, response, self._stream_index, self._verifier)
+        if messages:
+            self._checker.confirm_history(replica, stall_timeout_s)
         self._has_received_page = True
         self._silent_replicas.clear()
         self._slow_replicas.clear()
