@@ -20,6 +20,8 @@ use stockade_types::{
 
 use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotConfig};
 
+pub const MAX_UPSTREAMS: usize = 16;
+
 /// By default the links share one second of the capacity as their windows, and at least this much.
 const MIN_GROUP_WINDOW_BYTES: u64 = 12 << 20;
 const MAX_DEFAULT_WINDOW_BYTES: u64 = 8 << 20;

@@ -19,7 +19,7 @@ use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
 
 use crate::{
     DriverHandle, NodeError, NodeEvent, NodeStatus, Submission,
-    health::HealthMonitor,
+    health_monitor::HealthMonitor,
     history_server::{HistoryResponse, HistoryServer},
     latency::{Stage, StageLatencies},
     node_status::{Timestamp, get_boot_time, get_unix_ms},

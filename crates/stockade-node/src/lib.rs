@@ -69,6 +69,7 @@ mod follower;
 mod group_file_monitor;
 mod handle;
 mod health;
+mod health_monitor;
 mod history_server;
 mod identity;
 mod latency;
@@ -76,6 +77,7 @@ mod memory;
 mod mutex;
 mod node;
 mod node_status;
+mod problem;
 mod service;
 mod setup;
 mod status_log;
@@ -89,11 +91,11 @@ pub use event::{Event, EventKind};
 pub use event_loop_load::EventLoopLoad;
 pub use follower::{FollowerConfig, FollowerSettings, run_follower};
 pub(crate) use handle::{DriverHandle, EventReceiver, NodeEvent, NodeHandle, Submission, SubmitError};
-pub use health::{Cause, Problem};
 pub use identity::{IdentityError, generate_seed, load_identity, read_key_file, read_stored_membership};
 pub use memory::MemoryBudget;
 pub use node::{run_node, run_service, run_wrapped_service};
 pub(crate) use node_status::NodeStatus;
+pub use problem::{Cause, Problem};
 pub use service::{
     Application, ArtifactError, ArtifactEvent, ArtifactKind, ArtifactPriority, ArtifactSubscription,
     ArtifactVerdict, BlockOutcome, Bytes, Digest, HeldResults, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES,

@@ -17,7 +17,8 @@ use stockade_types::{EpochChain, ReplicaId};
 
 use crate::{
     ServiceStatus,
-    health::{Cause, Health, Problem},
+    health::Health,
+    problem::{Cause, Problem},
 };
 
 /// Five times the interval between status updates.

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, num::NonZeroU64};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
-use crate::{SnapshotId, SpaceReport, service::MAX_OFFERS};
+use crate::{SnapshotId, snapshot_limits::MAX_OFFERS};
 
 /// A sender with more ranges merges its smallest gaps.
 pub const MAX_STATED_RANGES: usize = 64;
@@ -259,4 +259,13 @@ impl PeerInventory {
     pub fn get_snapshot_holders(&self, id: SnapshotId) -> MemberSet {
         self.select_peers(|inventory| inventory.offers.iter().any(|offer| offer.id == id))
     }
+}
+
+/// What a member has concluded from the inventories that it holds, its own included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpaceReport {
+    /// `f + 1` members state `is_space_low`.
+    pub is_group_low: bool,
+    /// A quorum states `is_group_low`.
+    pub is_confirmed: bool,
 }

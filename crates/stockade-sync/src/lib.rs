@@ -18,6 +18,7 @@ mod removal;
 mod replay;
 mod replay_rate;
 mod service;
+mod snapshot_limits;
 mod status;
 mod storage_input;
 mod tuning;
@@ -28,17 +29,19 @@ pub use history::{
     MAX_HEADERS_PER_RESPONSE, Purpose, StoredHistory, build_history_response,
 };
 pub use inventory::{
-    Inventory, MAX_STATED_RANGES, PeerInventory, SnapshotOffer, SnapshotPolicy, SnapshotUse,
+    Inventory, MAX_STATED_RANGES, PeerInventory, SnapshotOffer, SnapshotPolicy, SnapshotUse, SpaceReport,
 };
-pub use protocol::{CatchUpContext, CatchUpEvent, CatchUpFrame, CatchUpRequest, CatchUpResponse};
+pub use protocol::{
+    ArtifactContent, CatchUpContext, CatchUpEvent, CatchUpFrame, CatchUpRequest, CatchUpResponse,
+};
 pub use recovery_notices::create_recovery_notification;
 pub use service::{
-    ArtifactContent, ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict,
-    GroupSpace, MAX_ARTIFACT_BYTES, MAX_ARTIFACT_BYTES_PER_MEMBER, MAX_ARTIFACT_BYTES_PER_S,
-    MAX_ARTIFACT_KINDS, MAX_ARTIFACT_SLOTS, MAX_HELD_SNAPSHOTS, MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES,
-    MIN_ARTIFACT_CHARGE_BYTES, ResultGroup, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput,
-    ServiceOutput, SlotId, SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotSource, SpaceReport,
-    StateSample, compute_chunk_digest,
+    ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict, GroupSpace,
+    MAX_ARTIFACT_BYTES, MAX_ARTIFACT_BYTES_PER_MEMBER, MAX_ARTIFACT_BYTES_PER_S, MAX_ARTIFACT_KINDS,
+    MAX_ARTIFACT_SLOTS, MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, MIN_ARTIFACT_CHARGE_BYTES, ResultGroup,
+    SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput, SlotId,
+    SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotSource, StateSample, compute_chunk_digest,
 };
+pub use snapshot_limits::MAX_HELD_SNAPSHOTS;
 pub use status::{CatchUpBlocker, CatchUpStatus};
 pub use storage_input::{SnapshotSettings, StorageInput};

@@ -12,11 +12,12 @@ use serde::Deserialize;
 use stockade_client::ClientTlsConfig;
 use stockade_types::{Digest, MAX_TOML_FILE_BYTES, PublicKey, ReplicaId, parse_toml, read_text_file};
 
-use crate::{ApiConfig, ConfigError, NodeConfig, ServiceConfig, SnapshotConfig, merge_tables};
+use crate::{
+    ApiConfig, ConfigError, NodeConfig, ServiceConfig, SnapshotConfig, config::MAX_UPSTREAMS, merge_tables,
+};
 
 /// Binds a data directory to followers. It is neither a member's key, nor the zeros of a backup.
 pub const FOLLOWER_KEY: PublicKey = PublicKey([0xff; 32]);
-pub const MAX_UPSTREAMS: usize = 16;
 /// Replaces a member's defaults, which protect its submissions from readers.
 const DEFAULT_SETTINGS: &str = "
 [api]

@@ -1,27 +1,9 @@
 //! Decides whether a follower serves the current log, and if not, why.
 
-use serde::Serialize;
 use stockade_replica::UnreadyCause;
-use stockade_types::{HeightRanges, READ_LEASE_DURATION};
+use stockade_types::READ_LEASE_DURATION;
 
-use crate::{Cause, NodeStatus};
-
-/// The field `follower` of `GET /v1/status`.
-#[derive(Clone, Debug, Default, Serialize)]
-pub(crate) struct FollowerStatus {
-    /// The source of the newest block: the address of a configured upstream, or `member N`.
-    pub upstream: Option<String>,
-    /// Why the last source failed. It stays while another one works.
-    pub upstream_error: Option<String>,
-    /// Since the start.
-    pub upstream_failure_count: u64,
-    /// Why the newest confirmation by the members failed, if it did.
-    pub confirmation_error: Option<String>,
-    /// The retained heights below the head that are not stored.
-    pub missing_ranges: HeightRanges,
-    /// The retained messages whose results the sources claim, and that are overdue.
-    pub missing_result_ranges: HeightRanges,
-}
+use crate::{Cause, NodeStatus, health::FollowerStatus};
 
 impl FollowerStatus {
     pub fn list_warnings(&self, node_status: &NodeStatus) -> Vec<String> {

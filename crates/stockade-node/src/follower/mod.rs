@@ -33,11 +33,8 @@ use stockade_storage::{Storage, StorageError};
 use stockade_types::{EpochChain, GroupFile};
 use tokio::{runtime::Runtime, task::JoinSet};
 
+pub(crate) use self::config::FOLLOWER_KEY;
 pub use self::config::{FollowerConfig, FollowerSettings};
-pub(crate) use self::{
-    config::{FOLLOWER_KEY, MAX_UPSTREAMS},
-    health::FollowerStatus,
-};
 use self::{event_loop::EventLoop, upstream::Upstream};
 use crate::{
     ABANDONED_FILE, Application, IdentityError, NodeError, NodeStatus, ServiceHandle,
@@ -54,6 +51,7 @@ use crate::{
     node_status::get_boot_time,
     service::ServiceHost,
 };
+pub(crate) use crate::{config::MAX_UPSTREAMS, health::FollowerStatus};
 
 /// One decodes the connection while another verifies, and a third fills a gap.
 const UPSTREAM_THREAD_COUNT: usize = 3;

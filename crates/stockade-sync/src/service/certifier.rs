@@ -24,15 +24,11 @@ use stockade_types::{
 };
 
 use super::{ServiceOutput, SnapshotId, pin::SnapshotPin};
-use crate::tuning::certifier::{SIGNATURE_CHECK_BURST, SIGNATURE_CHECKS_PER_S};
-use crate::{PeerInventory, SnapshotOffer, SnapshotPolicy};
-
-/// Without a pinned snapshot, and without those of a recovery.
-pub const MAX_HELD_SNAPSHOTS: usize = 3;
-/// Two confirmed snapshots, and both of a recovery. Peers without earlier ones need a quorum for each of those.
-const MAX_SNAPSHOTS_AFTER_RECOVERY: usize = MAX_HELD_SNAPSHOTS + 1;
-/// Includes a pinned snapshot.
-pub(crate) const MAX_OFFERS: usize = MAX_SNAPSHOTS_AFTER_RECOVERY + 1;
+use crate::{
+    PeerInventory, SnapshotOffer, SnapshotPolicy,
+    snapshot_limits::{MAX_HELD_SNAPSHOTS, MAX_SNAPSHOTS_AFTER_RECOVERY},
+    tuning::certifier::{SIGNATURE_CHECK_BURST, SIGNATURE_CHECKS_PER_S},
+};
 
 /// What is known of a held snapshot, in any epoch. It never moves up this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -5,19 +5,9 @@
 //! wherever a correct leader applies it. If `f + 1` correct members are low, all reach the last state.
 //! Rationale: each claim is derived only from claims of the round before, so no state sustains itself.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Membership, ReplicaId, Thresholds};
 
-use crate::PeerInventory;
-
-/// What a member has concluded from the inventories that it holds, its own included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SpaceReport {
-    /// `f + 1` members state `is_space_low`.
-    pub is_group_low: bool,
-    /// A quorum states `is_group_low`.
-    pub is_confirmed: bool,
-}
+use crate::{PeerInventory, inventory::SpaceReport};
 
 /// Each state includes the effects of the ones before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

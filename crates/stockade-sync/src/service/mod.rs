@@ -30,7 +30,7 @@ use crate::CatchUpStatus;
 
 pub(crate) use self::{
     artifacts::ArtifactPool,
-    certifier::{Certifier, MAX_OFFERS},
+    certifier::Certifier,
     divergence::DivergenceMonitor,
     download::Download,
     downloader::Downloader,
@@ -39,9 +39,9 @@ pub(crate) use self::{
     schedule::SnapshotSchedule,
 };
 pub use self::{
-    certifier::{MAX_HELD_SNAPSHOTS, SnapshotCertification},
+    certifier::SnapshotCertification,
     divergence::StateSample,
-    group_space::{GroupSpace, SpaceReport},
+    group_space::GroupSpace,
     kinds::{
         ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict, MAX_ARTIFACT_BYTES,
         MAX_ARTIFACT_BYTES_PER_MEMBER, MAX_ARTIFACT_BYTES_PER_S, MAX_ARTIFACT_KINDS, MAX_ARTIFACT_SLOTS,
@@ -53,7 +53,6 @@ pub use self::{
     },
     results::ResultGroup,
 };
-pub use crate::protocol::ArtifactContent;
 
 /// The input from which the replica's part of the snapshot at `height` is written.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use std::{num::NonZeroU64, time::Duration};
 use stockade_types::{Digest, Instant, ReplicaId, testing::TestGroup};
 
 use super::*;
-use crate::{Inventory, PeerInventory, SnapshotOffer, SnapshotPolicy, SnapshotUse};
+use crate::{Inventory, MAX_HELD_SNAPSHOTS, PeerInventory, SnapshotOffer, SnapshotPolicy, SnapshotUse};
 
 const SNAPSHOT_BYTES: u64 = 10_000_000;
 /// The duration of a pin of [`SNAPSHOT_BYTES`].

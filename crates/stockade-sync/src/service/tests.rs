@@ -7,7 +7,7 @@ use stockade_gossip::Outcome;
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId, encode, testing::TestGroup};
 
 use super::*;
-use crate::{CatchUpFrame, CatchUpRequest};
+use crate::{ArtifactContent, CatchUpFrame, CatchUpRequest};
 
 const KIND: ArtifactKind = ArtifactKind {
     id: 7,

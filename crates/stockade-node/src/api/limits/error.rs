@@ -5,12 +5,11 @@ use std::{fmt, time::Duration};
 use hyper::StatusCode;
 use serde_json::{Value, json};
 use stockade_proto::{ERROR_CODE_HEADER, ErrorCode};
-use stockade_replica::BusyCause;
 use stockade_storage::ReadError;
 use stockade_types::MessageError;
 use tonic::{Code, Status, metadata::AsciiMetadataValue};
 
-use crate::{NodeStatus, Problem, SubmitError};
+use crate::Problem;
 
 /// For limits of the API itself, which clear as soon as earlier requests complete.
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -56,18 +55,6 @@ impl ApiError {
     pub fn with_cause(mut self, cause: &'static str) -> Self {
         self.details.push(("cause", cause.into()));
         self
-    }
-
-    /// For a replica that is not caught up. `node_status` may not show the cause yet, or no longer.
-    pub fn from_unready_status(node_status: &NodeStatus) -> Self {
-        match &node_status.get_health().problem {
-            Some(problem) => Self::from_problem(ErrorCode::Unavailable, problem),
-            None => Self::new(
-                ErrorCode::Unavailable,
-                "the replica is catching up, is not a voter, has no quorum, has had no recent block, or lacks \
-                 the link to the leader that a message above 32 KiB needs",
-            ),
-        }
     }
 
     /// Stands for the evidence of a read that no barrier has preceded.
@@ -147,17 +134,6 @@ impl From<MessageError> for ApiError {
     fn from(error: MessageError) -> Self {
         let is_too_large = matches!(error, MessageError::PayloadTooLarge(_));
         Self::new(if is_too_large { ErrorCode::TooLarge } else { ErrorCode::Invalid }, error)
-    }
-}
-
-impl From<SubmitError> for ApiError {
-    fn from(error: SubmitError) -> Self {
-        match error {
-            SubmitError::QueueFull => {
-                Self::new(ErrorCode::Busy, error).with_cause(BusyCause::HostQueue.get_name())
-            }
-            SubmitError::Stopped => Self::new(ErrorCode::Unavailable, error),
-        }
     }
 }
 

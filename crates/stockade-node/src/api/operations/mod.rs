@@ -8,6 +8,7 @@ mod governance;
 mod latency_recorder;
 mod log_progress;
 mod monitoring;
+mod node_errors;
 mod reads;
 mod service_calls;
 mod submissions;

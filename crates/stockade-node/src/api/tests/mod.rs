@@ -37,7 +37,7 @@ use tonic::transport::{Channel, Endpoint};
 use super::{ApiConfig, ApiResources, operations::encode_base64, serve_api};
 use crate::{
     DriverHandle, NodeConfig, NodeEvent, NodeStatus, Submission, handle::create_handles,
-    health::HealthMonitor, node_status::get_boot_time,
+    health_monitor::HealthMonitor, node_status::get_boot_time,
 };
 
 const REPLICA: ReplicaId = ReplicaId::from_index(0);

@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use tonic::{Code, Status, body::Body, transport::Channel};
 use tower::ServiceExt;
 
-use super::{describe_status, proto};
+use super::proto;
 use crate::service::{MAX_RESULT_BYTES, ServiceError};
 
 const RESULTS_FIELD_NUMBER: u32 = 1;
@@ -130,6 +130,10 @@ fn decode_response(
         other_fields.extend(read_truncated(&mut reader, size_bytes, size_bytes)?);
     }
     Ok(proto::ApplyBlockResponse::decode(Bytes::from(other_fields))?)
+}
+
+pub(super) fn describe_status(status: Status) -> String {
+    format!("gRPC status {:?}: {}", status.code(), status.message())
 }
 
 #[cfg(test)]

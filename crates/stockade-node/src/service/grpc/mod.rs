@@ -34,7 +34,7 @@ use tokio::{net::UnixStream, runtime::Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
 
 use self::{
-    block_call::call_apply_block,
+    block_call::{call_apply_block, describe_status},
     call_record::CallRecord,
     proto::{application_client::ApplicationClient, validate_artifact_response::Verdict},
 };
@@ -81,10 +81,6 @@ fn create_client(channel: Channel) -> ApplicationClient<Channel> {
 /// A service can return the same code, but the gRPC library's text names the limit.
 fn exceeds_decoding_limit(status: &Status) -> bool {
     status.code() == Code::OutOfRange && status.message().ends_with(&format!("{MAX_RESPONSE_BYTES} bytes"))
-}
-
-fn describe_status(status: Status) -> String {
-    format!("gRPC status {:?}: {}", status.code(), status.message())
 }
 
 fn to_proto_artifact(SlotId { kind, origin, slot }: SlotId, body: Option<Bytes>) -> proto::Artifact {

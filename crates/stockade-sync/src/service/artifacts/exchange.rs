@@ -3,8 +3,6 @@
 //! Invariant: a peer is sent the current advert of each changed slot, so nothing queues. Adverts of unknown kinds,
 //! beyond a kind's limits or beyond the peer's advert quota are dropped without blame.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use stockade_gossip::TokenBucket;
 use stockade_types::{Channel, Digest, Instant, MemberSet, ReplicaId};
@@ -14,51 +12,10 @@ use crate::{
     CatchUpFrame, MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, SlotId,
     protocol::ArtifactContent,
     tuning::artifact_exchange::{
-        ADVERT_BURST, ADVERTS_PER_S, FRAME_INTERVAL, MAX_ADVERTS_PER_FRAME, RELAY_FRAME_INTERVAL,
-        RESTATE_INTERVAL, RESTATE_TIMEOUT, SERVING_FACTOR,
+        FRAME_INTERVAL, MAX_ADVERTS_PER_FRAME, RELAY_FRAME_INTERVAL, RESTATE_INTERVAL, RESTATE_TIMEOUT,
+        SERVING_FACTOR,
     },
 };
-
-#[derive(Debug)]
-pub(super) struct PeerState {
-    subscribed_kinds: Vec<u16>,
-    /// When this replica last sent its subscription on the current link.
-    subscribed_at: Option<Instant>,
-    sent_version: u64,
-    sent_at: Instant,
-    has_backlog: bool,
-    /// When the peer began to restate its adverts.
-    restating_since: Option<Instant>,
-    advert_quota: TokenBucket,
-    serving_quotas: BTreeMap<u16, TokenBucket>,
-}
-
-impl Default for PeerState {
-    fn default() -> Self {
-        Self {
-            subscribed_kinds: Vec::new(),
-            subscribed_at: None,
-            sent_version: 0,
-            sent_at: Instant::default(),
-            has_backlog: false,
-            restating_since: None,
-            advert_quota: TokenBucket::new(ADVERTS_PER_S, ADVERT_BURST),
-            serving_quotas: BTreeMap::new(),
-        }
-    }
-}
-
-impl PeerState {
-    /// Makes the peer restate its adverts.
-    pub fn renew_subscription(&mut self) {
-        self.subscribed_at = None;
-    }
-
-    pub fn reset_kinds(&mut self) {
-        self.renew_subscription();
-        self.serving_quotas.clear();
-    }
-}
 
 impl ArtifactPool {
     /// Returns whether the pool has nothing to do, because no kind was ever registered.

@@ -3,13 +3,16 @@
 //! Invariant: an origin occupies at most [`MAX_FETCHES_PER_URGENCY`] needs of each urgency, and no artifact is
 //! fetched at the urgency of a vote.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
-use super::{ArtifactPool, Stage};
+use super::{
+    ArtifactPool, Stage,
+    origin_state::{Fetch, OriginState},
+};
 use crate::{
     ArtifactKind, ArtifactPriority, CatchUpRequest, MIN_ARTIFACT_CHARGE_BYTES, SlotId,
     protocol::ArtifactContent,
@@ -18,21 +21,6 @@ use crate::{
 
 pub(super) fn is_urgent(kind: &ArtifactKind, content: &ArtifactContent) -> bool {
     kind.priority == ArtifactPriority::High && content.size_bytes <= MAX_URGENT_BYTES
-}
-
-#[derive(Debug)]
-struct Fetch {
-    id: SlotId,
-    content: ArtifactContent,
-    urgency: Urgency,
-    started_at: Instant,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct OriginState {
-    /// By priority and kind: the quota, and the slots that wait for it.
-    queues: BTreeMap<(ArtifactPriority, u16), (TokenBucket, VecDeque<SlotId>)>,
-    fetches: Vec<Fetch>,
 }
 
 impl ArtifactPool {

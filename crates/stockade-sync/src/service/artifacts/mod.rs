@@ -11,15 +11,18 @@
 
 mod exchange;
 mod fetching;
+mod origin_state;
+mod peer_state;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
-use self::{exchange::PeerState, fetching::OriginState};
 use super::{ArtifactKinds, ArtifactVerdict, ServiceOutput, SlotId};
 use crate::{protocol::ArtifactContent, tuning::artifact_validation::DEFER_DELAY};
+use origin_state::OriginState;
+use peer_state::PeerState;
 
 #[derive(Debug, Default)]
 enum Stage {
