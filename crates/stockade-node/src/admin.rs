@@ -23,7 +23,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     DrainReport, HeldHistory, NodeHandle,
-    driver::{Notification, Notifier},
+    notifier::{Notification, Notifier},
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);

@@ -8,7 +8,7 @@ use std::{io, sync::mpsc};
 use stockade_replica::{DiskQuery, StorageInput};
 use stockade_storage::{Reader, Writer};
 
-use crate::driver::Notifier;
+use crate::notifier::Notifier;
 
 pub(crate) struct DiskInspector {
     queries: mpsc::Sender<DiskQuery>,

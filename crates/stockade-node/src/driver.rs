@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock, mpsc},
+    sync::mpsc,
     time::{self, Duration},
 };
 
@@ -14,16 +14,17 @@ use stockade_replica::{
     Admission, BusyCause, Input, Output, PathState, Protocol, create_recovery_notification,
 };
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
-use stockade_transport::{Event, PeerConfig, ReadDeferral, Transport, Waker};
+use stockade_transport::{Event, PeerConfig, ReadDeferral, Transport};
 use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
 
 use crate::{
     DriverHandle, NodeError, NodeEvent, NodeStatus, Submission,
     health_monitor::HealthMonitor,
-    history_server::{HistoryResponse, HistoryServer},
+    history_server::HistoryServer,
     latency::{Stage, StageLatencies},
     node_status::{Timestamp, get_boot_time, get_unix_ms},
-    service::{ServiceHost, ServiceNotification},
+    notifier::Notification,
+    service::ServiceHost,
     status_log::StatusLog,
 };
 
@@ -43,34 +44,6 @@ pub(crate) enum LoopEnd {
     Stop,
     /// The replica continues its log only after a new start.
     Restart,
-}
-
-/// Input from other threads. Each source has a bounded number outstanding.
-pub(crate) enum Notification {
-    Storage(StorageEvent),
-    History(HistoryResponse),
-    Service(ServiceNotification),
-    GroupFile(stockade_types::EpochChain),
-    Drain(bool),
-    Stop(Result<(), NodeError>),
-}
-
-#[derive(Clone)]
-pub(crate) struct Notifier {
-    pub sender: mpsc::Sender<Notification>,
-    /// Set once the transport exists; the loop reads earlier notifications in its first iteration.
-    pub waker: Arc<OnceLock<Waker>>,
-    pub latencies: StageLatencies,
-}
-
-impl Notifier {
-    pub fn send_notification(&self, notification: Notification) {
-        if self.sender.send(notification).is_ok()
-            && let Some(waker) = self.waker.get()
-        {
-            waker.wake();
-        }
-    }
 }
 
 /// Maps the operating system's clocks to the protocol's.

@@ -13,7 +13,7 @@ use std::{
 
 use stockade_types::{GroupFile, GroupFileError};
 
-use crate::driver::{Notification, Notifier};
+use crate::notifier::{Notification, Notifier};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 

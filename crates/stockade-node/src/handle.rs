@@ -20,12 +20,14 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{NodeStatus, mutex::lock};
+use crate::{
+    NodeStatus,
+    mutex::lock,
+    queue_charge::{ENTRY_OVERHEAD_BYTES, get_charged_bytes},
+};
 
 /// Beyond it, submissions fail with [`SubmitError::QueueFull`].
 pub const MAX_QUEUED_SUBMISSION_BYTES: usize = 8 << 20;
-/// Charged per queue entry and per message, in addition to the encoding.
-const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// Charged per governance record, since each costs signature checks on the event loop.
 const RECORD_OVERHEAD_BYTES: usize = 256 << 10;
 
@@ -110,10 +112,6 @@ impl Shared {
     fn wake_event_loop(&self) {
         self.waker.iter().for_each(Waker::wake_within_tick);
     }
-}
-
-pub(crate) fn get_charged_bytes(messages: &[Message]) -> usize {
-    messages.iter().map(|message| ENTRY_OVERHEAD_BYTES + message.get_encoding().len()).sum()
 }
 
 /// A Merkle tree has two digests per message.

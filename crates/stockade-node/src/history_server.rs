@@ -15,13 +15,12 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use nix::time::{ClockId, clock_gettime};
 use stockade_replica::{BlockContent, BlockRequest, CatchUpRequest, build_history_response};
 use stockade_transport::{Limits, Transport};
 use stockade_types::{Channel, HistoryReader, Instant, ReplicaId, Thresholds};
 
-use crate::driver::{Notification, Notifier};
+use crate::notifier::{HistoryResponse, Notification, Notifier};
 
 /// Per peer. Further requests are dropped, and the requester's timeout applies.
 const MAX_QUEUED_REQUESTS: usize = 32;
@@ -43,14 +42,6 @@ struct Read {
     request_id: u64,
     request: CatchUpRequest,
     max_frame_bytes: usize,
-}
-
-pub(crate) struct HistoryResponse {
-    thread_index: usize,
-    peer: ReplicaId,
-    link_number: u64,
-    frame: Bytes,
-    cost: Duration,
 }
 
 #[derive(Default)]
@@ -198,6 +189,8 @@ impl ReadQueue {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
 
     fn create_request(content: BlockContent) -> CatchUpRequest {

@@ -24,7 +24,7 @@ use crate::{
     admin::{AdminResources, AdminSocket, drain_before_stop},
     api::{ApiResources, TlsContext, serve_api},
     descriptors::limit_connections,
-    driver::{Clock, Driver, DriverState, LoopEnd, Notification, Notifier},
+    driver::{Clock, Driver, DriverState, LoopEnd},
     error::{ABANDONED_FILE, NodeError},
     generate_seed,
     group_file_monitor::start_group_file_monitor,
@@ -33,6 +33,7 @@ use crate::{
     identity::{check_member_key, read_key_and_group, read_stored_membership},
     latency::StageLatencies,
     memory::get_max_event_bytes,
+    notifier::{Notification, Notifier},
     service::{Application, SNAPSHOT_DIRECTORY, ServiceHandle, ServiceHost, SnapshotStore},
 };
 

@@ -15,8 +15,9 @@ use crate::{
     files::{self, FileKind},
     inserted::InsertedSegments,
     prover::covers_height,
-    roots::{RootStore, ValidRoots},
+    roots::RootStore,
     segment::{Segment, StoredBlock},
+    valid_roots::ValidRoots,
 };
 
 const SEGMENT_BYTES: u64 = 64 << 20;

@@ -20,6 +20,7 @@ mod reconciler;
 mod recorder;
 mod records;
 mod root_report;
+mod root_retention;
 mod roots;
 mod segment;
 mod serving;
@@ -27,14 +28,16 @@ mod signatures;
 mod store;
 #[cfg(test)]
 mod tests;
+mod valid_roots;
 
 pub use buffer::ResultBuffer;
 pub use copy::{ResultCopyReport, copy_proven_results, copy_results, count_damaged_blocks};
 pub use memory::get_max_proof_memory_bytes;
-pub use prover::{ProvenResults, ResultLog, ResultProver, SignerGoal};
+pub use prover::{ProvenResults, ResultLog, ResultProver};
 pub use reconciler::{ReconcilerContext, ResultClaims, ResultReconciler};
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
 pub use serving::MAX_RESPONSE_BYTES;
+pub use signatures::SignerGoal;
 pub use store::{ResultLookup, ResultStore};
 
 /// Below the data directory. It exists only if a service has returned results.

@@ -9,16 +9,16 @@ use std::{collections::VecDeque, io, ops::RangeInclusive, sync::Arc};
 use parking_lot::Mutex;
 use stockade_types::{
     BlockResultProof, BlockResults, DeliverySummary, Digest, EpochChain, FORMAT_VERSION, HeightRanges,
-    Inclusion, Membership, MerkleTree, ReplicaId, ResultCertificate, ResultProof, ResultStatement, SecretKey,
-    Signature, Statement, is_bug_planted,
+    Inclusion, MerkleTree, ReplicaId, ResultCertificate, ResultProof, ResultStatement, SecretKey, Signature,
+    Statement, is_bug_planted,
 };
 
 use crate::{
     ResultLookup, ResultStore,
     certificates::{CertifiedBlocks, get_window},
-    roots::ValidRoots,
     segment::StoredBlock,
-    signatures::RecentSignatures,
+    signatures::{RecentSignatures, SignerGoal},
+    valid_roots::ValidRoots,
 };
 
 pub(crate) const MAX_CACHED_BLOCKS: usize = 64;
@@ -52,24 +52,6 @@ impl ProvenResults {
         let inclusion =
             Inclusion { message_id: self.message_ids[position], index, path: self.tree.get_path(position) };
         ResultProof { format_version: FORMAT_VERSION, inclusion, proof: self.proof.clone() }
-    }
-}
-
-/// How many signatures of a new block suffice. `f + 1` prove a result, but a client then checks that its epoch is current.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SignerGoal {
-    OneHonest,
-    Quorum,
-    /// The caller verifies them. Only those of a member that has sent an invalid one before are verified here.
-    UnverifiedQuorum,
-}
-
-impl SignerGoal {
-    pub(crate) fn count_signers(self, membership: &Membership) -> usize {
-        match self {
-            Self::OneHonest => membership.thresholds.one_honest,
-            Self::Quorum | Self::UnverifiedQuorum => membership.thresholds.quorum,
-        }
     }
 }
 

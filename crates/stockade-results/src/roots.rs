@@ -8,7 +8,6 @@
 //! Memory: that of two [`RecordStore`]s, and the roots of one window per call.
 
 use std::{
-    collections::BTreeMap,
     fs, io,
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -16,12 +15,10 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
-use stockade_types::{BlockResults, Digest, EpochChain, HeightRanges, ResultStatement, is_bug_planted};
+use stockade_types::{BlockResults, Digest, HeightRanges, ResultStatement};
 
 use crate::{
-    ResultProver, ResultStore,
-    certificates::{SPAN_BLOCKS, WINDOW_BLOCKS, get_window, iter_windows},
+    certificates::{SPAN_BLOCKS, WINDOW_BLOCKS, get_window},
     files::{self, FileKind},
     records::{Record, RecordStore},
 };
@@ -31,9 +28,9 @@ pub(crate) const PAGE_BLOCKS: u64 = WINDOW_BLOCKS * if cfg!(test) { 2 } else { 2
 
 /// Blocks of one window.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct KeptRoots {
-    signing_id: Digest,
-    blocks: Vec<BlockResults>,
+pub(crate) struct KeptRoots {
+    pub signing_id: Digest,
+    pub blocks: Vec<BlockResults>,
 }
 
 impl Record for KeptRoots {
@@ -51,12 +48,12 @@ impl Record for KeptRoots {
 
 /// The statement of the blocks with results in the window from `first_height`.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct KeptStatement {
-    first_height: u64,
-    signing_id: Digest,
+pub(crate) struct KeptStatement {
+    pub first_height: u64,
+    pub signing_id: Digest,
     /// The number of the window's withdrawn heights, which the statement omits.
-    withdrawn_count: u16,
-    statement: ResultStatement,
+    pub withdrawn_count: u16,
+    pub statement: ResultStatement,
 }
 
 impl Record for KeptStatement {
@@ -73,13 +70,13 @@ impl Record for KeptStatement {
     }
 }
 
-fn count_withdrawn_heights(withdrawn_heights: &HeightRanges, height: u64) -> u16 {
+pub(crate) fn count_withdrawn_heights(withdrawn_heights: &HeightRanges, height: u64) -> u16 {
     withdrawn_heights.compute_intersection(&get_window(height).into()).count_heights() as u16
 }
 
 pub(crate) struct RootStore {
-    roots: RecordStore<KeptRoots>,
-    statements: RecordStore<KeptStatement>,
+    pub roots: RecordStore<KeptRoots>,
+    pub statements: RecordStore<KeptStatement>,
     compared_height_path: PathBuf,
 }
 
@@ -133,160 +130,5 @@ impl RootStore {
             self.statements.add_records(&records)?;
         }
         Ok(())
-    }
-}
-
-/// The kept roots and statements that belong to the history of `signing_id`.
-pub(crate) struct ValidRoots<'a> {
-    store: &'a RootStore,
-    insertion_lock: &'a Mutex<()>,
-    pub signing_id: Digest,
-    /// By signing id, the last height that no later recovery can have replaced.
-    last_heights: BTreeMap<Digest, u64>,
-    withdrawn_heights: HeightRanges,
-}
-
-impl<'a> ValidRoots<'a> {
-    pub fn new(store: &'a ResultStore, epochs: &EpochChain) -> Self {
-        let signing_id = epochs.get_newest().signing_id;
-        let mut last_heights = BTreeMap::new();
-        for (number, proof) in (0..).zip(epochs.get_proofs()) {
-            // These are the heights at which `EpochChain::check_block` compares a block's digest.
-            let kept_heights = proof.epoch.kept_blocks.iter().map(|block| block.height);
-            let first_height = kept_heights.fold(proof.closing_header.height.saturating_sub(1), u64::min);
-            let closed_id = epochs.get_membership(number).map(|membership| membership.signing_id);
-            last_heights.extend(closed_id.map(|closed_id| (closed_id, first_height.saturating_sub(1))));
-        }
-        last_heights.insert(signing_id, u64::MAX);
-        let (insertion_lock, withdrawn_heights) = (&store.insertion_lock, store.list_withdrawn_heights());
-        Self { store: &store.roots, insertion_lock, signing_id, last_heights, withdrawn_heights }
-    }
-
-    fn is_in_history(&self, signing_id: Digest, height: u64) -> bool {
-        self.last_heights.get(&signing_id).is_some_and(|&last_height| height <= last_height)
-            || is_bug_planted("abandoned_roots_are_signed")
-    }
-
-    /// Returns the roots at `heights`, which lie in one window, in ascending order.
-    pub fn list_blocks(&self, heights: &RangeInclusive<u64>) -> Vec<BlockResults> {
-        let mut blocks = Vec::new();
-        for kept in self.store.roots.list_records(heights) {
-            blocks.extend(kept.blocks.iter().filter(|block| {
-                heights.contains(&block.height)
-                    && self.is_in_history(kept.signing_id, block.height)
-                    && !self.withdrawn_heights.contains_height(block.height)
-            }));
-        }
-        blocks.sort_by_key(|block: &BlockResults| block.height);
-        blocks.dedup_by_key(|block| block.height);
-        blocks
-    }
-
-    /// Returns the statement with the most blocks for each window at `heights`, which lie in one page, by first height.
-    pub fn list_statements(&self, heights: &RangeInclusive<u64>) -> BTreeMap<u64, ResultStatement> {
-        let mut records = self.store.statements.list_records(heights);
-        records.retain(|kept| {
-            self.is_in_history(kept.signing_id, *get_window(kept.first_height).end())
-                && kept.withdrawn_count == self.count_withdrawn_heights(kept.first_height)
-        });
-        records.sort_by_key(|kept| kept.statement.block_count);
-        records.iter().map(|kept| (kept.first_height, kept.statement)).collect()
-    }
-
-    /// Returns the statement of `heights` if they are a whole window, and it has one.
-    pub fn find_statement(&self, heights: &RangeInclusive<u64>) -> Option<ResultStatement> {
-        let is_window = *heights == get_window(*heights.start());
-        is_window.then(|| self.list_statements(heights).remove(heights.start()))?
-    }
-
-    /// Returns the statement of the roots in `window`, if it has any.
-    pub fn compute_statement(&self, window: &RangeInclusive<u64>) -> Option<ResultStatement> {
-        let blocks = self.list_blocks(window);
-        (!blocks.is_empty()).then(|| ResultStatement::from_blocks(&blocks))
-    }
-
-    /// Durably adds those of `blocks` whose heights have no root. They ascend and lie in one window.
-    pub fn add_blocks(&self, mut blocks: Vec<BlockResults>) -> io::Result<()> {
-        let Some(first) = blocks.first() else { return Ok(()) };
-        let _insertion = self.insertion_lock.lock();
-        let kept = self.list_blocks(&get_window(first.height));
-        blocks.retain(|block| {
-            kept.binary_search_by_key(&block.height, |kept| kept.height).is_err()
-                && !self.withdrawn_heights.contains_height(block.height)
-        });
-        self.store.roots.add_records(&[KeptRoots { signing_id: self.signing_id, blocks }.into()])
-    }
-
-    /// Durably adds those of `statements` that have more blocks than the kept ones. Each follows the first height of its
-    /// window, and they lie in one page.
-    pub fn add_statements(&self, statements: &[(u64, ResultStatement)]) -> io::Result<()> {
-        let records = statements.iter().map(|&(first_height, statement)| {
-            let withdrawn_count = self.count_withdrawn_heights(first_height);
-            Arc::new(KeptStatement { first_height, signing_id: self.signing_id, withdrawn_count, statement })
-        });
-        let _insertion = self.insertion_lock.lock();
-        self.store.statements.add_records(&Vec::from_iter(records))
-    }
-
-    /// Counts those in the window of `height`.
-    pub fn count_withdrawn_heights(&self, height: u64) -> u16 {
-        count_withdrawn_heights(&self.withdrawn_heights, height)
-    }
-
-    /// Returns the statements of the whole windows among `heights` that have roots and no kept statement.
-    pub fn compute_missing_statements(&self, heights: &RangeInclusive<u64>) -> Vec<(u64, ResultStatement)> {
-        let kept = self.list_statements(heights);
-        let missing = iter_windows(heights.clone())
-            .filter(|window| window.end() <= heights.end() && !kept.contains_key(window.start()));
-        missing.filter_map(|window| Some((*window.start(), self.compute_statement(&window)?))).collect()
-    }
-
-    /// Keeps the statement of the roots in `window`, if that ends at or below `applied_height`.
-    pub fn record_statement(&self, window: &RangeInclusive<u64>, applied_height: u64) -> io::Result<()> {
-        let statement = (*window.end() <= applied_height).then(|| self.compute_statement(window)).flatten();
-        statement.map_or(Ok(()), |statement| self.add_statements(&[(*window.start(), statement)]))
-    }
-}
-
-impl ResultProver {
-    /// Keeps the roots of the stored results in `window` that have a certificate. Returns whether any results are stored.
-    pub(crate) fn keep_roots(&self, valid: &ValidRoots, window: &RangeInclusive<u64>) -> io::Result<bool> {
-        let (certificates, stored) =
-            (self.store.list_certificates(window), self.list_own_blocks(window.clone())?);
-        let certified = stored.iter().map(|stored| stored.entry.to_block_results()).filter(|block| {
-            certificates.iter().any(|certified| certified.blocks.binary_search(block).is_ok())
-                || is_bug_planted("unproven_roots_are_kept")
-        });
-        valid.add_blocks(certified.collect()).map(|()| !stored.is_empty())
-    }
-
-    /// Keeps the roots of all stored results at `heights`, before the log prunes those blocks. Some can still lack a
-    /// certificate, as after a recovery, and the member must remain able to sign them. The caller's service is not disputed.
-    pub fn keep_pruned_roots(&self, heights: RangeInclusive<u64>) -> io::Result<()> {
-        let Some(valid) = self.get_valid_roots().filter(|_| !self.store.is_empty()) else { return Ok(()) };
-        for window in iter_windows(heights.clone()) {
-            let kept = valid.list_blocks(&window);
-            let is_lacking = |height| {
-                heights.contains(&height) && kept.binary_search_by_key(&height, |block| block.height).is_err()
-            };
-            let stored = self.select_own_blocks(window.clone(), is_lacking)?;
-            valid.add_blocks(stored.iter().map(|stored| stored.entry.to_block_results()).collect())?;
-            valid.record_statement(&window, *heights.end())?;
-        }
-        Ok(())
-    }
-
-    /// Frees the roots of single blocks below `height`, which is at most the store's pruned height. Their windows keep
-    /// their statements.
-    pub fn prune_roots_below(&self, height: u64) -> io::Result<()> {
-        let spans = self.store.roots.roots.list_spans_below(height);
-        let Some(valid) = (!spans.is_empty()).then(|| self.get_valid_roots()).flatten() else {
-            return Ok(());
-        };
-        for window in spans.into_iter().flat_map(iter_windows) {
-            valid.record_statement(&window, height)?;
-        }
-        let _insertion = self.store.insertion_lock.lock();
-        self.store.roots.roots.prune_below(height)
     }
 }

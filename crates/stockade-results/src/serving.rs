@@ -11,8 +11,8 @@ use crate::{
     ResultProver,
     certificates::{CertifiedBlocks, get_window},
     root_report::RootQuery,
-    roots::ValidRoots,
     segment::count_charged_bytes,
+    valid_roots::ValidRoots,
 };
 
 /// A response omits nothing that the holder can read, unless it has reached this size.

@@ -11,8 +11,6 @@ use stockade_types::{
     BlockResults, Membership, ReplicaId, ResultCertificate, ResultStatement, Signature, Statement,
 };
 
-use crate::SignerGoal;
-
 /// Below and above the replica's delivered height.
 pub(crate) const PAST_BLOCKS: u64 = 256;
 pub(crate) const FUTURE_BLOCKS: u64 = 64;
@@ -137,6 +135,24 @@ impl RecentSignatures {
                     false => self.discard_signature(block.height, check.0),
                 }
             }
+        }
+    }
+}
+
+/// How many signatures of a new block suffice. `f + 1` prove a result, but a client then checks that its epoch is current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignerGoal {
+    OneHonest,
+    Quorum,
+    /// The caller verifies them. Only those of a member that has sent an invalid one before are verified here.
+    UnverifiedQuorum,
+}
+
+impl SignerGoal {
+    pub(crate) fn count_signers(self, membership: &Membership) -> usize {
+        match self {
+            Self::OneHonest => membership.thresholds.one_honest,
+            Self::Quorum | Self::UnverifiedQuorum => membership.thresholds.quorum,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use stockade_types::{Digest, PublicKey};
 
-use crate::summary_copies::{ENTRY_BYTES, MAX_PRUNED_BYTES};
+use crate::layout::{MAX_PRUNED_SUMMARY_BYTES, SUMMARY_ENTRY_BYTES};
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
@@ -50,6 +50,6 @@ impl StorageConfig {
 
     /// Returns how many of the newest pruned blocks keep their summaries.
     pub fn get_pruned_summary_count(&self) -> u64 {
-        MAX_PRUNED_BYTES.min(self.max_disk_bytes / 16) / ENTRY_BYTES
+        MAX_PRUNED_SUMMARY_BYTES.min(self.max_disk_bytes / 16) / SUMMARY_ENTRY_BYTES
     }
 }

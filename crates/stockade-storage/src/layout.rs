@@ -1,5 +1,10 @@
 //! The format version of a data directory, and the parts of its layout that several modules need.
 
+pub const SUMMARY_ENTRY_BYTES: u64 = 124;
+
+/// The limit of the summaries below the lowest held height: 8.6 million blocks.
+pub const MAX_PRUNED_SUMMARY_BYTES: u64 = 1 << 30;
+
 pub const EARLIER_LOG_DIRECTORY: &str = "earlier-log";
 
 /// Positions from this one on belong to the earlier log.

@@ -2,7 +2,7 @@
 //!
 //! Rationale: the proof of a block can need every later summary of its epoch, and no peer can repair a block that only
 //! an archive still has. Neither a damaged record nor a gap may make the earlier blocks unprovable. The summaries of
-//! pruned blocks are therefore kept, up to [`MAX_PRUNED_BYTES`]: an archive that missed those blocks fetches them.
+//! pruned blocks are therefore kept, up to [`crate::layout::MAX_PRUNED_SUMMARY_BYTES`]: an archive that missed those blocks fetches them.
 //! Invariant: a copy is used only if it has the digest that the next summary states. The file therefore needs no
 //! checksum and no sync, and a failed read or write only loses a copy, which the scrub writes again. Only the
 //! summaries of missing and damaged records are synced.
@@ -16,11 +16,10 @@ use std::{
 
 use stockade_types::{DeliverySummary, HeightRanges, encode};
 
-use crate::disk::{self, Disk};
-
-pub const ENTRY_BYTES: u64 = 124;
-/// The limit of the summaries below the lowest held height: 8.6 million blocks.
-pub const MAX_PRUNED_BYTES: u64 = 1 << 30;
+use crate::{
+    disk::{self, Disk},
+    layout::SUMMARY_ENTRY_BYTES,
+};
 
 pub struct SummaryCopies {
     /// `None` if the file cannot be opened.
@@ -47,15 +46,15 @@ impl SummaryCopies {
     }
 
     pub fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
-        let mut entry = [0; ENTRY_BYTES as usize];
-        self.file.as_ref()?.read_exact_at(&mut entry, height.checked_mul(ENTRY_BYTES)?).ok()?;
+        let mut entry = [0; SUMMARY_ENTRY_BYTES as usize];
+        self.file.as_ref()?.read_exact_at(&mut entry, height.checked_mul(SUMMARY_ENTRY_BYTES)?).ok()?;
         borsh::from_slice(&entry).ok().filter(|summary: &DeliverySummary| summary.height == height)
     }
 
     pub fn write_summary(&self, summary: &DeliverySummary) {
         if let Some(file) = &self.file
             && let Err(error) =
-                file.write_all_at(&encode(summary), summary.height.saturating_mul(ENTRY_BYTES))
+                file.write_all_at(&encode(summary), summary.height.saturating_mul(SUMMARY_ENTRY_BYTES))
         {
             tracing::debug!(%error, height = summary.height, "cannot write the copy of a block summary");
         }
@@ -105,6 +104,6 @@ impl SummaryCopies {
     }
 
     pub fn discard_summaries_below(&self, height: u64) {
-        self.file.iter().for_each(|file| disk::discard_prefix(file, height * ENTRY_BYTES));
+        self.file.iter().for_each(|file| disk::discard_prefix(file, height * SUMMARY_ENTRY_BYTES));
     }
 }

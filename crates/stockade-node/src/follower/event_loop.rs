@@ -22,8 +22,8 @@ use super::{
     upstream::{Inputs, LogInput, Report, Upstream},
 };
 use crate::{
-    DriverHandle, NodeError, NodeEvent, NodeStatus, driver::Notification, health::Health,
-    node_status::Timestamp, service::ServiceHost,
+    DriverHandle, NodeError, NodeEvent, NodeStatus, health::Health, node_status::Timestamp,
+    notifier::Notification, service::ServiceHost,
 };
 
 const NODE_STATUS_INTERVAL: Duration = Duration::from_millis(200);

@@ -11,6 +11,7 @@
 //!
 //! Invariant: the tasks pass on only verified data, and only the members' answers support a lease or a negative answer.
 
+mod absent_results;
 mod backfill;
 mod config;
 mod confirmation;
@@ -40,7 +41,7 @@ use crate::{
     ABANDONED_FILE, Application, IdentityError, NodeError, NodeStatus, ServiceHandle,
     api::ApiResources,
     descriptors::limit_connections,
-    driver::{Clock, Notifier},
+    driver::Clock,
     group_file_monitor::start_group_file_monitor,
     handle::create_handles,
     latency::StageLatencies,
@@ -49,6 +50,7 @@ use crate::{
         SHUTDOWN_TIMEOUT, mark_abandoned, open_storage, spawn_api_server, start_runtime, start_tls_reloader,
     },
     node_status::get_boot_time,
+    notifier::Notifier,
     service::ServiceHost,
 };
 pub(crate) use crate::{config::MAX_UPSTREAMS, health::FollowerStatus};

@@ -12,16 +12,16 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
-use stockade_client::Inventory;
 use stockade_results::ResultClaims;
-use stockade_types::{HeightRanges, MAX_MEMBERS, MemberSet, Membership, ReplicaId, ResultRequest};
+use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId, ResultRequest};
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::upstream::{Report, Upstream};
+use super::{
+    absent_results::{AbsentResults, MAX_CLAIMED_RANGES},
+    upstream::{Report, Upstream},
+};
 
 const CLAIM_INTERVAL: Duration = Duration::from_secs(2);
-/// More than a correct source states.
-const MAX_CLAIMED_RANGES: usize = 1_024;
 
 /// Returns the source behind each holder id.
 fn list_holders(upstream: &Upstream) -> BTreeMap<ReplicaId, ReplicaId> {
@@ -35,47 +35,6 @@ fn list_holders(upstream: &Upstream) -> BTreeMap<ReplicaId, ReplicaId> {
 
 pub async fn exchange_results(upstream: Arc<Upstream>) {
     tokio::join!(poll_claims(&upstream), send_requests(&upstream));
-}
-
-/// The messages whose results a source will not add to its claim.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct AbsentResults {
-    /// Its service gave no results for them.
-    pub resultless_indexes: HeightRanges,
-    /// Its service has applied or skipped them. They include `resultless_indexes`.
-    pub passed_indexes: HeightRanges,
-}
-
-impl AbsentResults {
-    fn from_inventory(inventory: &Inventory) -> Self {
-        let resultless_indexes: HeightRanges =
-            inventory.resultless_indexes.iter_ranges().rev().take(MAX_CLAIMED_RANGES).collect();
-        let mut passed_indexes = resultless_indexes.clone();
-        passed_indexes.extend(inventory.passed_end_index.checked_sub(1).map(|last_index| 0..=last_index));
-        Self { resultless_indexes, passed_indexes }
-    }
-
-    /// Returns what a quorum states and no source claims. Too few members then remain to sign a result.
-    fn from_statements(
-        membership: &Membership,
-        claims: &ResultClaims,
-        statements: &BTreeMap<ReplicaId, Self>,
-    ) -> Self {
-        let claimed_indexes = claims.values().flat_map(HeightRanges::iter_ranges).collect();
-        let select_indexes = |get_indexes: fn(&Self) -> &HeightRanges| {
-            let stated =
-                membership.members.iter().filter_map(|member| statements.get(&member)).map(get_indexes);
-            HeightRanges::from_overlaps(
-                stated.flat_map(HeightRanges::iter_ranges),
-                membership.thresholds.quorum,
-            )
-            .compute_difference(&claimed_indexes)
-        };
-        Self {
-            resultless_indexes: select_indexes(|absent| &absent.resultless_indexes),
-            passed_indexes: select_indexes(|absent| &absent.passed_indexes),
-        }
-    }
 }
 
 /// A source that does not answer loses its claim, so that no round of signatures waits for it.

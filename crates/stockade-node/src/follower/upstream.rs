@@ -15,9 +15,10 @@ use stockade_types::{
 };
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
-use super::{FollowerConfig, results::AbsentResults};
+use super::{FollowerConfig, absent_results::AbsentResults};
 use crate::{
-    driver::{Clock, Notifier},
+    driver::Clock,
+    notifier::Notifier,
     service::{ServiceHost, SnapshotStore},
 };
 

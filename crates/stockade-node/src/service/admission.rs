@@ -1,6 +1,6 @@
 //! The threads on which the service judges submitted messages and other members' artifacts.
 //!
-//! Invariant: a submission gets its verdicts or `busy` within [`SCREENING_TIMEOUT`] plus one call.
+//! Invariant: a submission gets its verdicts or `busy` within `SCREENING_TIMEOUT` plus one call.
 //! Memory: the screener bounds the messages, and the replica the artifacts.
 
 use std::{
@@ -11,16 +11,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_replica::{Precedence, ServiceInput};
+use stockade_replica::ServiceInput;
 use stockade_types::Digest;
 
 use super::{
-    Application, Message, ServiceError, ServiceNotification, SlotId, lock, progress::Progress, spawn_thread,
+    Application, Message, ServiceError, ServiceNotification, SlotId, lock, progress::Progress,
+    screening::Screening, spawn_thread,
 };
-use crate::driver::{Notification, Notifier};
+use crate::notifier::{Notification, Notifier};
 
-/// Messages that are in no call by then get busy replies. It leaves time to repeat a call that has timed out.
-const SCREENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Queued submissions share one call until it has this size.
 const CALL_BYTES: usize = 1 << 20;
 /// Half of a gRPC service's timeout. The messages per call grow to the number that is expected to take this long.
@@ -28,39 +27,6 @@ const TARGET_CALL_DURATION: Duration = Duration::from_secs(1);
 const INITIAL_CALL_MESSAGES: usize = 256;
 /// The messages per call after a larger call has timed out.
 const MIN_CALL_MESSAGES: usize = 16;
-
-pub(crate) struct Screening {
-    pub token: u64,
-    pub messages: Vec<Message>,
-    pub precedence: Precedence,
-    /// The reasons by index in `messages`.
-    pub rejections: BTreeMap<usize, String>,
-    /// The length of the prefix of `messages` that the service has judged.
-    pub judged_count: usize,
-    /// No call with these messages starts from then on.
-    deadline: Instant,
-}
-
-impl Screening {
-    pub fn new(token: u64, messages: Vec<Message>, precedence: Precedence, queued_at: Instant) -> Self {
-        Self {
-            token,
-            messages,
-            precedence,
-            rejections: BTreeMap::new(),
-            judged_count: 0,
-            deadline: queued_at + SCREENING_TIMEOUT,
-        }
-    }
-
-    fn get_unjudged_messages(&self) -> &[Message] {
-        &self.messages[self.judged_count..]
-    }
-
-    pub fn get_charged_bytes(&self) -> usize {
-        crate::handle::get_charged_bytes(&self.messages)
-    }
-}
 
 pub(super) fn start_admission(
     application: Arc<dyn Application>,
@@ -114,7 +80,7 @@ impl ScreeningQueue {
                 break;
             }
             let selected = &unjudged[..unjudged.len().min(self.message_limit - messages.len())];
-            size_bytes += crate::handle::get_charged_bytes(selected);
+            size_bytes += crate::queue_charge::get_charged_bytes(selected);
             ranges.push(messages.len()..messages.len() + selected.len());
             messages.extend_from_slice(selected);
         }
@@ -177,7 +143,9 @@ pub(super) fn start_validation(
 mod tests {
     use std::cell::Cell;
 
-    use super::*;
+    use stockade_replica::Precedence;
+
+    use super::{super::screening::SCREENING_TIMEOUT, *};
 
     const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 

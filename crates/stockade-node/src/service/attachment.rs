@@ -33,7 +33,7 @@ use super::{
 };
 use crate::{
     MemoryBudget, NodeConfig,
-    driver::{Notification, Notifier},
+    notifier::{Notification, Notifier},
 };
 
 /// A ready replica soon has every block that any correct service can have applied. A service that stays above its

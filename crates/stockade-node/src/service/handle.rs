@@ -12,7 +12,7 @@ use stockade_replica::{ArtifactKinds, ServiceInput};
 use tokio::sync::watch;
 
 use super::{ArtifactError, ArtifactKind, ServiceNotification, SlotId, lock};
-use crate::driver::{Notification, Notifier};
+use crate::notifier::{Notification, Notifier};
 
 #[derive(Default)]
 struct Requests {

@@ -15,40 +15,14 @@ use stockade_types::{
 
 use super::{
     Application, ArtifactEvent, Message, ServiceHandle, ServiceSetupError, ServiceStatus,
-    admission::Screening,
     attachment::{Attachment, Service},
     lock,
+    notification::ServiceNotification,
     result_mirror::ResultMirror,
     results::Results,
     snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
 };
-use crate::{
-    DriverHandle, NodeConfig,
-    driver::{Notification, Notifier},
-};
-
-pub(crate) enum ServiceNotification {
-    Input(ServiceInput),
-    /// Follows the inputs that describe the disk at the start.
-    Attached,
-    Storage(StorageInput),
-    /// The [`ServiceHandle`] has requests.
-    Requests,
-    Screened(Vec<Screening>),
-    Prune {
-        height: u64,
-    },
-}
-
-impl Notifier {
-    pub(crate) fn send_storage_input(&self, input: StorageInput) {
-        self.send_notification(Notification::Service(ServiceNotification::Storage(input)));
-    }
-
-    pub(super) fn send_service_input(&self, input: ServiceInput) {
-        self.send_notification(Notification::Service(ServiceNotification::Input(input)));
-    }
-}
+use crate::{DriverHandle, NodeConfig, notifier::Notifier};
 
 /// Stored blocks, snapshots and results, for peers' requests.
 pub(crate) struct ServedHistory(Reader, Arc<SnapshotStore>, Option<Arc<Results>>);

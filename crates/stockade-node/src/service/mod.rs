@@ -8,18 +8,22 @@ mod application;
 mod applier;
 mod attachment;
 mod backlog;
+mod call;
 mod config;
 mod findings;
 mod gateway;
 mod grpc;
 mod handle;
 mod host;
+mod notification;
 mod progress;
 mod query_queue;
 mod result_mirror;
 mod results;
 mod screener;
+mod screening;
 mod snapshots;
+mod state;
 mod status;
 
 use crate::mutex::lock;
@@ -28,13 +32,16 @@ pub use application::{
     ServiceError,
 };
 pub use bytes::Bytes;
+pub(crate) use call::{ProofNeed, ServiceAnswer, ServiceCallError};
 pub use config::{ServiceConfig, ServiceSetupError, SnapshotConfig};
-pub(crate) use gateway::{ProofNeed, ResultRead, ServiceAnswer, ServiceCallError, ServiceGateway};
+pub(crate) use gateway::{ResultRead, ServiceGateway};
 pub use handle::{ArtifactEvent, ArtifactSubscription, ServiceHandle};
-pub(crate) use host::{ServiceHost, ServiceNotification};
+pub(crate) use host::ServiceHost;
+pub(crate) use notification::ServiceNotification;
 pub(crate) use results::{ResultQuery, ResultSection};
 pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
-pub use status::{HeldResults, ServiceState, ServiceStatus};
+pub use state::{HeldResults, ServiceState};
+pub use status::ServiceStatus;
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};
 pub use stockade_types::{Digest, MAX_RESULT_BYTES, Membership, Message, ReplicaId};
 

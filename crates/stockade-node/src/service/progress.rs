@@ -18,7 +18,7 @@ use stockade_types::{DeliverySummary, HeightRanges, ReplicaId};
 
 use super::{
     ServiceConfig, ServiceState, backlog::Backlog, findings::Findings, lock, query_queue::QueryQueue,
-    status::Outage,
+    state::Outage,
 };
 
 /// A service that is further behind skips the older snapshots.

@@ -11,7 +11,7 @@ use super::{
     ServiceGateway, ServiceSetupError, ServiceStatus, findings::Findings, lock, progress::Progress,
     results::Results, spawn_thread,
 };
-use crate::{NodeConfig, driver::Notifier};
+use crate::{NodeConfig, notifier::Notifier};
 
 /// The longest wait for a block before the thread checks whether it should stop.
 const STORAGE_TIMEOUT: Duration = Duration::from_millis(200);

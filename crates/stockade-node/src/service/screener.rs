@@ -13,12 +13,8 @@ use std::{
 use stockade_replica::{Admission, BusyCause, Precedence, Protocol};
 use stockade_types::Now;
 
-use super::{
-    Application, Message,
-    admission::{Screening, start_admission},
-    progress::Progress,
-};
-use crate::{DriverHandle, NodeEvent, driver::Notifier};
+use super::{Application, Message, admission::start_admission, progress::Progress, screening::Screening};
+use crate::{DriverHandle, NodeEvent, notifier::Notifier};
 
 /// Beyond it, submissions get busy replies.
 const MAX_SCREENED_BYTES: usize = 8 << 20;

@@ -23,7 +23,8 @@ use crate::{
     ResultProver,
     certificates::{WINDOW_BLOCKS, chunk_by_window, get_window},
     root_report::{RECENT_WINDOWS, RootQuery, RootReport},
-    roots::{PAGE_BLOCKS, ValidRoots},
+    roots::PAGE_BLOCKS,
+    valid_roots::ValidRoots,
 };
 
 const PASS_INTERVAL: Duration = Duration::from_secs(10);

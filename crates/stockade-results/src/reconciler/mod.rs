@@ -11,12 +11,13 @@
 
 mod comparison;
 mod completeness;
+mod context;
 mod job;
 mod signing;
 mod targets;
 mod transfer;
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use stockade_types::{
     Digest, EpochChain, HeightRanges, Instant, MemberSet, PublicKey, ReplicaId, ResultRequest,
@@ -29,10 +30,11 @@ use self::{
     targets::Targets,
 };
 use crate::{ResultProver, certificates::get_window, serving::MAX_RESPONSE_BYTES};
+use context::{MAX_RANGES, SCRUB_DELAY};
+pub use context::{ReconcilerContext, ResultClaims};
 
 pub(crate) const MAX_BACKGROUND_JOBS: usize = 4;
 pub(crate) const MAX_DEMANDED_JOBS: usize = 2;
-const MAX_RANGES: usize = 1_024;
 /// New blocks get one stored certificate per interval. Until then, the recent signatures prove them.
 const CERTIFICATION_INTERVAL: Duration = Duration::from_secs(4);
 /// The other services need this time to apply the same blocks, so that all sign the same statement.
@@ -43,31 +45,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const SCRUB_BYTES_PER_S: f64 = 4e6;
-/// Before each pass.
-const SCRUB_DELAY: Duration = Duration::from_secs(600);
-
-/// The indexes whose results each linked member claims. A member that has only kept roots claims `u64::MAX`.
-pub type ResultClaims = BTreeMap<ReplicaId, HeightRanges>;
-
-/// The replica's state, which may change between any two calls.
-#[derive(Clone, Copy)]
-pub struct ReconcilerContext<'a> {
-    pub now: Instant,
-    /// The heights whose blocks the log has, and whose results the replica keeps.
-    pub held_heights: &'a HeightRanges,
-    /// The service has applied or skipped the blocks up to this height, in this process or an earlier one.
-    pub applied_height: u64,
-    /// This process has not seen the results up to this height. Readiness waits until
-    /// [`ResultReconciler::get_compared_height`] has reached it.
-    pub skipped_height: u64,
-    /// The held heights that readiness waits for, until [`ResultReconciler::take_settled_heights`] has returned them.
-    pub awaited_heights: &'a HeightRanges,
-    pub claims: &'a ResultClaims,
-    /// Whether `claims` rests on the statements of a quorum.
-    pub has_quorum_claims: bool,
-    /// No results are fetched then.
-    pub is_space_low: bool,
-}
 
 /// Call [`Self::advance_jobs`] after each input and at least every 100 ms while [`Self::is_idle`] is `false`, and keep the
 /// requests of [`Self::list_needs`] in flight. All methods block on the disk.

@@ -12,7 +12,7 @@
 //! - A snapshot's certification and signatures survive a restart, and the best restorable snapshot is never deleted.
 //!
 //! Rationale: the older of the two lets a download begin while its successor appears.
-//! Memory: the signatures of [`MAX_OFFERS`] snapshots per member, with at most one signature per member in each.
+//! Memory: the signatures of [`crate::snapshot_limits::MAX_OFFERS`] snapshots per member, with at most one signature per member in each.
 //! Per member also one offered snapshot for each height that is held or being written.
 
 use std::collections::{BTreeMap, BTreeSet};

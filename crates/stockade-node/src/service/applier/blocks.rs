@@ -13,7 +13,7 @@ use stockade_types::{DeliverySummary, Digest, FinalBlock, MemberSet, Membership}
 use super::{Applier, RETRY_DELAY};
 use crate::{
     latency::Stage,
-    service::{BlockOutcome, Message, ServiceBlock, ServiceState, lock, progress::Progress, status::Outage},
+    service::{BlockOutcome, Message, ServiceBlock, ServiceState, lock, progress::Progress, state::Outage},
 };
 
 /// Members compare their services after the first block of each such period of block time.

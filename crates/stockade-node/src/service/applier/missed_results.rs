@@ -22,7 +22,7 @@ use super::{
 use crate::service::{
     ServiceState,
     snapshots::{ServiceReader, SnapshotStore},
-    status::Outage,
+    state::Outage,
 };
 
 /// Below the data directory. It has the service's state before the log's first message, until a snapshot is certified.

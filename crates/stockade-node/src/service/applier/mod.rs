@@ -38,9 +38,9 @@ use super::{
     progress::Progress,
     results::Results,
     snapshots::{SnapshotJobs, SnapshotStore},
-    status::Outage,
+    state::Outage,
 };
-use crate::driver::Notifier;
+use crate::notifier::Notifier;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The longest wait for storage before the thread checks whether it should stop.

@@ -15,7 +15,7 @@ use stockade_types::is_bug_planted;
 
 use super::{Applier, RETRY_DELAY, STORAGE_TIMEOUT, blocks::describe_store_failure};
 use crate::service::{
-    ServiceError, ServiceState, lock, results::ProofBarrier, snapshots::SnapshotStore, status::Outage,
+    ServiceError, ServiceState, lock, results::ProofBarrier, snapshots::SnapshotStore, state::Outage,
 };
 
 /// Peers get this long to repair a damaged block, which keeps its results, before a snapshot replaces it.

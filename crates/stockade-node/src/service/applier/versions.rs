@@ -8,7 +8,7 @@ use std::sync::Arc;
 use stockade_types::{Membership, is_bug_planted};
 
 use super::Applier;
-use crate::service::{ServiceState, lock, status::Outage};
+use crate::service::{ServiceState, lock, state::Outage};
 
 /// Bounds the status, which lists them.
 const MAX_SUPPORTED_VERSIONS: usize = 1_024;

@@ -7,12 +7,9 @@ mod artifacts;
 mod block_call;
 mod call_record;
 mod http2;
+mod proto;
 #[cfg(test)]
 mod socket_tests;
-
-mod proto {
-    tonic::include_proto!("stockade.v1");
-}
 
 use std::{
     collections::BTreeMap,

@@ -1,84 +1,26 @@
 //! The thread that runs the [`ResultReconciler`], between the event loop and the API.
 //!
 //! Invariant: nobody waits for this thread, except a client whose result or proof is lacking.
-//! Memory: [`MAX_DEMANDS`] heights, the newest claims, and one response per need that the thread has stated.
+//! Memory: `MAX_DEMANDS` heights, the newest claims, and one response per need that the thread has stated.
 
 use std::{
-    collections::BTreeMap,
     io,
-    sync::{Arc, Mutex, atomic::Ordering, mpsc},
+    sync::{Arc, atomic::Ordering, mpsc},
     time::{self, Duration},
 };
 
-use bytes::Bytes;
 use stockade_replica::ServiceInput;
 use stockade_results::{ReconcilerContext, ResultClaims, ResultReconciler};
 use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest};
 
-use super::Results;
+use super::{
+    Results,
+    fetch_queue::{DemandState, FetchEvent},
+};
 use crate::service::lock;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_DEMANDS: usize = 1_024;
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(30);
-
-pub(in crate::service) enum FetchEvent {
-    Response {
-        peer: ReplicaId,
-        request: ResultRequest,
-        body: Bytes,
-    },
-    /// The claims, the demands or the awaited heights have changed.
-    Change,
-    Stop,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum DemandState {
-    Waiting,
-    Started,
-}
-
-/// The inputs of the thread.
-pub(in crate::service) struct FetchQueue {
-    events: mpsc::Sender<FetchEvent>,
-    /// `None` once the thread has taken them.
-    claims: Mutex<Option<(ResultClaims, bool)>>,
-    /// The heights that clients wait for.
-    demands: Mutex<BTreeMap<u64, DemandState>>,
-}
-
-impl FetchQueue {
-    pub fn new() -> (Self, mpsc::Receiver<FetchEvent>) {
-        let (events, receiver) = mpsc::channel();
-        (Self { events, claims: Mutex::default(), demands: Mutex::default() }, receiver)
-    }
-
-    pub fn send_event(&self, event: FetchEvent) {
-        self.events.send(event).ok();
-    }
-
-    pub fn set_claims(&self, claims: ResultClaims, has_quorum_claims: bool) {
-        if lock(&self.claims).replace((claims, has_quorum_claims)).is_none() {
-            self.send_event(FetchEvent::Change);
-        }
-    }
-
-    /// Asks the peers for what the block at `height` lacks. Returns `false` if too many clients already wait.
-    pub fn add_demand(&self, height: u64) -> bool {
-        let mut demands = lock(&self.demands);
-        if demands.len() < MAX_DEMANDS && !demands.contains_key(&height) {
-            demands.insert(height, DemandState::Waiting);
-            self.send_event(FetchEvent::Change);
-        }
-        demands.contains_key(&height)
-    }
-
-    /// Returns whether the attempt for `height` has yet to end.
-    pub fn has_demand(&self, height: u64) -> bool {
-        lock(&self.demands).contains_key(&height)
-    }
-}
 
 pub(super) struct FetchThread {
     results: Arc<Results>,

@@ -4,8 +4,10 @@
 //! is durable.
 //! Memory: [`MAX_RESULTLESS_RANGES`] and [`MAX_STATED_RUNS`] ranges, and [`MAX_UNSIGNED_BLOCKS`] summaries.
 
+mod fetch_queue;
 mod fetching;
 mod reads;
+mod start;
 mod waiting;
 
 use std::{
@@ -18,27 +20,21 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc,
     },
-    thread::JoinHandle,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use stockade_recovery::StoredLog;
 use stockade_replica::{ResultGroup, ServiceInput};
-use stockade_results::{MAX_RESPONSE_BYTES, RESULT_DIRECTORY, ResultProver, ResultStore, SignerGoal};
+use stockade_results::{MAX_RESPONSE_BYTES, ResultProver, ResultStore, SignerGoal};
 use stockade_storage::Reader;
-use stockade_types::{
-    DeliverySummary, EpochChain, HeightRanges, ReplicaId, ResultRequest, SecretKey, Signature, is_bug_planted,
-};
+use stockade_types::{DeliverySummary, HeightRanges, ReplicaId, ResultRequest, Signature, is_bug_planted};
 use tokio::sync::watch;
 
-use self::fetching::{FetchEvent, FetchQueue, FetchThread};
 pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
 pub(super) use self::waiting::ProofBarrier;
-use super::{
-    HeldResults, ProofNeed, ServiceSetupError, ServiceState, lock, progress::Progress, spawn_thread,
-};
-use crate::{NodeConfig, driver::Notifier, follower::FOLLOWER_KEY};
+use super::{HeldResults, ProofNeed, ServiceState, lock, progress::Progress};
+use crate::notifier::Notifier;
+use fetch_queue::{FetchEvent, FetchQueue};
 
 /// Of pruning, and of the listing of the stored results.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -116,64 +112,6 @@ impl HeldResults {
 }
 
 impl Results {
-    /// Also returns the threads, which end after [`Self::stop_threads`].
-    pub fn start(
-        config: &NodeConfig,
-        (key, epochs): (Option<&SecretKey>, &EpochChain),
-        reader: Reader,
-        progress: Arc<Progress>,
-        notifier: Notifier,
-    ) -> Result<(Arc<Self>, Vec<JoinHandle<()>>), ServiceSetupError> {
-        let storage = config.to_storage_config(key.map_or(FOLLOWER_KEY, SecretKey::get_public_key));
-        let segment_bytes = storage.segment_bytes.min(storage.max_disk_bytes / MIN_SEGMENT_COUNT);
-        let store = Arc::new(ResultStore::open(&storage.directory, segment_bytes).map_err(|cause| {
-            ServiceSetupError::ResultDirectory { path: storage.directory.join(RESULT_DIRECTORY), cause }
-        })?);
-        let log = Arc::new(StoredLog::new(reader.clone()));
-        let ((requests, request_receiver), (fetch_queue, fetch_events)) =
-            (mpsc::sync_channel(1), FetchQueue::new());
-        let results = Arc::new(Self {
-            prover: ResultProver::new(
-                store.clone(),
-                log,
-                key.map(|key| (config.replica, key.clone())),
-                epochs.clone(),
-            )
-            .into(),
-            skipped_height: store.get_last_height().into(),
-            store,
-            reader,
-            progress,
-            notifier,
-            data_directory: storage.directory.clone(),
-            changes: watch::Sender::default(),
-            arrivals: watch::Sender::default(),
-            resultless_indexes: Mutex::default(),
-            prunable_height: AtomicU64::default(),
-            expired_height: AtomicU64::default(),
-            next_index: Mutex::default(),
-            held_results: Mutex::default(),
-            unsigned_blocks: Mutex::default(),
-            new_blocks: Mutex::default(),
-            signed_end_index: watch::Sender::default(),
-            is_quorum_expected: true.into(),
-            has_quorum_claims: AtomicBool::default(),
-            compared_height: AtomicU64::default(),
-            kept_root_height: AtomicU64::default(),
-            pruned_root_count: storage.get_pruned_summary_count(),
-            settled_heights: Mutex::default(),
-            requests,
-            fetch_queue,
-        });
-        let shared = results.clone();
-        let fetch_thread = FetchThread::new(results.clone());
-        let threads = vec![
-            spawn_thread("service-results", move || shared.run_until_stopped(&request_receiver))?,
-            spawn_thread("result-fetching", move || fetch_thread.run_until_stopped(&fetch_events))?,
-        ];
-        Ok((results, threads))
-    }
-
     fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>) {
         let (mut is_failing, mut is_stopped, mut maintenance_due_at) = (false, false, Instant::now());
         let mut stated_indexes = HeightRanges::default();

@@ -16,7 +16,7 @@ use std::{
 use stockade_results::SignerGoal;
 use stockade_types::{HeightRanges, is_bug_planted};
 
-use super::{QUORUM_TIMEOUT, Results, fetching::FetchEvent};
+use super::{QUORUM_TIMEOUT, Results, fetch_queue::FetchEvent};
 use crate::service::lock;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

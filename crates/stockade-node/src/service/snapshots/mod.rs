@@ -30,7 +30,7 @@ pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
 pub(super) use self::{retention::Retention, service_reader::ServiceReader};
 use self::{schedule::SnapshotSchedule, store::PartialSnapshot};
 use super::{lock, spawn_thread};
-use crate::driver::Notifier;
+use crate::notifier::Notifier;
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(10);

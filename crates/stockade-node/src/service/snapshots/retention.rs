@@ -18,7 +18,7 @@ use stockade_storage::Reader;
 use stockade_types::HeightRanges;
 
 use crate::{
-    driver::{Notification, Notifier},
+    notifier::{Notification, Notifier},
     service::{ServiceNotification, results::Results, spawn_thread},
 };
 
