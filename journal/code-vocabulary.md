@@ -16,7 +16,20 @@ The file extension `standing` and its digest's domain are stored data, so they s
 | `convicted`, `unfit`, `Conduct`, `Dissent` | `proven_faulty`, `ineligible`, `MisbehaviorDetector`, `ConflictingVote` |
 | `Succession`, `LaneFacts`, `Position` | `LeaderSelector`, `LaneObservation`, `PeerState` |
 | `NodeSnapshot`, `SnapshotStanding`, `prompt` | `NodeStatus`, `SnapshotCertification`, `recovery_notification` |
+| `heard_at`, `offence` | `status_received_at`, `violation` |
 | `room` | `capacity`, or `space` for bytes and table entries |
 
-**Import cycles.** Moving shared error types, constants and functions reduced them from 25 to 19, by a textual count that ignores imports from a parent module.
-The large ones join files that implement one struct, or an event enum and its producers, as in storage, the node and the simulator. Those need a redesign, not a move.
+**Import cycles.** A textual count that follows re-exports, and includes imports from a parent module, found 33 cycles with 194 Rust files. The first attempt had concluded that the large ones,
+in storage, the node and the testbed, needed a redesign. That was wrong: moves removed all of them, and the simulator's trace digests stayed equal. Three moves sufficed:
+
+| Cause | Move |
+|---|---|
+| A shared type or constant stood beside one of its users | A module of its own, such as `notifier.rs` or `layout.rs` |
+| A struct stood beside methods that need higher modules | The struct goes down, and those methods stay, as for `FollowerStatus` |
+| A constructor starts the parts that use its struct | The constructor goes up, as in `runner/lifecycle.rs` and `results/start.rs` |
+
+The Python client keeps imports under `TYPE_CHECKING`, because errors carry messages and receipts. No cycle exists at run time.
+
+**Repeated text.** Most runs of six equal lines are derives, field lists and signatures. Test fixtures and three `lock` functions were merged. The checker repeats the client's decoding on purpose.
+
+**Code for earlier programs.** What remains serves an upgrade from the last release: optional heartbeats, optional status fields, `is_query_supported` and the testbed's `--previous-binary`.

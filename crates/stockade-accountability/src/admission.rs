@@ -48,10 +48,10 @@ impl Governance {
                 if self.has_version_2_rules() {
                     proof.check_view()?;
                 }
-                if !self.is_liable_after_rejoin(proof.get_accused(), proof.get_epoch()) {
-                    membership.check_incarnation(proof.get_accused(), proof.get_epoch())?;
+                if !self.is_liable_after_rejoin(proof.get_culprit(), proof.get_epoch()) {
+                    membership.check_incarnation(proof.get_culprit(), proof.get_epoch())?;
                 }
-                (!self.sanctions.has_proof(proof.get_accused())).then_some(()).ok_or(RecordError::Redundant)
+                (!self.sanctions.has_proof(proof.get_culprit())).then_some(()).ok_or(RecordError::Redundant)
             }
             Record::Complaint(complaint) => self.check_complaint(membership, &complaint.statement, time_ms),
             Record::Join(join) => self.check_join(epochs, &join.statement),

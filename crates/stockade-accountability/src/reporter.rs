@@ -73,7 +73,7 @@ pub struct Reporter {
 /// Returns whether the log keeps only one of the two records.
 fn has_same_subject(first: &Record, second: &Record) -> bool {
     match (first, second) {
-        (Record::Proof(first), Record::Proof(second)) => first.get_accused() == second.get_accused(),
+        (Record::Proof(first), Record::Proof(second)) => first.get_culprit() == second.get_culprit(),
         (Record::Join(first), Record::Join(second)) => first.statement.replica == second.statement.replica,
         (Record::Complaint(first), Record::Complaint(second)) => {
             let [first, second] = [first.statement, second.statement];

@@ -56,7 +56,7 @@ pub enum Evidence {
 impl Evidence {
     pub fn get_accused(&self) -> ReplicaId {
         match self {
-            Self::Proof(proof) => proof.get_accused(),
+            Self::Proof(proof) => proof.get_culprit(),
             Self::ComplaintCertificate(certificate) => certificate.accused,
         }
     }

@@ -31,7 +31,7 @@ fn verify_pair<S: Statement>(membership: &Membership, signer: ReplicaId, pair: [
 }
 
 impl Proof {
-    pub fn get_accused(&self) -> ReplicaId {
+    pub fn get_culprit(&self) -> ReplicaId {
         match self {
             Self::Prepare { signer, .. } | Self::Commit { signer, .. } => *signer,
             Self::Batch { first, .. } => first.0.lane.get_owner(),
@@ -69,7 +69,7 @@ impl Proof {
 
     /// Checks that the signer, as a member of [`Self::get_epoch`], signed two conflicting statements.
     pub fn verify(&self, epochs: &EpochChain) -> Result<(), EvidenceError> {
-        let (signer, epoch) = (self.get_accused(), self.get_epoch());
+        let (signer, epoch) = (self.get_culprit(), self.get_epoch());
         let membership = epochs.require_membership(epoch)?;
         let member = membership.require_member(signer)?;
         let is_conflict = match self {

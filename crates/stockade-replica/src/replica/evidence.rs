@@ -29,7 +29,7 @@ impl Replica {
 
     pub(super) fn file_proofs(&mut self, proofs: impl IntoIterator<Item = Proof>) {
         for proof in proofs {
-            if self.group.proven_faulty.insert(proof.get_accused()) {
+            if self.group.proven_faulty.insert(proof.get_culprit()) {
                 self.reporter.queue_record(self.group.id, Record::Proof(proof));
                 // A proven-faulty leader is suspected at once.
                 self.ticked_at = Instant::default();

@@ -86,7 +86,7 @@ impl AccountabilityChecker {
             {
                 let record = Record::decode(&batch.get_body());
                 let accused = match &record {
-                    Ok(Record::Proof(proof)) => Some((proof.get_epoch(), proof.get_accused())),
+                    Ok(Record::Proof(proof)) => Some((proof.get_epoch(), proof.get_culprit())),
                     Ok(Record::Complaint(complaint)) => Some(complaint.statement)
                         .filter(|statement| {
                             statement.class == Class::Blamable

@@ -177,7 +177,7 @@ fn verify_document(
 /// Returns the signers of verified `evidence` whose keys the newest epoch does not have.
 fn list_retired_signers(evidence: &Evidence, epochs: &EpochChain) -> Vec<ReplicaId> {
     let signers: MemberSet = match evidence {
-        Evidence::Proof(proof) => MemberSet::EMPTY.with(proof.get_accused()),
+        Evidence::Proof(proof) => MemberSet::EMPTY.with(proof.get_culprit()),
         Evidence::ComplaintCertificate(certificate) => {
             certificate.complaints.iter().map(|complaint| complaint.statement.accuser).collect()
         }
