@@ -8,4 +8,4 @@ Found by a model tester of the fixes, on real processes. The restored members go
 
 **Cost.** `plan` then writes a merged copy of the longest backup.
 
-**Test.** `gives_a_pruning_member_only_the_retained_blocks_of_a_state_synced_archive`.
+**Test.** `gives_a_pruning_member_only_the_retained_blocks_of_an_archive_that_restored_a_snapshot`.
