@@ -21,6 +21,8 @@ use stockade_types::get_window_start;
 use crate::files::{self, FileKind};
 
 pub(crate) const MAX_CACHED_FILES: usize = 4;
+/// Linux's `ENOENT`, `EIO`, `EBADMSG` and `EUCLEAN`: the file is missing, or the device or the file system has damaged it.
+const DAMAGE_ERROR_NUMBERS: [i32; 4] = [2, 5, 74, 117];
 
 pub(crate) trait Record: BorshSerialize + BorshDeserialize + Eq {
     const FILE_KIND: FileKind;
@@ -84,36 +86,50 @@ impl<T: Record> RecordStore<T> {
         files::get_path(&self.directory, T::FILE_KIND, first_height)
     }
 
-    /// An unreadable file counts as empty.
-    fn load_file(&self, first_height: u64) -> Arc<FileContent<T>> {
+    /// A file with one of [`DAMAGE_ERROR_NUMBERS`] counts as empty, so the next record replaces it. Other errors,
+    /// such as a lack of file descriptors, say nothing about its content.
+    fn read_file(&self, first_height: u64) -> io::Result<FileContent<T>> {
+        let bytes = match fs::read(self.get_path(first_height)) {
+            Err(error)
+                if error.raw_os_error().is_some_and(|number| DAMAGE_ERROR_NUMBERS.contains(&number)) =>
+            {
+                Vec::new()
+            }
+            outcome => outcome?,
+        };
         let mut content = FileContent { records: Vec::new(), size_bytes: 0 };
+        while let Some((record, size_bytes)) =
+            files::decode_record::<T>(&bytes[content.size_bytes as usize..], first_height)
+            && record.find_heights().is_some()
+        {
+            content.records.push(record.into());
+            content.size_bytes += size_bytes as u64;
+        }
+        Ok(content)
+    }
+
+    fn load_file(&self, first_height: u64) -> io::Result<Arc<FileContent<T>>> {
         if !self.file_sizes.lock().contains_key(&first_height) {
-            return content.into();
+            return Ok(FileContent { records: Vec::new(), size_bytes: 0 }.into());
         }
         let mut cache = self.cache.lock();
         let position = cache.iter().position(|(height, _)| *height == first_height);
-        let cached = position.and_then(|position| cache.remove(position)).map(|(_, content)| content);
-        let content = cached.unwrap_or_else(|| {
-            let bytes = fs::read(self.get_path(first_height)).unwrap_or_default();
-            while let Some((record, size_bytes)) =
-                files::decode_record::<T>(&bytes[content.size_bytes as usize..], first_height)
-                && record.find_heights().is_some()
-            {
-                content.records.push(record.into());
-                content.size_bytes += size_bytes as u64;
-            }
-            content.into()
-        });
+        let content = match position.and_then(|position| cache.remove(position)) {
+            Some((_, content)) => content,
+            None => self.read_file(first_height)?.into(),
+        };
         if cache.len() == MAX_CACHED_FILES {
             cache.pop_front();
         }
         cache.push_back((first_height, content.clone()));
-        content
+        Ok(content)
     }
 
-    /// Returns the records that overlap `heights`, in the file of the first of those.
+    /// Returns the records that overlap `heights`, in the file of the first of those. It has none while it cannot be read.
     pub fn list_records(&self, heights: &RangeInclusive<u64>) -> Vec<Arc<T>> {
-        let content = self.load_file(get_window_start(T::SPAN_BLOCKS, *heights.start()));
+        let Ok(content) = self.load_file(get_window_start(T::SPAN_BLOCKS, *heights.start())) else {
+            return Vec::new();
+        };
         let overlaps = |record: &&Arc<T>| {
             (record.find_heights())
                 .is_some_and(|covered| covered.start() <= heights.end() && heights.start() <= covered.end())
@@ -126,7 +142,7 @@ impl<T: Record> RecordStore<T> {
     pub fn add_records(&self, added: &[Arc<T>]) -> io::Result<()> {
         let Some(heights) = added.first().and_then(|first| first.find_heights()) else { return Ok(()) };
         let first_height = get_window_start(T::SPAN_BLOCKS, *heights.start());
-        let (previous, path) = (self.load_file(first_height), self.get_path(first_height));
+        let (previous, path) = (self.load_file(first_height)?, self.get_path(first_height));
         let mut records = previous.records.clone();
         for record in added {
             if !records.iter().any(|stored| stored.supersedes(record)) {

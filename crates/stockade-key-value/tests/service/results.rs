@@ -313,9 +313,10 @@ fn results_are_pruned_with_their_blocks() {
     let max_segment_count = (message_count - first_index) as usize / 16 + 2;
     wait_until("the expired segments are deleted", || {
         let paths = directory.read_dir().unwrap().map(|file| file.unwrap().path());
-        let is_segment =
-            |path: &PathBuf| ["results", "inserted"].iter().any(|&name| path.extension().unwrap() == name);
-        paths.filter(is_segment).count() <= max_segment_count
+        let kept_extensions = ["certificates", "roots", "statements", "height"];
+        let is_prunable =
+            |path: &PathBuf| kept_extensions.iter().all(|&kept| path.extension().unwrap() != kept);
+        paths.filter(is_prunable).count() <= max_segment_count
     });
     for index in first_index..message_count {
         let (status, reply) = counters.group.get(0, &format!("/v1/results/{index}"));

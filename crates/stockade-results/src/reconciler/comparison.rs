@@ -94,6 +94,17 @@ impl Round {
                 || counts.all(|&count| count >= required || count + awaited_count < required))
     }
 
+    /// Returns whether the peers that have not answered could give `f + 1` reports to a window that has no statement here.
+    fn has_undecided_window(&self, prover: &ResultProver, valid: &ValidRoots) -> bool {
+        let unanswered = self.membership.members - self.answered - prover.get_signer().into_iter().collect();
+        let kept = valid.list_statements(&self.query.heights);
+        self.statement_counts.iter().any(|((first_height, _), count)| {
+            count + unanswered.len() >= self.membership.thresholds.one_honest
+                && !kept.contains_key(first_height)
+                && valid.count_withdrawn_heights(*first_height) == 0
+        })
+    }
+
     /// Returns the first heights of the windows for which `f + 1` peers have other statements than this replica had.
     fn adopt_items(&self, prover: &ResultProver, valid: &ValidRoots) -> io::Result<Vec<u64>> {
         let (heights, last_height) = (&self.query.heights, *self.query.heights.end());
@@ -139,7 +150,7 @@ struct Pass {
     purpose: Purpose,
     next_height: u64,
     last_height: u64,
-    /// Whether each round has had `f + 1` reports.
+    /// Whether each round has had `f + 1` reports, and has left no window undecided. Otherwise the next pass repeats it.
     is_conclusive: bool,
 }
 
@@ -283,8 +294,9 @@ impl Comparison {
     fn finish_round(&mut self, prover: &ResultProver, valid: &ValidRoots, round: &Round) -> io::Result<()> {
         let adoption = round.adopt_items(prover, valid);
         if let Some(pass) = &mut self.pass {
-            pass.is_conclusive &=
-                adoption.is_ok() && round.report_count >= round.membership.thresholds.one_honest;
+            pass.is_conclusive &= adoption.is_ok()
+                && round.report_count >= round.membership.thresholds.one_honest
+                && !round.has_undecided_window(prover, valid);
         }
         let is_unlisted = |height: &u64| !round.query.listed_heights.contains(height);
         adoption?.into_iter().filter(is_unlisted).for_each(|height| self.add_incomplete_window(height));

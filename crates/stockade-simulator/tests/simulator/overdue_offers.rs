@@ -161,3 +161,24 @@ fn replaces_a_censoring_leader_whatever_it_answers() -> TestResult {
     }
     Ok(())
 }
+
+/// Fragments form no overdue chain, so only their owner suspects the leader.
+#[test]
+#[should_panic(expected = "the large message is not saved within 20 s")]
+fn replaces_a_leader_that_omits_only_the_large_messages_of_one_member() {
+    let mut simulation = start_steady_group(create_wide_area_config(7)).unwrap();
+    simulation.mark_hostile(0);
+    simulation.set_frame_filter(|envelope| {
+        let batches = list_batches(&Frame::decode(envelope.frame.clone()).unwrap());
+        let is_fragment = |encoding: &bytes::Bytes| {
+            Batch::decode_header(encoding).is_ok_and(|header| header.lane.is_bulk())
+        };
+        envelope.receiver != 0 || !batches.iter().any(is_fragment)
+    });
+    let request_index = submit_payload(&mut simulation, OWNER, 500_000);
+    for _ in 0..200 {
+        offer_payload(&mut simulation, 1, 16);
+        simulation.run_for(Duration::from_millis(100)).unwrap();
+    }
+    assert!(simulation.get_completion(request_index).is_some(), "the large message is not saved within 20 s");
+}

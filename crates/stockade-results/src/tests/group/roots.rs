@@ -339,3 +339,50 @@ fn scrub_repairs_a_damaged_file_of_old_statements() {
     }
     assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
 }
+
+#[test]
+fn file_of_statements_survives_a_transient_read_error() {
+    let mut group = Group::with_proven_results();
+    group.prune_members(1..2, Remainder::Statements);
+    let directory = group.members[1].replica.directory.path().join(RESULT_DIRECTORY);
+    let (path, moved_path) = (directory.join(format!("{:020}.statements", 1)), directory.join("moved"));
+    let valid = group.members[1].prover.get_valid_roots().unwrap();
+    // The link makes `open` fail, as a lack of file descriptors would.
+    fs::rename(&path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(valid.list_statements(&(1..=16)).is_empty());
+    assert!(valid.add_statements(&[(9, ResultStatement::from_blocks(&[]))]).is_err());
+    fs::rename(&moved_path, &path).unwrap();
+    assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
+}
+
+#[test]
+fn new_disk_repeats_a_comparison_that_late_reports_could_have_decided() {
+    let mut group = Group::new(|index, _| Some(u8::from(index > 4)));
+    group.members[5..].iter_mut().for_each(|member| member.behavior = Behavior::FalseRoots);
+    group.run_for(10);
+    group.prune_members(0..5, Remainder::Statements);
+    group.members[3..5].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
+    group.replace_pruned_disk(1);
+    assert_eq!(group.list_signed_heights(1, 0), [0; 0]);
+    group.members[3..5].iter_mut().for_each(|member| member.behavior = Behavior::Honest);
+    group.run_for(15);
+    assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
+}
+
+/// Members 0 and 1 have missed the epoch that retires the key of member 4, so they and the three liars are a quorum that
+/// states no later epoch.
+#[test]
+#[should_panic(expected = "member 0 signs false results with a current key")]
+fn member_that_has_missed_an_epoch_keeps_no_roots_of_f_members_and_a_retired_key() {
+    let mut group = Group::new(|index, _| Some(u8::from(index > 3)));
+    group.members[4..].iter_mut().for_each(|member| member.behavior = Behavior::FalseRoots);
+    group.members[2..4].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
+    group.replace_pruned_disk(0);
+
+    group.members[4] = group.create_member(4, |_| Some(0));
+    group.members[2..4].iter_mut().for_each(|member| member.behavior = Behavior::Honest);
+    group.start_epoch(&[4], 0);
+    group.run_for(60);
+    assert_eq!(group.list_signed_heights(0, 1), [0; 0], "member 0 signs false results with a current key");
+}
