@@ -190,6 +190,57 @@ fn keeps_a_leader_whose_needed_follower_stalls_repeatedly_beside_liars() -> Test
     Ok(())
 }
 
+/// Hosts 5 and 6 do not vote, and state that they are late. Host 3, which each certificate needs, pauses every 4 s. Before
+/// that, `starved_host` twice lacks the slices of a few blocks. Returns the last view.
+fn pause_needed_follower(pause: Duration, starved_host: Option<HostId>) -> Result<u64, Violation> {
+    let mut config = create_wide_area_config(7);
+    let lie = create_status_editor(|_, status| {
+        status.votes.clear();
+        status.position.is_late = true;
+    });
+    config.adversaries.extend([5, 6].map(|host| (host, lie.clone())));
+    let mut simulation = start_loaded_group(config)?;
+    for _ in 0..2 {
+        FrameLog::install(&mut simulation, move |_, receiver, frame| {
+            Some(receiver) != starved_host || !matches!(frame, Frame::Symbol(_))
+        });
+        simulation.run_for(Duration::from_millis(150))?;
+        simulation.set_frame_filter(|_| true);
+        simulation.run_for(Duration::from_secs(2))?;
+    }
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    simulation.run_for(Duration::from_millis(200))?;
+    simulation.set_frame_filter(|_| true);
+    assert_eq!(
+        frames.has_status(|host, status| host == 1 && status.position.is_starved),
+        starved_host.is_some()
+    );
+    assert_eq!(get_view(&simulation), 0, "the view changed before the first pause");
+    for _ in 0..3 {
+        simulation.apply_fault(Fault::Pause(3))?;
+        simulation.schedule_fault(pause, Fault::Resume(3));
+        simulation.run_for(Duration::from_secs(4))?;
+    }
+    Ok(get_view(&simulation))
+}
+
+/// The withholders' statuses keep the quorum active, so the progress timeout runs.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn keeps_a_leader_whose_needed_follower_pauses_for_two_seconds_beside_liars() {
+    let view = pause_needed_follower(Duration::from_secs(2), None).unwrap();
+    assert_eq!(view, 0, "an honest leader was replaced");
+}
+
+/// A starved member leaves no withholder out of its deadline, which therefore ignores the pause.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn keeps_a_leader_whose_needed_follower_pauses_while_another_member_is_starved() {
+    let pause = Duration::from_millis(700);
+    assert_eq!(pause_needed_follower(pause, None).unwrap(), 0, "the view changed without starvation");
+    assert_eq!(pause_needed_follower(pause, Some(1)).unwrap(), 0, "an honest leader was replaced");
+}
+
 /// Hosts 1 and 2 are short of CPU, so they do not state that they are starved. If the others took them for withholders,
 /// the deadline would include the delay that the colluders state.
 #[test]
