@@ -178,6 +178,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 |---|---|
 | [Forty members on real processes](reference-runs.md) | |
 | [Where the time goes](where-the-time-goes.md) | |
+| [Is the tail worse than the release's?](tail-against-release.md) | |
 | [Real machines: what broke at each size](fleet.md) | |
 | [Other systems, side by side](peers.md) | |
 | [The baseline commit](baseline.md) | |
