@@ -10,6 +10,7 @@ One machine with 32 cores cannot answer these. Its packets cost a few microsecon
    still worse than the release's? The overload needs a leader whose core is full of packet processing, which one machine has not reproduced. The answer decides whether the fleet is worth running.
 4. On 1,000 hosts, once, with `fleet.toml` and the default parameters: do 60 groups save every message and stay within 800 ms under the three failures, and do they recover from the loss of a region?
    No smaller run has the fleet's slowest hosts, and the current code has never been cut off from a region on real hosts.
+   At most 500 hosts were available again, so the run has 30 groups at the same density. Groups share only hosts, so the full fleet would differ by having twice as many chances of a slow host.
 
 ## Method
 
