@@ -121,6 +121,62 @@ The run of `f6945bb6` without a bad phase splits as follows, in ms with the limi
 | Commit vote of the median block: half, 90%, last | 85, 123, 144 (70) | 161, 199, 222 (130) | 153, 187, 204 (130) | 145, 170, 186 (130) |
 | The less busy 90% of the hosts, %: computing; kernel; disk; hypervisor | 22; 30; 1; 8 | 22; 28; 1; 5 | 20; 26; 1; 6 | 13; 16; 0; 7 |
 
+## 50 hosts at `5040048d`
+
+The same comparison on a further set of hosts, after the relays to a slow leader were bounded. Steal time was 4 to 14% on average, and 23 to 69% on the worst host. Only the newer build recorded a timeline.
+
+| p99 in ms, each run | `96fea77` | `5040048d` | Required |
+|---|---|---|---|
+| All honest | 432, 750, 494 | 338, 369, 506 | 480 |
+| The three failures | 1,597, 1,262, 885 | 2,671, 836, 905 | 650 |
+| Filler | 1,368, 1,204, 1,524 | 967, 1,172, 746 | 650 |
+| `f` silent | 717, 1,004, 1,352 | 518, 721, 963 | |
+| The worst group: all honest | 459, 877, 586 | 371, 766, 770 | |
+| The worst group: the three failures | 1,720, 1,343, 930 | 3,408, 991, 979 | |
+| The worst group: filler | 1,548, 1,376, 1,720 | 1,020, 1,270, 831 | |
+| Unsaved messages | 0, 0, 0 | 0, 0, 0 | 0 |
+| Leader changes | 0, 1, 0 | 1, 1, 0 | |
+| Cores per replica | 0.130, 0.127, 0.127 | 0.107, 0.109, 0.108 | |
+
+Every median is lower than the release's, but only under filler and for CPU do the ranges not overlap. The run with 2,671 ms had a host with 63% of steal time, and replaced a leader a second after the onset.
+[A search for a cause in the code](tail-against-release.md) found none, so further work on 50 hosts had stopped paying.
+
+## `fleet.toml` on 500 hosts at `cb398387`
+
+One run of 30 groups, 800 replicas and 43 million messages, with the default parameters. The phases last 60 s, and filler 30 s. The stages are from the blocks whose height is a multiple of 10.
+
+| | All honest | The three failures | `f` silent | 60 s after the heal | Filler |
+|---|---|---|---|---|---|
+| **p99 of the fleet** | **619** (170) | **6,717** (280) | **1,163** (280) | 569 | **1,188** (280) |
+| p99 of the median group | 500 | 991 | 668 | 473 | 913 |
+| p99 of the worst group | 1,450 | Over 1% unsaved | 7,373 | 1,573 | 2,523 |
+| Unsaved messages; leader changes | 0; 6 | 46,349; 7 | 304; 1 | 0; 1 | 245; 1 |
+| **The typical saved message** | 252 (133) | 423 (214) | 358 (205) | | 397 (200) |
+| Client, API and wait for the seal | 34 (0) | 51 (0) | 50 (0) | | 51 (0) |
+| To the leader, wait for the block, and back | 106 (65) | 122 (70) | 97 (61) | | 106 (58) |
+| Prepares and slices | 50 (30) | 119 (77) | 109 (84) | | 113 (79) |
+| Sync | 7 (0) | 9 (0) | 5 (0) | | 8 (0) |
+| Commits and receipt | 56 (37) | 123 (67) | 97 (60) | | 120 (63) |
+| **The slowest 1% of the saved messages**\* | 841 (128) | 3,894 (217) | 2,649 (200) | | 1,420 (206) |
+| Seal; proposal; prepares; sync; commits | 133; 518; 67; 50; 74 | 1,025; 970; 1,104; 134; 660 | 812; 935; 354; 17; 532 | | 96; 379; 641; 29; 275 |
+| Commit vote of the median block: half, 90%, last | 88, 118, 161 (75) | 165, 200, 228 (130) | 145, 169, 186 (130) | | 155, 185, 213 (120) |
+| The less busy 90% of the hosts, %: computing; kernel; hypervisor | 21; 29; 10 | 21; 27; 10 | 12; 15; 7 | | 20; 25; 8 |
+| The busiest 10%: the same | 21; 31; 37 | 24; 32; 30 | 19; 24; 31 | | 24; 31; 32 |
+| Blocks whose last voter lost over 10% to the hypervisor, % | 87 | 80 | 74 | | 73 |
+
+\* Without the 15, 48, 35 and 14% of them that another member saved, or whose block was fetched.
+
+All 550 honest logs passed their audit: no message with a receipt was lost or reordered, and nobody was sanctioned. A replica used 0.11 core and at most 138 MiB.
+
+**The targets of 800 ms and of every message saved are missed.** Against `180b1137`, the fleet's p99 under the three failures is worse, over a phase that is three times as long. The median group is better in every phase, and filler no longer collapses any group.
+
+- **One host caused all 46,349 unsaved messages of the three failures.** It held an honest member of two groups, lost 52% of its time to the hypervisor, and was 97% busy. Both groups needed its votes.
+  The larger one changed its leader four times, once to a hostile member, and had no receipt for 13 s. In the two groups, 6,747 messages got neither a receipt nor `busy` within 12 s.
+  The other 28 groups saved every message of that phase, with a p99 of 598 to 2,540 ms; 10 of them stayed within 800.
+- **Eight honest leaders were replaced before any attack,** two of them within the first 10 s. Nine more changes came in the 23 s after the silent members returned and caught up.
+- **One region was cut off for 29 s.** 658,409 messages of that window went unsaved, of about 870,000 that the clients in that region offered while it was cut off; the report does not separate them by region. No group but the one above had a gap over 1.7 s.
+  A minute after the heal, the fleet's p99 was below its first phase's, and the worst group's 3.7 times its own.
+
 ## What stands in the way
 
 The typical message is at about twice its limit, and p99 at three to five times.
@@ -129,4 +185,6 @@ The typical message is at about twice its limit, and p99 at three to five times.
    at p99, against a target of 650 under attack. These hosts were worse than those on which the floor of 452 to 492 ms was measured; the floor was not measured again.
 2. **A needed host that cannot carry the load.** In the run with 7,242 ms, a host with two replicas lost 40% to the hypervisor and was full. Its bodies went from 0.2 to 3.5 s late within 6 s, and longer intervals only made the blocks larger.
    At the longest interval the cost is per byte. A member sends and receives about 2.0 bytes per body byte there, and the code needs 1.5.
-3. **Traffic that converges on a slow leader.** In the run with 43,439 unsaved messages, the leader's host received 22 MB/s under filler, where its peers received 12. It proposed one or two blocks a second, and stayed for 20 s.
+3. **Leader changes that cannot help.** A needed follower that is seconds behind still costs an honest leader its view, and the next one can be hostile. [Two rules](tail-against-release.md) do that, and both guard against hostile leaders.
+
+Traffic that converged on a slow leader was a further cause, and is [bounded now](bugs/overdue-relays-overload-slow-leader.md).
