@@ -27,7 +27,7 @@ A signature now means that the signer once had these results, or that `f + 1` me
 
 - The statement alone needs every root of its window, which a holder lacks at each end of its log. The roots of single blocks cover that, and the holder fetches them while they exist.
 - Members can each lack another block of a window, so that no `f + 1` statements are equal. A member that sees `f + 1` other statements fetches the roots on which `f + 1` agree, and the one with more blocks wins.
-- The first version kept only roots with a certificate, so that a diverged member would forget its wrong results. The tester's recovery still failed: its two required snapshots do not wait for proofs.
+- The first version kept only roots with a certificate, so that a diverged member would forget its wrong results. A model tester's recovery still failed: its two required snapshots do not wait for proofs.
   Holding the pruning would need a timeout, after which the same loss returns. The retention thread now keeps the remaining roots first, unless the service is diverged.
 - The first trigger for fetching a window's roots was the comparison alone. It ran before the holder had any result of that window, and never again. Each inspection now checks it.
 - `f` hostile members and one retired key are `f + 1` reports for a member that has missed an epoch. A round therefore ends only while a quorum states no later epoch. That is [not enough](#what-remains) if `f` correct members have missed it.
