@@ -167,7 +167,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [The link emulator](testbed-emulator.md) | |
 | [Scenarios for hostile leaders and filler](hostile-leader-scenarios.md) | |
 | [Searching for worse attacks](attack-search.md) | |
-| [Figures before the leader was judged by outcome](earlier-figures.md) | Superseded by [real-runs-under-attack](real-runs-under-attack.md) |
+| [Every run behind the table of targets](target-runs.md) | |
+| [Earlier figures](earlier-figures.md) | Superseded by [target-runs](target-runs.md) |
 | [The new rules on real processes](real-runs-under-attack.md) | |
 | [Auditing a group that prunes](pruned-audit.md) | |
 | [Names and exports](code-vocabulary.md) | |
