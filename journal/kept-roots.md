@@ -30,7 +30,7 @@ A signature now means that the signer once had these results, or that `f + 1` me
 - The first version kept only roots with a certificate, so that a diverged member would forget its wrong results. A model tester's recovery still failed: its two required snapshots do not wait for proofs.
   Holding the pruning would need a timeout, after which the same loss returns. The retention thread now keeps the remaining roots first, unless the service is diverged.
 - The first trigger for fetching a window's roots was the comparison alone. It ran before the holder had any result of that window, and never again. Each inspection now checks it.
-- `f` hostile members and one retired key are `f + 1` reports for a member that has missed an epoch. A round therefore ends only while a quorum states no later epoch. That is [not enough](#what-remains) if `f` correct members have missed it.
+- `f` hostile members and one retired key are `f + 1` reports for a member that has missed an epoch. A round therefore ends only while a quorum states no later epoch. That is [not enough](bugs/stale-member-signs-false-results.md) if `f` correct members have missed it.
 - A model tester found two ways to lose statements. A failed `open`, as without a free file descriptor, made a file count as empty, so the next record replaced its 2,048 statements.
   And if `f` peers lied while correct ones answered a second late, a new disk recorded the page as compared, and only its scrub asked again, days later for a late page. Readiness cannot wait for those peers, but the pass is now repeated.
   That costs a pass every 10 s while a member is down and at most `f` others report a window that this member lacks.
@@ -39,9 +39,5 @@ A signature now means that the signer once had these results, or that `f + 1` me
 ## What remains
 
 Both are known issues. All but `f` disks and keys can be lost together, and an operator must then vouch for a backup. A gap can outlast the roots, which costs the proofs of the two windows at its ends after a change of keys.
-
-A third is a wrong signature. The `f` correct members that an epoch's certificate does not need, `f` hostile ones and one retired key are a quorum that states no later epoch. With four members, that is one member which returns after a change of keys
-and hears the liars first. It keeps their statement for ever, since the one with more blocks wins, and signs it with its current key. A statement does not name its heights, so it can be of any blocks.
-Accepting only windows without an own statement does not help for that reason. An option that is not built: store the epoch and the time of each adoption, and void it if that epoch's closing block turns out to be older.
 
 A new disk asks every peer for each page of 2,048 statements, one page per round trip: by calculation 2,400 pages of 90 kB after a year at 40 blocks/s. That was not timed.

@@ -34,7 +34,7 @@ pub use buffer::ResultBuffer;
 pub use copy::{ResultCopyReport, copy_proven_results, copy_results, count_damaged_blocks};
 pub use memory::get_max_proof_memory_bytes;
 pub use prover::{ProvenResults, ResultLog, ResultProver};
-pub use reconciler::{ReconcilerContext, ResultClaims, ResultReconciler};
+pub use reconciler::{FinalHead, ReconcilerContext, ResultClaims, ResultReconciler};
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
 pub use serving::MAX_RESPONSE_BYTES;
 pub use signatures::SignerGoal;

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Readiness waits until all statements up to the skipped height, and the roots of the newest windows, are compared.
 //! - `f` peers can neither add an item nor delay a round, unless a correct peer has one that too few others confirm.
+//! - An item that fewer than a quorum report waits for [`ReconcilerContext::confirms_epoch`].
 //!
 //! Memory: one [`RootReport`] per member, and [`MAX_INCOMPLETE_WINDOWS`] heights.
 
@@ -41,6 +42,7 @@ struct Round {
     deadline: Instant,
     answered: MemberSet,
     report_count: usize,
+    last_report_at: Instant,
     /// How many reports have each item.
     statement_counts: BTreeMap<(u64, ResultStatement), usize>,
     block_counts: BTreeMap<BlockResults, usize>,
@@ -59,6 +61,7 @@ impl Round {
             deadline: now + ROUND_TIMEOUT,
             answered: MemberSet::EMPTY,
             report_count: 0,
+            last_report_at: now,
             statement_counts: BTreeMap::new(),
             block_counts: BTreeMap::new(),
         }
@@ -72,6 +75,7 @@ impl Round {
         self.answered.insert(peer);
         if let Some(report) = RootReport::decode_response(body, &self.query, peer, &self.membership) {
             self.report_count += 1;
+            self.last_report_at = now;
             if self.report_count + self.membership.thresholds.one_honest >= self.membership.members.len() {
                 self.deadline = self.deadline.min(now + SPARE_REPORT_DELAY);
             }
@@ -92,6 +96,14 @@ impl Round {
             && awaited_count < required
             && (context.now >= self.deadline
                 || counts.all(|&count| count >= required || count + awaited_count < required))
+    }
+
+    /// Returns whether a correct member is among the reporters of each item that has `f + 1`.
+    fn is_confirmed(&self, prover: &ResultProver, context: &ReconcilerContext) -> bool {
+        let Membership { epoch, thresholds, .. } = &*self.membership;
+        let mut counts = self.statement_counts.values().chain(self.block_counts.values());
+        counts.all(|count| !(thresholds.one_honest..thresholds.quorum).contains(count))
+            || context.confirms_epoch(prover, epoch.number, self.last_report_at)
     }
 
     /// Returns whether the peers that have not answered could give `f + 1` reports to a window that has no statement here.
@@ -242,7 +254,9 @@ impl Comparison {
                 self.round = Some(Round::new(round.query, membership, context.now));
                 return Ok(());
             }
-            let Some(valid) = valid.filter(|_| round.is_finished(context)) else {
+            let Some(valid) =
+                valid.filter(|_| round.is_finished(context) && round.is_confirmed(prover, context))
+            else {
                 self.round = Some(round);
                 return Ok(());
             };

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use stockade_types::{HeightRanges, Instant, ReplicaId};
+use stockade_types::{HeightRanges, Instant, ReplicaId, is_bug_planted};
+
+use crate::ResultProver;
 
 pub(super) const MAX_RANGES: usize = 1_024;
 
@@ -11,6 +13,14 @@ pub(super) const SCRUB_DELAY: Duration = Duration::from_secs(600);
 
 /// The indexes whose results each linked member claims. A member that has only kept roots claims `u64::MAX`.
 pub type ResultClaims = BTreeMap<ReplicaId, HeightRanges>;
+
+/// The newest final block of the replica's log.
+#[derive(Clone, Copy)]
+pub struct FinalHead {
+    pub epoch: u64,
+    /// From its timestamp to [`ReconcilerContext::now`], by the replica's clock.
+    pub age: Duration,
+}
 
 /// The replica's state, which may change between any two calls.
 #[derive(Clone, Copy)]
@@ -30,4 +40,18 @@ pub struct ReconcilerContext<'a> {
     pub has_quorum_claims: bool,
     /// No results are fetched then.
     pub is_space_low: bool,
+    pub final_head: Option<FinalHead>,
+}
+
+impl ReconcilerContext<'_> {
+    /// Returns whether `f + 1` signatures of `epoch` that had arrived by `received_at` include that of a correct member,
+    /// because the log shows that the epoch had not closed then. Fewer than a quorum's signatures count only after that.
+    ///
+    /// Rationale: a replica that has missed the next epoch would count a retired key beside the hostile members. Its own
+    /// signature of their results names no epoch, so it could not be revoked. A follower signs nothing.
+    pub(super) fn confirms_epoch(&self, prover: &ResultProver, epoch: u64, received_at: Instant) -> bool {
+        self.final_head.is_some_and(|head| head.epoch <= epoch && received_at + head.age < self.now)
+            || prover.get_signer().is_none()
+            || is_bug_planted("results_of_an_unconfirmed_epoch")
+    }
 }

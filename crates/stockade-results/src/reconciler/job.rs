@@ -42,7 +42,14 @@ impl Priority {
 enum Phase {
     Start,
     Signing(SigningRound),
-    Certificates { heights: RangeInclusive<u64>, awaited: MemberSet },
+    Certificates {
+        heights: RangeInclusive<u64>,
+        awaited: MemberSet,
+    },
+    /// See [`ReconcilerContext::confirms_epoch`].
+    EpochConfirmation {
+        started_at: Instant,
+    },
     Transfer(Transfer),
 }
 
@@ -100,7 +107,7 @@ impl Job {
             holders.iter().map(|holder| (get_request(holder), MemberSet::EMPTY.with(holder))).collect()
         };
         match &self.phase {
-            Phase::Start => Vec::new(),
+            Phase::Start | Phase::EpochConfirmation { .. } => Vec::new(),
             Phase::Signing(round) => ask_each(round.awaited, &|holder| round.get_request(holder)),
             Phase::Certificates { heights, awaited } => {
                 ask_each(*awaited, &|holder| ResultRequest::Certificates {
@@ -126,7 +133,7 @@ impl Job {
         }
         let (targets, epochs) = (&mut self.targets, prover.get_epochs());
         match &mut self.phase {
-            Phase::Start => {}
+            Phase::Start | Phase::EpochConfirmation { .. } => {}
             Phase::Signing(round) => {
                 round.handle_response(peer, body);
                 if round.is_decided(targets) {
@@ -181,6 +188,15 @@ impl Job {
                     {
                         return Ok(true);
                     }
+                    self.start_confirmation(context.now);
+                }
+                Phase::EpochConfirmation { started_at } => {
+                    let epoch = self.targets.epoch;
+                    if self.targets.has_root_without_quorum()
+                        && !context.confirms_epoch(prover, epoch, *started_at)
+                    {
+                        return Ok(!is_late && epoch == prover.get_epochs().get_newest().epoch.number);
+                    }
                     self.start_transfer(context.now);
                 }
                 Phase::Transfer(transfer) => {
@@ -216,9 +232,14 @@ impl Job {
                 let awaited = find_holders(context.claims, &first, &last);
                 self.phase = Phase::Certificates { heights: first.height..=last.height, awaited };
             }
-            None => self.start_transfer(context.now),
+            None => self.start_confirmation(context.now),
         }
         Ok(())
+    }
+
+    fn start_confirmation(&mut self, now: Instant) {
+        self.phase = Phase::EpochConfirmation { started_at: now };
+        self.deadline = now + self.priority.get_timeout();
     }
 
     fn start_transfer(&mut self, now: Instant) {

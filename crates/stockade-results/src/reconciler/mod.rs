@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - Only results that a certificate with `f + 1` current keys proves are stored, so any one holder can supply them.
+//! - Results and roots of the peers need a quorum's signatures, or [`ReconcilerContext::confirms_epoch`].
 //! - A peer's claims and responses can delay a window by the timeouts of its job, and start at most four jobs per second.
 //! - A group without results causes no request and no read.
 //!
@@ -30,8 +31,8 @@ use self::{
     targets::Targets,
 };
 use crate::{ResultProver, certificates::get_window, serving::MAX_RESPONSE_BYTES};
+pub use context::{FinalHead, ReconcilerContext, ResultClaims};
 use context::{MAX_RANGES, SCRUB_DELAY};
-pub use context::{ReconcilerContext, ResultClaims};
 
 pub(crate) const MAX_BACKGROUND_JOBS: usize = 4;
 pub(crate) const MAX_DEMANDED_JOBS: usize = 2;

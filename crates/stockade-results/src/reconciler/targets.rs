@@ -43,6 +43,8 @@ impl Target {
 pub(super) struct Targets {
     /// The inspected heights, if a quorum's claims were known then.
     pub heights: HeightRanges,
+    /// The newest known one at the inspection. No certificate counts with keys that it has retired.
+    pub epoch: u64,
     /// By height.
     pub blocks: BTreeMap<u64, Target>,
     /// These heights lack something that no peer claims, or that cannot be inspected now.
@@ -82,6 +84,7 @@ impl Targets {
         seeks_quorum: bool,
     ) -> io::Result<Self> {
         let (mut targets, epochs) = (Self::default(), prover.get_epochs());
+        targets.epoch = epochs.get_newest().epoch.number;
         targets.heights.extend(context.has_quorum_claims.then(|| heights.clone()));
         let own_blocks = prover.list_own_blocks(heights.clone())?;
         for block in
@@ -180,8 +183,9 @@ impl Targets {
             {
                 target.has_certificate = true;
                 target.has_quorum |= has_quorum;
-                target.certified =
-                    target.certified.or(is_current(certified, epochs, block.height).then_some(*block));
+                if has_quorum || (target.certified.is_none() && is_current(certified, epochs, block.height)) {
+                    target.certified = Some(*block);
+                }
             }
         }
     }
@@ -222,6 +226,13 @@ impl Targets {
 
     pub fn iter_unreadable(&self) -> impl Iterator<Item = &Target> {
         self.blocks.values().filter(|target| !target.is_readable)
+    }
+
+    /// Returns whether a transfer would store results whose root only fewer than a quorum have stated.
+    pub fn has_root_without_quorum(&self) -> bool {
+        self.blocks
+            .values()
+            .any(|target| target.stored.is_none() && target.certified.is_some() && !target.has_quorum)
     }
 
     /// Yields the targets at `heights` that lack a certificate with current keys, or the quorum that they seek.

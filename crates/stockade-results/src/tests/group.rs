@@ -18,6 +18,7 @@ use crate::{
 const MEMBER_COUNT: usize = 7;
 const BLOCK_COUNT: u64 = 40;
 const STEP_DURATION: Duration = Duration::from_millis(100);
+const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct SharedLog(Mutex<Vec<DeliverySummary>>);
@@ -64,6 +65,10 @@ struct Group {
     log: Arc<SharedLog>,
     members: Vec<Member>,
     now: Instant,
+    /// The timestamp of the members' newest final block. The log does not store these empty blocks.
+    final_block_at: Instant,
+    /// Whether the members' newest epoch has closed without their knowledge, so that it has no further block.
+    has_missed_epoch: bool,
     random: fastrand::Rng,
     request_count: usize,
 }
@@ -78,6 +83,8 @@ impl Group {
             log,
             members: Vec::new(),
             now: Instant(0),
+            final_block_at: Instant(0),
+            has_missed_epoch: false,
             random: fastrand::Rng::with_seed(1),
             request_count: 0,
         };
@@ -139,6 +146,12 @@ impl Group {
     }
 
     fn start_epoch_at(&mut self, height: u64, indexes: &[usize], view: u64) {
+        self.append_epoch(height, indexes, view);
+        self.restart_members();
+    }
+
+    /// The running members do not learn of it.
+    fn append_epoch(&mut self, height: u64, indexes: &[usize], view: u64) {
         let previous = self.keys.epochs.get_newest().clone();
         let mut epoch = Epoch { number: 1, previous: previous.epoch_digest, ..previous.epoch.clone() };
         epoch.format_version = if view == RECOVERY_VIEW { RECOVERED_EPOCH_VERSION } else { FORMAT_VERSION };
@@ -163,8 +176,7 @@ impl Group {
         let block = BlockRef { epoch: 0, view, height, digest: closing_header.compute_digest() };
         let certificate = self.keys.create_certificate(block, Digest::ZERO);
         self.keys.epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
-        self.keys.keys = keys;
-        self.restart_members();
+        (self.keys.keys, self.has_missed_epoch) = (keys, false);
     }
 
     fn list_claims(&self, requester: usize) -> ResultClaims {
@@ -224,6 +236,10 @@ impl Group {
     fn run_for(&mut self, duration_s: u64) {
         for _ in 0..duration_s * 10 {
             self.now = self.now + STEP_DURATION;
+            if !self.has_missed_epoch && self.now >= self.final_block_at + IDLE_BLOCK_INTERVAL {
+                self.final_block_at = self.now;
+            }
+            let (epoch, age) = (self.keys.epochs.get_newest().epoch.number, self.now - self.final_block_at);
             for index in 0..MEMBER_COUNT {
                 if self.members[index].behavior != Behavior::Honest {
                     continue;
@@ -240,6 +256,7 @@ impl Group {
                     skipped_height: BLOCK_COUNT,
                     claims,
                     is_space_low: false,
+                    final_head: Some(FinalHead { epoch, age }),
                 };
                 self.members[index].reconciler.advance_jobs(&context).unwrap();
                 for (request, holders) in self.members[index].reconciler.list_needs(claims) {

@@ -10,14 +10,14 @@ use std::{
 };
 
 use stockade_replica::ServiceInput;
-use stockade_results::{ReconcilerContext, ResultClaims, ResultReconciler};
+use stockade_results::{FinalHead, ReconcilerContext, ResultClaims, ResultReconciler};
 use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest};
 
 use super::{
     Results,
     fetch_queue::{DemandState, FetchEvent},
 };
-use crate::service::lock;
+use crate::{node_status::get_unix_ms, service::lock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(30);
@@ -47,6 +47,13 @@ impl FetchThread {
 
     fn get_now(&self) -> Instant {
         Instant::default() + self.started_at.elapsed()
+    }
+
+    fn read_final_head(&self) -> Option<FinalHead> {
+        let reader = &self.results.reader;
+        let block = reader.read_block(reader.get_final_height()).ok()?;
+        let age = Duration::from_millis(get_unix_ms().saturating_sub(block.header.timestamp_ms));
+        Some(FinalHead { epoch: block.header.epoch, age })
     }
 
     pub fn run_until_stopped(mut self, events: &mpsc::Receiver<FetchEvent>) {
@@ -95,6 +102,7 @@ impl FetchThread {
             claims: &self.claims,
             has_quorum_claims: self.has_quorum_claims,
             is_space_low: results.reader.get_disk_usage().is_space_low,
+            final_head: self.read_final_head(),
         };
         let mut outcome = Ok(());
         for event in events {

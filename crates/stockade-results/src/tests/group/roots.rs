@@ -371,18 +371,65 @@ fn new_disk_repeats_a_comparison_that_late_reports_could_have_decided() {
 }
 
 /// Members 0 and 1 have missed the epoch that retires the key of member 4, so they and the three liars are a quorum that
-/// states no later epoch.
-#[test]
-#[should_panic(expected = "member 0 signs false results with a current key")]
-fn member_that_has_missed_an_epoch_keeps_no_roots_of_f_members_and_a_retired_key() {
-    let mut group = Group::new(|index, _| Some(u8::from(index > 3)));
-    group.members[4..].iter_mut().for_each(|member| member.behavior = Behavior::FalseRoots);
-    group.members[2..4].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
-    group.replace_pruned_disk(0);
+/// states no later epoch. Member 0 has a new disk, and its log lacks `pruned_heights`.
+fn check_member_that_has_missed_an_epoch(liar_behavior: Behavior, pruned_heights: &HeightRanges) {
+    for (duration_s, restarts_members) in [(5, false), (5, true), (60, false), (60, true)] {
+        let case = format!("duration_s={duration_s}, restarts_members={restarts_members}");
+        let mut group = Group::with_proven_results();
+        group.members[0] =
+            Member { pruned_heights: pruned_heights.clone(), ..group.create_member(0, |_| None) };
+        for index in 4..MEMBER_COUNT {
+            group.members[index] =
+                Member { behavior: liar_behavior, ..group.create_member(index, |_| Some(1)) };
+        }
+        group.members[2..4].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
+        group.has_missed_epoch = true;
+        group.run_for(duration_s);
+        // The signature would name no epoch, and the next one keeps the key.
+        assert_eq!(
+            group.list_signed_heights(0, 1),
+            [0; 0],
+            "member 0 signs false results in epoch 0: {case}"
+        );
 
-    group.members[4] = group.create_member(4, |_| Some(0));
-    group.members[2..4].iter_mut().for_each(|member| member.behavior = Behavior::Honest);
-    group.start_epoch(&[4], 0);
-    group.run_for(60);
-    assert_eq!(group.list_signed_heights(0, 1), [0; 0], "member 0 signs false results with a current key");
+        group.append_epoch(BLOCK_COUNT + 10, &[4], 0);
+        group.members[4] = group.create_member(4, |_| Some(0));
+        group.members[2..4].iter_mut().for_each(|member| member.behavior = Behavior::Honest);
+        let epochs = &group.keys.epochs;
+        group
+            .members
+            .iter()
+            .for_each(|member| member.prover.set_epochs(epochs, epochs.get_newest().signing_id));
+        if restarts_members {
+            group.restart_members();
+        }
+        group.run_for(60);
+        assert_eq!(
+            group.list_signed_heights(0, 1),
+            [0; 0],
+            "member 0 signs false results in epoch 1: {case}"
+        );
+        assert_eq!(group.list_signed_heights(0, 0), list_result_heights(), "{case}");
+    }
+}
+
+#[test]
+fn member_that_has_missed_an_epoch_keeps_no_roots_of_f_members_and_a_retired_key() {
+    check_member_that_has_missed_an_epoch(Behavior::FalseRoots, &(1..=BLOCK_COUNT).into());
+}
+
+#[test]
+fn member_that_has_missed_an_epoch_fetches_no_results_of_f_members_and_a_retired_key() {
+    check_member_that_has_missed_an_epoch(Behavior::FalseService, &HeightRanges::default());
+}
+
+#[test]
+fn results_and_roots_of_a_quorum_are_accepted_without_a_new_block() {
+    let mut group = Group::with_proven_results();
+    group.has_missed_epoch = true;
+    group.members[0] = group.create_member(0, |_| None);
+    group.replace_pruned_disk(1);
+    group.run_for(5);
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+    assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
 }
