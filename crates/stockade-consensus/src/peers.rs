@@ -96,6 +96,8 @@ pub struct Peer {
     pub prepare_height: u64,
     /// The newest batches that the peer has stated as its own on the current link. The signatures are not verified.
     pub recent_batches: VecDeque<(BatchStatement, Signature)>,
+    /// The highest sequence of its bulk lane that it has stated on the current link.
+    pub bulk_sequence: u64,
 }
 
 impl Default for Peer {
@@ -117,18 +119,27 @@ impl Default for Peer {
             commit_height: 0,
             prepare_height: 0,
             recent_batches: VecDeque::new(),
+            bulk_sequence: 0,
         }
     }
 }
 
 impl Peer {
     pub fn record_batch(&mut self, statement: BatchStatement, signature: Signature) {
+        if statement.lane.is_bulk() {
+            self.bulk_sequence = self.bulk_sequence.max(statement.sequence);
+        }
         if !self.has_stated_batch(&statement) {
             if self.recent_batches.len() >= MAX_RECENT_BATCHES {
                 self.recent_batches.pop_front();
             }
             self.recent_batches.push_back((statement, signature));
         }
+    }
+
+    pub fn clear_batches(&mut self) {
+        self.recent_batches.clear();
+        self.bulk_sequence = 0;
     }
 
     pub fn record_symbol(&mut self, now: Instant) {

@@ -59,7 +59,7 @@ pub(crate) const CHECKS_PER_CHAIN: usize = 4;
 
 /// A large message travels with several blocks, so it may normally wait this much longer for its proposal.
 pub(crate) const BULK_TRANSFER_ALLOWANCE: Duration = from_ms(2_000);
-/// Before their delay is measured, all bulk lanes together admit this much of the capacity: half of the API's timeout.
+/// Before their delay is measured, all bulk lanes together admit this much of the bulk rate: half of the API's timeout.
 pub(crate) const MAX_BULK_BURST: Duration = from_ms(5_000);
 /// Large messages are sealed late for this long after another lane has saved one of them. It covers the longest queue.
 pub(crate) const LATE_SEALING_DURATION: Duration = MAX_BULK_BURST;

@@ -44,14 +44,19 @@ fn get_unmeasured_limit(context: &Context) -> u64 {
         .max(MAX_BATCH_BODY_BYTES as u64)
 }
 
-/// Returns what the bulk lane may hold before any delay is measured: its share, among the bulk lanes that are in use, of
-/// what a correct leader orders in [`MAX_BULK_BURST`]. The final blocks do not yet show lanes that start at the same
-/// time, so it is at most an equal share of the capacity.
-fn get_unmeasured_bulk_limit(context: &Context) -> u64 {
-    let (allocation, members) = (&context.allocation, context.membership.members);
-    let is_active = |member| member == context.id || allocation.get_ordered_rate(LaneId::bulk_of(member)) > 0;
-    let active_count = members.iter().filter(|&member| is_active(member)).count().max(1);
-    let bytes_per_s = (allocation.get_bulk_rate() / active_count as u64)
+/// Returns what the bulk lane may hold before any delay is measured: its share of what a correct leader orders in
+/// [`MAX_BULK_BURST`], among the bulk lanes whose owners have stated a batch that is not final.
+///
+/// A lane that starts later, or within a link delay, is not known yet. So one further lane is counted, and the result is
+/// at most an equal share of the capacity. False statements lower it at most to an equal share of the bulk rate.
+fn get_unmeasured_bulk_limit(context: &Context, orderer: &Orderer) -> u64 {
+    let members = context.membership.members;
+    let is_waiting = |member| {
+        context.peers[member].bulk_sequence > orderer.get_final_tip(LaneId::bulk_of(member)).sequence
+    };
+    let known_count = members.iter().filter(|&member| member == context.id || is_waiting(member)).count();
+    let lane_count = (known_count + 1).min(members.len());
+    let bytes_per_s = (context.allocation.get_bulk_rate() / lane_count as u64)
         .min(context.get_parameters().capacity_bytes_per_s / members.len() as u64);
     bytes_per_s * MAX_BULK_BURST.as_secs()
 }
@@ -159,8 +164,11 @@ impl AdmissionControl {
     ) -> Option<BusyCause> {
         let (parameters, is_large) = (context.get_parameters(), is_large_message(message));
         let final_tip = orderer.get_final_tip(LaneId::both_of(context.id)[usize::from(is_large)]);
-        let unmeasured_bytes =
-            if is_large { get_unmeasured_bulk_limit(context) } else { get_unmeasured_limit(context) };
+        let unmeasured_bytes = if is_large {
+            get_unmeasured_bulk_limit(context, orderer)
+        } else {
+            get_unmeasured_limit(context)
+        };
         let limit_bytes = self.queue_delays[usize::from(is_large)].get_limit(
             context.now.instant,
             unmeasured_bytes,

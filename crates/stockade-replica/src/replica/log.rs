@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stockade_accountability::Governance;
-use stockade_consensus::{Allocation, GroupClock, LeaderMonitor, Orderer, Peer, compute_allocation};
+use stockade_consensus::{Allocation, GroupClock, LeaderMonitor, Orderer, compute_allocation};
 use stockade_sync::{CatchUp, CatchUpEvent, CatchUpRequest, FetchedBlock, ServiceOutput};
 use stockade_types::{
     Batch, Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryItem, HistoryRequest, LaneId, LogRecord,
@@ -367,7 +367,8 @@ impl Replica {
         self.group.proven_faulty.remove(member);
         // The link, and so what it has measured and heard, may already be the new incarnation's.
         let peer = &mut self.group.peers[member];
-        *peer = Peer { recent_batches: Default::default(), commit_height: 0, ..*peer };
+        peer.clear_batches();
+        peer.commit_height = 0;
         self.gossip.reset_member(member);
         self.collector.reset_member(member);
         self.monitor.reset_member(member);

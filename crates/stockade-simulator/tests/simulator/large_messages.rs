@@ -104,7 +104,6 @@ fn overload_of_both_lanes_admits_only_the_large_messages_that_are_saved_within_1
 }
 
 #[test]
-#[should_panic(expected = "large messages are not saved within 10 s")]
 fn simultaneous_bursts_admit_only_the_large_messages_that_are_saved_within_10_seconds() {
     let mut simulation = start_steady_group(create_wide_area_config(7)).unwrap();
     let mut messages = Vec::new();
@@ -117,6 +116,38 @@ fn simultaneous_bursts_admit_only_the_large_messages_that_are_saved_within_10_se
     offer_load(&mut simulation, 0..2, (6, 16_000), 10).unwrap();
     let unsaved_count = messages.len() - count_saved_messages(&simulation, &messages);
     assert_eq!(unsaved_count, 0, "large messages are not saved within 10 s");
+    assert!(messages.len() >= 35, "admitted_count={}", messages.len());
+}
+
+/// Offers 20 messages of 500 kB to `entry` at once, and returns how many were admitted.
+fn count_admitted_burst(simulation: &mut Simulation, entry: HostId) -> usize {
+    (0..20).filter(|_| offer_payload(simulation, entry, 500_000) == Admission::Admitted).count()
+}
+
+#[test]
+fn bulk_lanes_that_are_stated_but_not_final_lower_the_admitted_burst() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(7))?;
+    // The leader receives no fragment, so only the statuses show these lanes.
+    for entry in 1..4 {
+        cut_leader_link(&mut simulation, entry)?;
+        assert_eq!(offer_payload(&mut simulation, entry, 40_000), Admission::Admitted);
+    }
+    FrameLog::install(&mut simulation, |_, _, frame| !matches!(frame, Frame::OverdueBatch(_)));
+    simulation.run_for(Duration::from_millis(400))?;
+    // A fifth of 5 s of the bulk rate is 2.25 MB.
+    assert_eq!(count_admitted_burst(&mut simulation, 4), 5);
+    Ok(())
+}
+
+#[test]
+fn admits_a_burst_of_6_mb_at_one_member_once_the_other_bulk_lanes_are_final() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(7))?;
+    for entry in 1..4 {
+        assert_eq!(offer_payload(&mut simulation, entry, 40_000), Admission::Admitted);
+    }
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(count_admitted_burst(&mut simulation, 4), 12);
+    Ok(())
 }
 
 #[test]
