@@ -119,6 +119,25 @@ fn simultaneous_bursts_admit_only_the_large_messages_that_are_saved_within_10_se
     assert!(messages.len() >= 35, "admitted_count={}", messages.len());
 }
 
+/// No owner knows the other lanes yet, and fewer than half of the members do not raise the bulk rate.
+#[test]
+#[should_panic(expected = "large messages are not saved within 10 s")]
+fn simultaneous_bursts_at_6_of_13_members_admit_only_what_is_saved_within_10_seconds() {
+    let mut config = create_wide_area_config(13);
+    config.parameters.provisioned_bytes_per_s = 450_000;
+    let mut simulation = start_steady_group(config).unwrap();
+    let mut messages = Vec::new();
+    for entry in (1..7).flat_map(|entry| [entry; 10]) {
+        let message = simulation.create_message(100_000, LIFETIME);
+        if simulation.offer_message(entry, message.clone()) == Admission::Admitted {
+            messages.push(message);
+        }
+    }
+    offer_load(&mut simulation, 0..2, (1, 10_000), 10).unwrap();
+    let unsaved_count = messages.len() - count_saved_messages(&simulation, &messages);
+    assert_eq!(unsaved_count, 0, "large messages are not saved within 10 s");
+}
+
 /// Offers 20 messages of 500 kB to `entry` at once, and returns how many were admitted.
 fn count_admitted_burst(simulation: &mut Simulation, entry: HostId) -> usize {
     (0..20).filter(|_| offer_payload(simulation, entry, 500_000) == Admission::Admitted).count()
