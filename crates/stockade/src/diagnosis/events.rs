@@ -1,8 +1,9 @@
 //! The recent events that `f + 1` members have observed, and the latency rises of fewer members.
 //!
 //! Time: members' clocks differ, so events are matched by their content, and dated by the `f + 1`th newest report.
+//! Outages must also be simultaneous, because every member has one during a rolling restart.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive};
 
 use serde::Serialize;
 use stockade_node::{Event, EventKind};
@@ -14,6 +15,11 @@ use crate::output::{escape_text, format_ids};
 const MAX_EVENTS: usize = 20;
 /// Covers the differences between members' clocks and between their samples of one latency rise.
 const MAX_REPORT_SKEW_MS: u64 = 10_000;
+/// As many as a correct member keeps. It bounds the quadratic search for simultaneous outages.
+const MAX_OUTAGES_PER_MEMBER: usize = 8;
+
+/// One event per observer.
+type Reports<'a> = BTreeMap<ReplicaId, &'a Event>;
 
 #[derive(Debug, Serialize)]
 pub(super) struct GroupEvent {
@@ -40,7 +46,12 @@ impl GroupEvent {
             true => String::new(),
             false => format!("; as stated by {}", format_ids(&self.authors)),
         };
-        format!("{age} ago: {} (seen by {witness_count} members{source})", escape_text(&self.message))
+        // The other members may have continued to save messages.
+        let scope = match self.kind {
+            EventKind::Outage => format!("at members {}, ", format_ids(&self.witnesses)),
+            _ => String::new(),
+        };
+        format!("{age} ago: {scope}{} (seen by {witness_count} members{source})", escape_text(&self.message))
     }
 }
 
@@ -77,39 +88,71 @@ pub(super) fn format_local_rises(rises: &BTreeMap<ReplicaId, Event>, now_ms: u64
     recent.map(format_rise).collect()
 }
 
+/// Returns the newest outages with `cause` that `witness_count` members had at once, at the time when most members had one.
+fn find_simultaneous_outages<'a>(
+    views: &'a Views,
+    cause: &Option<String>,
+    witness_count: usize,
+) -> Option<Reports<'a>> {
+    let mut outages = Vec::<(ReplicaId, &Event, RangeInclusive<u64>)>::new();
+    for (&observer, view) in views {
+        let to_group_time =
+            |unix_ms: u64| unix_ms.saturating_add_signed(view.status.clock_offset_ms.saturating_neg());
+        let matching =
+            view.events.iter().filter(|event| event.kind == EventKind::Outage && event.cause == *cause);
+        outages.extend(matching.rev().take(MAX_OUTAGES_PER_MEMBER).map(|event| {
+            (observer, event, to_group_time(event.first_unix_ms)..=to_group_time(event.last_unix_ms))
+        }));
+    }
+    let list_active =
+        |time_ms: u64| outages.iter().filter(move |(_, _, interval)| interval.contains(&time_ms));
+    let collect_reports = |time_ms| -> Reports {
+        list_active(time_ms).map(|&(observer, event, _)| (observer, event)).collect()
+    };
+    let end_times = outages.iter().map(|(_, _, interval)| *interval.end());
+    let end_ms =
+        end_times.clone().filter(|&time_ms| collect_reports(time_ms).len() >= witness_count).max()?;
+    let start_ms = list_active(end_ms).map(|(_, _, interval)| *interval.start()).max()?;
+    end_times
+        .filter(|time_ms| (start_ms..=end_ms).contains(time_ms))
+        .map(collect_reports)
+        .max_by_key(Reports::len)
+}
+
 /// Returns up to [`MAX_EVENTS`], newest first.
 pub(super) fn list_group_events(views: &Views, witness_count: usize) -> Vec<GroupEvent> {
-    let mut reports = BTreeMap::<_, BTreeMap<ReplicaId, &Event>>::new();
+    let mut reports = BTreeMap::<_, Reports>::new();
     for (&observer, view) in views {
         for event in &view.events {
             reports.entry((event.kind, event.member, &event.cause)).or_default().insert(observer, event);
         }
     }
-    let combine_reports =
-        |((kind, member, cause), reports): ((_, _, &Option<String>), BTreeMap<ReplicaId, &Event>)| {
-            let unix_ms = select_attested(reports.values().map(|event| event.last_unix_ms), witness_count)?;
-            let list_authors = |message: &String| -> Vec<_> {
-                reports
-                    .iter()
-                    .filter(|(_, event)| event.message == *message)
-                    .map(|(&author, _)| author)
-                    .collect()
-            };
-            let get_rank = |event: &&&Event| {
-                (list_authors(&event.message).len(), Reverse(event.last_unix_ms.abs_diff(unix_ms)))
-            };
-            let message = &reports.values().max_by_key(get_rank)?.message;
-            let (witnesses, authors) = (reports.keys().copied().collect(), list_authors(message));
-            Some(GroupEvent {
-                kind,
-                member,
-                cause: cause.clone(),
-                unix_ms,
-                witnesses,
-                message: message.clone(),
-                authors,
-            })
+    let combine_reports = |((kind, member, cause), reports): ((_, _, &Option<String>), Reports)| {
+        let reports = match kind {
+            EventKind::Outage if reports.len() >= witness_count => {
+                find_simultaneous_outages(views, cause, witness_count)?
+            }
+            _ => reports,
         };
+        let unix_ms = select_attested(reports.values().map(|event| event.last_unix_ms), witness_count)?;
+        let list_authors = |message: &String| -> Vec<_> {
+            reports.iter().filter(|(_, event)| event.message == *message).map(|(&author, _)| author).collect()
+        };
+        let get_rank = |event: &&&Event| {
+            (list_authors(&event.message).len(), Reverse(event.last_unix_ms.abs_diff(unix_ms)))
+        };
+        let message = &reports.values().max_by_key(get_rank)?.message;
+        let (witnesses, authors) = (reports.keys().copied().collect(), list_authors(message));
+        Some(GroupEvent {
+            kind,
+            member,
+            cause: cause.clone(),
+            unix_ms,
+            witnesses,
+            message: message.clone(),
+            authors,
+        })
+    };
     let mut events: Vec<_> = reports.into_iter().filter_map(combine_reports).collect();
     // A member can renew its own lateness or silence at will, so those must not displace the rarer kinds.
     let is_renewable =

@@ -394,6 +394,40 @@ fn lists_only_the_events_of_f_plus_one_members_and_names_the_authors_of_the_text
     assert_eq!(lines, ["5 s ago: true (seen by 5 members; as stated by 2, 3, 4)"]);
 }
 
+/// `outages` has each observer's intervals in the group's time, in seconds. The clock of observer 1 is 20 s ahead.
+fn list_outage_lines(outages: &[&[(u64, u64)]]) -> Vec<String> {
+    let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+        let clock_offset_ms = if observer == 1 { 20_000 } else { 0 };
+        let create_event = |&(first_s, last_s): &(u64, u64)| {
+            json!({"kind": "outage", "cause": "service_unavailable", "message": "no message could be saved",
+                   "first_unix_ms": 1_000 * first_s + clock_offset_ms, "last_unix_ms": 1_000 * last_s + clock_offset_ms})
+        };
+        view["clock_offset_ms"] = json!(clock_offset_ms);
+        view["events"] =
+            outages.get(observer).copied().unwrap_or_default().iter().map(create_event).collect();
+    });
+    diagnose_views(&views).events.iter().map(|event| event.format_line(100_000)).collect()
+}
+
+#[test]
+fn lists_no_outage_after_a_rolling_restart() {
+    let lines = list_outage_lines(&[&[(10, 12)], &[(13, 15)], &[(16, 18)], &[(19, 21)], &[(22, 24)]]);
+    assert_eq!(lines, [""; 0]);
+}
+
+#[test]
+fn lists_the_newest_simultaneous_outage_and_names_only_its_members() {
+    // Member 3 recovers first. The later outages of members 0 and 4 overlap, but have too few witnesses.
+    let lines = list_outage_lines(&[
+        &[(1, 3), (10, 20), (60, 70)],
+        &[(1, 3), (11, 20)],
+        &[(1, 3), (12, 20)],
+        &[(12, 18)],
+        &[(65, 75)],
+    ]);
+    assert_eq!(lines, ["80 s ago: at members 0, 1, 2, 3, no message could be saved (seen by 4 members)"]);
+}
+
 /// Only the entry replica's text names the client.
 #[test]
 #[should_panic(expected = "the diagnosis omits the entry replica's text")]
