@@ -171,6 +171,8 @@ pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> 
     let mut has_reported_outage = false;
     while remaining_count > 0 {
         let result = tokio::time::timeout(OUTAGE_POLL_INTERVAL, subscription.receive_messages()).await;
+        // An error ends the command, so it is no outage to retry.
+        let messages = result.ok().transpose()?;
         let outage = subscription.get_outage();
         match (outage, has_reported_outage) {
             (Some(error), false) => {
@@ -180,8 +182,7 @@ pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> 
             _ => {}
         }
         has_reported_outage = outage.is_some();
-        let Ok(messages) = result else { continue };
-        let mut messages = messages?;
+        let Some(mut messages) = messages else { continue };
         messages.truncate(remaining_count.try_into().unwrap_or(usize::MAX));
         remaining_count -= messages.len() as u64;
         match print_messages(&messages, arguments.format) {

@@ -62,6 +62,15 @@ fn subscribe_reports_an_outage_and_its_end() {
 }
 
 #[test]
+fn subscribe_announces_no_retry_before_a_final_error() {
+    let group = Group::initialize("");
+    let output = create_command(group.get_path(), "subscribe --group group.toml").output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.starts_with("error: "), "{stderr}");
+    assert!(!stderr.contains("retrying"), "{stderr}");
+}
+
+#[test]
 fn suggested_leader_order_moves_a_distant_leader_last_and_can_be_applied() {
     let group =
         Group::start_with_delay(|sender, receiver| if sender == 0 || receiver == 0 { 150 } else { 0 });
