@@ -28,7 +28,7 @@ pub struct ClientConfig {
     /// `host:port` values that replace the members' `api_address`.
     pub api_addresses: BTreeMap<ReplicaId, String>,
     /// The `host:port` of up to 128 followers. Reads and subscriptions ask them first, and verify their answers like a
-    /// member's. Only members count for an answer without a proof.
+    /// member's. Only members establish an answer without a proof, but history is `pruned` only if every follower lacks it too.
     pub followers: Vec<String>,
     /// `None` connects without TLS. Receipts and reads are verified either way.
     pub tls: Option<ClientTlsConfig>,

@@ -50,7 +50,8 @@ pub enum ClientError {
     /// The payload exceeds 2 MiB, or a query exceeds 64 KiB.
     #[error("too_large: {0}")]
     TooLarge(Rejection),
-    /// Every member of the current epoch lacks the requested history, or a quorum lacks a service's result.
+    /// Every member of the current epoch lacks the requested history or result. For a read, so does every configured
+    /// follower.
     #[error("pruned: the group has deleted the requested history ({0})")]
     Pruned(Failures),
     /// A recovery from backups has abandoned a block that the subscription had passed, so earlier indexes may now

@@ -28,6 +28,7 @@ mod entries;
 mod epochs;
 mod error;
 mod failure;
+mod follower_answers;
 mod group;
 mod history_check;
 mod linger;

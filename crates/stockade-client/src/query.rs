@@ -3,7 +3,7 @@
 //! Invariant: a proven answer is taken from any one replica, once [`Group::confirm_history`] has passed.
 //! Claims are counted among the members of one epoch, and
 //! only once a check that started after them has confirmed that epoch as current. History is `pruned` only if every member
-//! states that it lacks it, because any member can be an archive.
+//! and every configured follower states that it lacks it, because any of them can be an archive.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     ClientError, ErrorCode, FailureKind, Failures, Rejection, ReplicaFailure, epochs::EPOCH_CHECK_LIFETIME,
-    group::Group, mutex::lock,
+    follower_answers::FollowerAnswers, group::Group, mutex::lock,
 };
 
 /// Time without an answer after which the number of open calls doubles.
@@ -263,29 +263,34 @@ fn evaluate_stale_claims<Q: Query>(
     Q::evaluate_claims(claims, &Thresholds { quorum: claims.len(), ..membership.thresholds })
 }
 
-/// Returns the first proven answer. A follower's claims and refusals count for nothing.
-async fn ask_followers<Q: Query>(group: &Arc<Group>, query: Q) -> Option<Q::Output> {
+/// Returns the first proven answer of a follower that is a possible archive according to `answers`.
+async fn ask_followers<Q: Query>(
+    group: &Arc<Group>,
+    query: &Q,
+    answers: &mut FollowerAnswers,
+) -> Option<Q::Output> {
     for follower in shuffle_followers(group) {
-        match fetch_confirmed_answer(group, &query, follower).await {
+        if !answers.is_possible_archive(follower) {
+            continue;
+        }
+        match fetch_confirmed_answer(group, query, follower).await {
             Ok(Answer::Proven(output)) => return Some(output),
-            Ok(Answer::Claimed(_)) => {}
-            Err(failure) => tracing::debug!(%failure, "a follower has failed"),
+            Ok(Answer::Claimed(_)) => answers.record_claim(follower),
+            Err(failure) => answers.record_failure(failure),
         }
     }
     None
 }
 
 /// Asks the followers, and the members once those have failed or `HEDGE_DELAY` has passed.
-pub(crate) async fn run_query<Q: Query>(
+async fn ask_followers_and_members<Q: Query>(
     group: &Arc<Group>,
-    query: Q,
+    query: &Q,
     timeout: Duration,
+    answers: &mut FollowerAnswers,
 ) -> Result<Q::Output, ClientError> {
-    if !Q::HAS_PROOFS || group.config.followers.is_empty() {
-        return ask_members(group, query, timeout).await;
-    }
-    let mut followers = pin!(ask_followers(group, query.clone()));
-    let mut members = pin!(ask_members(group, query, timeout));
+    let mut followers = pin!(ask_followers(group, query, answers));
+    let mut members = pin!(ask_members(group, query.clone(), timeout));
     let output = match tokio::time::timeout(HEDGE_DELAY, &mut followers).await {
         Ok(output) => output,
         Err(_) => tokio::select! {
@@ -301,6 +306,31 @@ pub(crate) async fn run_query<Q: Query>(
         Some(output) => Ok(output),
         None => members.await,
     }
+}
+
+/// For history that the members have pruned, a busy follower is retried until `timeout`, like a busy member.
+pub(crate) async fn run_query<Q: Query>(
+    group: &Arc<Group>,
+    query: Q,
+    timeout: Duration,
+) -> Result<Q::Output, ClientError> {
+    if !Q::HAS_PROOFS || group.config.followers.is_empty() {
+        return ask_members(group, query, timeout).await;
+    }
+    let (started_at, mut answers) = (Instant::now(), FollowerAnswers::default());
+    let result = ask_followers_and_members(group, &query, timeout, &mut answers).await;
+    while matches!(result, Err(ClientError::Pruned(_)))
+        && let Some(failures) = answers.find_archive_failures(group)
+    {
+        if failures.count_refusals(ErrorCode::Busy) == 0 || started_at.elapsed() >= timeout {
+            return Err(ClientError::Unavailable(failures));
+        }
+        tokio::time::sleep(ROUND_DELAY).await;
+        if let Some(output) = ask_followers(group, &query, &mut answers).await {
+            return Ok(output);
+        }
+    }
+    result
 }
 
 /// Starts no further round after `timeout`, except in a newly learned epoch.

@@ -5,7 +5,7 @@
 //! a recent block. An idle group makes a block every second. A subscriber that is far behind therefore changes
 //! replicas until it has caught up, and a hostile replica delays a message by at most twice `STALL_TIMEOUT`.
 //! The configured followers are tried before the members, and again after `FOLLOWER_RETRY_DELAY`. One is also kept while it
-//! replays at twice the speed of block time. Its failures establish nothing.
+//! replays at twice the speed of block time. Its failures establish nothing, but it may be an archive.
 //! A recovery that abandons a block below `next_index` ends the subscription.
 //! Memory: two pages and one HTTP/2 stream window.
 
@@ -23,6 +23,7 @@ use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
     epochs::EPOCH_CHECK_LIFETIME,
+    follower_answers::FollowerAnswers,
     group::{Group, get_unix_ms},
     log_position::{BlockStatus, LogPosition},
     proto,
@@ -38,7 +39,7 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
 const MAX_TRANSFER_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(8);
 /// A page of a possible archive gets up to that limit while it arrives at this rate.
 const MIN_TRANSFER_BYTES_PER_S: u64 = 11_000;
-/// How long a member that fails is retried for history that others have pruned. It may be an archive that restarts.
+/// How long a member or follower that fails is retried for history that others have pruned. It may be an archive that restarts.
 const ARCHIVE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_mul(3);
 /// The messages per page after each round of timeouts of at least `MAX_STALL_TIMEOUT`. 0 selects full pages.
 const PAGE_LIMITS: [u32; 6] = [0, 256, 64, 16, 4, 1];
@@ -214,6 +215,8 @@ pub struct Subscription {
     untried: Vec<ReplicaId>,
     /// They precede `untried`.
     untried_followers: Vec<ReplicaId>,
+    /// For `next_index`.
+    follower_answers: FollowerAnswers,
     /// When a follower was last the source.
     follower_left_at: Instant,
     /// The block time at which a follower's replay earns it another timeout.
@@ -253,6 +256,7 @@ impl Client {
             source: None,
             untried: shuffle_members(&membership),
             untried_followers: shuffle_followers(&self.group),
+            follower_answers: FollowerAnswers::default(),
             follower_left_at: Instant::now(),
             sufficient_timestamp_ms: 0,
             membership,
@@ -306,7 +310,7 @@ impl Subscription {
     /// # Errors
     /// If the history is pruned, replaced, unverifiable, or served only without sufficient proof, `f + 1` members refuse the client, or every
     /// member has failed and the group was never reached. History that members have pruned is unavailable once
-    /// another member has failed for 72 s. Otherwise the subscription waits through outages.
+    /// another member or a configured follower has failed for 72 s. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
             self.check_position().await?;
@@ -341,7 +345,7 @@ impl Subscription {
                     }
                 }
                 Err(failure) if failure.replica.to_follower_index().is_some() => {
-                    tracing::debug!(%failure, "subscription leaves a follower");
+                    self.follower_answers.record_failure(failure);
                     (self.source, self.follower_left_at) = (None, Instant::now());
                 }
                 Err(failure) => self.record_failure(failure),
@@ -424,6 +428,9 @@ impl Subscription {
         self.has_reached_group = true;
         (self.silent_members, self.slow_members) = (MemberSet::EMPTY, MemberSet::EMPTY);
         self.next_index += message_count as u64;
+        if message_count > 0 {
+            self.follower_answers = FollowerAnswers::default();
+        }
         let get_end_index =
             |position: Option<LogPosition>| position.map_or(0, |position| position.summary.get_end_index());
         if message_count > 0 || get_end_index(position) > get_end_index(self.position) {
@@ -519,10 +526,15 @@ impl Subscription {
         let pruned_error =
             find_established_refusal(ErrorCode::Pruned, &self.failures, 0, &self.membership.thresholds)
                 .filter(|_| self.round_index == self.next_index);
-        let may_be_retained = self.failures.count_refusals(ErrorCode::Pruned) < self.membership.members.len();
+        let archive_failures =
+            if self.failures.count_refusals(ErrorCode::Pruned) < self.membership.members.len() {
+                Some(self.failures.clone())
+            } else {
+                self.follower_answers.find_archive_failures(&self.group)
+            };
         if self.has_every_member_failed() || pruned_error.is_some() {
             if self.has_reached_group && self.epoch_check.is_empty() {
-                let max_age = if may_be_retained { EPOCH_CHECK_LIFETIME } else { Duration::ZERO };
+                let max_age = if archive_failures.is_some() { EPOCH_CHECK_LIFETIME } else { Duration::ZERO };
                 let group = self.group.clone();
                 self.epoch_check.spawn(async move {
                     tokio::time::sleep(ROUND_DELAY).await;
@@ -544,14 +556,16 @@ impl Subscription {
         if !Arc::ptr_eq(&membership, &self.membership) {
             (error, self.failures) = Default::default();
         }
-        if matches!(error, Some(ClientError::Pruned(_))) && may_be_retained {
-            if self.failures.iter().any(|failure| failure.kind == FailureKind::Unproven) {
-                error = Some(ClientError::Unavailable(self.failures.clone()));
+        if matches!(error, Some(ClientError::Pruned(_)))
+            && let Some(failures) = archive_failures
+        {
+            if failures.iter().any(|failure| failure.kind == FailureKind::Unproven) {
+                error = Some(ClientError::Unavailable(failures));
             } else {
                 // An archive may be behind a slow link.
                 self.stall_timeout = self.stall_timeout.max(MAX_STALL_TIMEOUT);
                 self.limit_index = PAGE_LIMITS.len() - 1;
-                error = self.check_archive_deadline(self.failures.clone()).err();
+                error = self.check_archive_deadline(failures).err();
             }
         }
         (self.untried, self.untried_followers) =

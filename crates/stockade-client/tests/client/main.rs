@@ -4,6 +4,7 @@
 //! the machine. Such a test must use no socket or thread, and `tokio::time::Instant` instead of the standard one.
 
 mod failover;
+mod followers;
 mod mock;
 mod negative_answers;
 mod overload;

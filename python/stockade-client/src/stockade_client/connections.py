@@ -96,7 +96,7 @@ class Connections:
         self._metadata = (("stockade-group-id", group.group_id.hex()),)
         self._ranks = random.sample(range(128), 128)
         followers = random.sample(options.followers, len(options.followers))
-        self._follower_addresses = dict(enumerate(followers, FIRST_FOLLOWER_ID))
+        self.follower_addresses = dict(enumerate(followers, FIRST_FOLLOWER_ID))
         self._channels = Channels(options.tls)
         # Replica: (the end of its avoidance, the duration).
         self._avoidances: dict[int, tuple[float, float]] = {}
@@ -133,7 +133,7 @@ class Connections:
     def list_usable_followers(self) -> list[int]:
         """Return the followers that are not avoided, in this client's random order."""
         avoided = self.list_avoided_replicas()
-        return [follower for follower in self._follower_addresses if follower not in avoided]
+        return [follower for follower in self.follower_addresses if follower not in avoided]
 
     def list_late_replicas(self) -> set[int]:
         return self.lateness.list_late_replicas(self.group.get_newest_epoch())
@@ -189,7 +189,7 @@ class Connections:
         return UnavailableError(f"{operation}: no replica of the group is reachable: {causes}", message)
 
     def _start_call(self, replica: int) -> AbstractContextManager[Channel]:
-        if follower_address := self._follower_addresses.get(replica):
+        if follower_address := self.follower_addresses.get(replica):
             return self._channels.start_call(replica, follower_address)
         addresses = {member.replica: member.api_address for member in self.group.get_newest_epoch().members}
         if replica not in addresses:

@@ -50,7 +50,7 @@ class UnavailableError(StockadeError):
 
 
 class PrunedError(StockadeError):
-    """Every member lacks the requested part of the log, or the service's result."""
+    """Every member and configured follower lacks the requested part of the log, or the service's result."""
 
 
 class HistoryReplacedError(StockadeError):

@@ -51,7 +51,7 @@ class ClientOptions:
     # HOST:PORT by replica id, to use instead of the group file's api_address.
     api_addresses: Mapping[int, str] = field(default_factory=dict)
     # HOST:PORT of each follower. Reads and subscriptions ask them first, and verify their answers like a member's.
-    # Only members count for an answer without a proof.
+    # Only members establish an answer without a proof, but history is `pruned` only if every follower lacks it too.
     followers: Sequence[str] = ()
 
     def __post_init__(self) -> None:

@@ -2,8 +2,8 @@
 
 Invariant: a proven answer is taken from any one replica, once `confirm_history` has passed.
 Claims are counted among the members of one epoch, and only once a check that started after them has confirmed that
-epoch as current. History is `pruned` only if every member states that it lacks it, because any member can be an
-archive.
+epoch as current. History is `pruned` only if every member and every configured follower states that it lacks it,
+because any of them can be an archive.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
 
@@ -18,6 +18,7 @@ from .connections import RETRY_DELAY_S, Connections
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
 from .errors import PrunedError, StockadeError, UnavailableError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
+from .follower_answers import FollowerAnswers
 
 T = TypeVar("T")
 Claim = TypeVar("Claim")
@@ -96,11 +97,38 @@ class QueryRun(Generic[T, Claim]):
         self._claims: list[Claim] = []
         # The newest result of each member that has not proved an answer.
         self._failures: Failures = {}
+        self._follower_answers = FollowerAnswers(connections.follower_addresses if query.HAS_PROOFS else {})
 
     def collect_result(self) -> T:
-        connections = self._connections
-        if self._query.HAS_PROOFS and (proven := self._ask_followers()):
+        # The followers get at most half of the time before the members are asked.
+        end_time = (time.monotonic() + self._deadline) / 2
+        if self._query.HAS_PROOFS and (
+            proven := self._ask_followers(self._connections.list_usable_followers(), end_time)
+        ):
             return proven.value
+        try:
+            return self._ask_members()
+        except PrunedError:
+            if proven := self._ask_possible_archives():
+                return proven.value
+            if not self._follower_answers.possible_archives:
+                raise
+        outcome = self._describe_outcome("the members have pruned it")
+        raise UnavailableError(outcome + self._follower_answers.describe_possible_archives())
+
+    def _ask_possible_archives(self) -> Proven[T] | None:
+        """Ask the followers that were skipped, as during their backoff, and retry the busy ones until the deadline."""
+        answers = self._follower_answers
+        followers = [follower for follower in answers.possible_archives if follower not in answers.failures]
+        while not (proven := self._ask_followers(followers, self._deadline)):
+            followers = sorted(list_claimants(answers.failures, "busy"))
+            if not followers or time.monotonic() >= self._deadline:
+                break
+            time.sleep(RETRY_DELAY_S)
+        return proven
+
+    def _ask_members(self) -> T:
+        connections = self._connections
         while time.monotonic() < self._deadline:
             self._query.wait_for_turn(connections, max(self._deadline - time.monotonic(), 0))
             epoch = connections.group.get_newest_epoch()
@@ -142,19 +170,19 @@ class QueryRun(Generic[T, Claim]):
             if self._connections.group.last_recovery == recovery:
                 return answer
 
-    def _ask_followers(self) -> Proven[T] | None:
-        """Their claims and refusals count for nothing. They get at most half of the time."""
-        connections = self._connections
-        end_time = (time.monotonic() + self._deadline) / 2
-        for follower in connections.list_usable_followers():
+    def _ask_followers(self, followers: list[int], end_time: float) -> Proven[T] | None:
+        for follower in followers:
             if (timeout_s := min(self._request_timeout_s, end_time - time.monotonic())) <= 0:
                 break
             try:
                 if isinstance(answer := self._fetch_confirmed_answer(follower, timeout_s), Proven):
                     return answer
+                self._follower_answers.record_claim(follower)
             except REPLICA_ERRORS as error:
-                if convert_error(error).code not in self._query.REFUSAL_ERRORS:
-                    connections.avoid_replica(follower)
+                failure = convert_error(error)
+                self._follower_answers.record_failure(follower, failure)
+                if failure.code not in self._query.REFUSAL_ERRORS:
+                    self._connections.avoid_replica(follower)
         return None
 
     def _describe_outcome(self, outcome: str) -> str:

@@ -3,7 +3,7 @@
 A page with a gap fails verification. A replica that withholds the end of the log cannot prove recent blocks, which an
 idle group still produces every second. It is replaced after `stall_timeout_s` without such a proof.
 The configured followers are tried before the members, and again after FOLLOWER_RETRY_FACTOR such timeouts. One is also
-kept while it replays at twice the speed of block time. Its failures establish nothing.
+kept while it replays at twice the speed of block time. Its failures establish nothing, but it may be an archive.
 A recovery that abandons a block below `next_index` ends the subscription.
 Memory: three pages.
 """
@@ -19,6 +19,7 @@ from .connections import FIRST_FOLLOWER_ID, RETRY_DELAY_S, Connections, LogPosit
 from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
 from .errors import ClosedError, HistoryReplacedError, NotFoundError, PrunedError, UnavailableError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
+from .follower_answers import FollowerAnswers
 from .messages import LogMessage
 from .queries import is_refusal_established
 from .reads import ArchiveUnavailableError, confirm_block, get_end_index, verify_page
@@ -29,7 +30,7 @@ from .streams import Stream
 MAX_STALL_TIMEOUT_FACTOR = 8
 # The limit while they open it, but no page arrives. By default it suffices for the largest message at 11 kB/s.
 MAX_TRANSFER_TIMEOUT_FACTOR = 8 * MAX_STALL_TIMEOUT_FACTOR
-# A member that fails is retried for this multiple of `stall_timeout_s` for history that others have pruned.
+# A member or follower that fails is retried for this multiple of `stall_timeout_s` for history that others have pruned.
 ARCHIVE_TIMEOUT_FACTOR = 3 * MAX_STALL_TIMEOUT_FACTOR
 # The messages per page after each round of timeouts of at least MAX_STALL_TIMEOUT_FACTOR. 0 selects full pages.
 PAGE_LIMITS = (0, 256, 64, 16, 4, 1)
@@ -64,6 +65,8 @@ class Subscription:
         self._failing_since: float | None = None
         self._outage: UnavailableError | None = None
         self._tried_replicas: set[int] = set()
+        # For `_stream_index`.
+        self._follower_answers = FollowerAnswers(connections.follower_addresses)
         # When a follower was last the source.
         self._follower_left_at = time.monotonic()
         # The block time at which a follower's replay earns it another timeout.
@@ -154,7 +157,7 @@ class Subscription:
             if self._stream:
                 self._stream.cancel_call()
             self._stream = None
-            if not self._is_closed and replica < FIRST_FOLLOWER_ID:
+            if not self._is_closed:
                 self._record_failure(replica, convert_error(error), is_open)
             return []
         finally:
@@ -208,6 +211,11 @@ class Subscription:
 
     def _record_failure(self, replica: int, error: ReplicaError, is_open: bool) -> None:
         connections, now = self._connections, time.monotonic()
+        if error.code == "stalled" and is_open and not self._has_received_page:
+            self._slow_replicas.add(replica)
+        if replica >= FIRST_FOLLOWER_ID:
+            self._follower_answers.record_failure(replica, error)
+            return
         connections.record_failure(replica, error)
         self._failures[replica] = error
         if error.code == "stalled" and not self._has_received_page:
@@ -220,8 +228,6 @@ class Subscription:
                 self._limit_index = min(self._limit_index + 1, len(PAGE_LIMITS) - 1)
             self._double_timeout(MAX_STALL_TIMEOUT_FACTOR)
             self._silent_replicas.clear()
-        if error.code == "stalled" and is_open and not self._has_received_page:
-            self._slow_replicas.add(replica)
         if connections.includes_honest_member(self._slow_replicas):
             # During an outage, a correct replica ends an open stream.
             self._double_timeout(MAX_TRANSFER_TIMEOUT_FACTOR)
@@ -243,17 +249,21 @@ class Subscription:
 
     def _end_round(self) -> None:
         self._tried_replicas.clear()
-        has_slow_archive = bool(self._slow_replicas & list_claimants(self._failures, "stalled"))
+        followers = self._follower_answers
+        source_failures = self._failures | followers.failures
+        has_slow_archive = bool(self._slow_replicas & list_claimants(source_failures, "stalled"))
         # Every member has been asked for this index. One that sends only empty pages has no failure.
         is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
         if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
             may_be_retained = len(list_claimants(self._failures, "pruned")) < len(self._epoch.members)
+            may_be_retained |= bool(followers.possible_archives)
             max_age_s = EPOCH_CHECK_LIFETIME_S if may_be_retained else 0
             if self._checker.confirm_epoch(max_age_s) and self._connections.group.get_newest_epoch() is self._epoch:
                 description = f"subscription from index {self._stream_index}: {describe_failures(self._failures)}"
+                description += followers.describe_possible_archives()
                 if not may_be_retained:
                     raise PrunedError(description)
-                if list_claimants(self._failures, "unproven"):
+                if list_claimants(source_failures, "unproven"):
                     raise UnavailableError(description)
                 # An archive may be behind a slow link.
                 if has_slow_archive and MAX_STALL_TIMEOUT_FACTOR <= self._timeout_factor < MAX_TRANSFER_TIMEOUT_FACTOR:
@@ -273,7 +283,11 @@ class Subscription:
         while True:
             if (epoch := self._connections.group.get_newest_epoch()) is not self._epoch:
                 self._epoch, self._failures, self._tried_replicas = epoch, {}, set()
-            for replica in self._connections.list_usable_followers() + self._connections.rank_replicas():
+            replicas = self._connections.list_usable_followers() + self._connections.rank_replicas()
+            if is_refusal_established(self._failures, "pruned", 0, self._epoch):
+                # A follower may be the only source, so its backoff does not apply.
+                replicas += self._follower_answers.possible_archives
+            for replica in replicas:
                 if replica not in self._tried_replicas:
                     self._tried_replicas.add(replica)
                     return replica
@@ -354,6 +368,8 @@ class Subscription:
             kept_codes = () if messages else ("pruned", "unproven")
             self._failures = {replica: error for replica, error in self._failures.items() if error.code in kept_codes}
         self._timestamp_ms = max(self._timestamp_ms, timestamp_ms)
+        if messages:
+            self._follower_answers = FollowerAnswers(self._connections.follower_addresses)
         self._stream_index += len(messages)
         self._message_count += len(messages)
         if self._limit_index > 0:
