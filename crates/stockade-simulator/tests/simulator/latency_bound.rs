@@ -351,6 +351,39 @@ fn large_message_stays_within_its_limit_on_a_host_that_it_saturates() {
     check_large_message_on_shared_host(12_000_000);
 }
 
+/// Offers one message of 200 kB beside 460 kB/s of small ones, on one machine that handles `bytes_per_s` of all members' frames.
+fn check_bulk_progress_on_shared_host(bytes_per_s: i64) {
+    let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
+    let mut host = SlowHost::install(&mut simulation, &[0, 1, 2, 3], bytes_per_s);
+    let mut run_small_load = |simulation: &mut Simulation, duration_ms: u64| {
+        for _ in 0..duration_ms / 35 {
+            (0..4).for_each(|entry| _ = offer_payload(simulation, entry, 4_000));
+            host.run_for(simulation, Duration::from_millis(35));
+        }
+    };
+    run_small_load(&mut simulation, 4_400);
+    let message = simulation.create_message(200_000, LIFETIME);
+    let (id, earlier_count) = (message.get_id(), simulation.get_status(0).unwrap().message_count);
+    assert_eq!(simulation.offer_message(1, message), stockade_replica::Admission::Admitted);
+    run_small_load(&mut simulation, 10_000);
+    let saved_count = simulation.get_status(0).unwrap().message_count - earlier_count;
+    assert!(saved_count > 400, "saved_count={saved_count}");
+    let mut saved_messages = simulation.get_blocks().iter().flat_map(|block| &block.messages);
+    assert!(saved_messages.any(|saved| saved.id == id), "the large message is not saved within 10 s");
+}
+
+#[test]
+fn saves_a_large_message_beside_small_ones_on_a_fast_host() {
+    check_bulk_progress_on_shared_host(100_000_000);
+}
+
+/// The main lanes' guarantees keep the commits late, and the bulk rate falls with that lateness.
+#[test]
+#[should_panic(expected = "the large message is not saved within 10 s")]
+fn saves_a_large_message_beside_small_ones_that_saturate_the_host() {
+    check_bulk_progress_on_shared_host(2_500_000);
+}
+
 #[test]
 fn false_starvation_claims_stay_within_the_bound() {
     let mut simulation = start_sized_group();
