@@ -19,6 +19,9 @@ and a receipt that arrived a moment before the recovery is abandoned all the sam
 **Cost, on processes.** With a client clock 2 or 5 s ahead or behind, both libraries read an idle group, a follower and replicas of `96fea77`. A Rust client that reached only a follower read at 2 s of offset,
 and failed at 3 s ahead and 5 s behind, where it had read before. An idle group's newest block is up to 1 s old, which leaves 2 s for a clock that is ahead.
 
+**The error hid its cause.** It listed only the members, because a follower's failures establish nothing. The client now keeps the last failed check of a follower, and adds it to `unavailable`.
+That state is per client, because Python skips a failed follower in later reads, and a Rust subscription can cancel the check.
+
 **A test that proved nothing.** The first Python test passed without the fix, because `recovery apply` updates the group file that its client read. It now keeps a copy.
 
 **Tests.** `client_with_epochs_from_before_a_recovery_returns_no_abandoned_message`, `old_history_needs_a_quorum_or_allow_stale`, `recent_block_of_the_source_replaces_the_quorum_unless_it_is_from_the_future`, and on processes

@@ -112,7 +112,8 @@ impl ReplicaFailure {
     }
 }
 
-/// The newest failure of each replica during one operation. Its text has the three most frequent causes.
+/// The newest failure of each replica during one operation. Its text has three causes: those of followers,
+/// then the most frequent ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Failures(Arc<BTreeMap<ReplicaId, ReplicaFailure>>);
 
@@ -154,13 +155,17 @@ impl FromIterator<ReplicaFailure> for Failures {
 
 impl fmt::Display for Failures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut replicas_by_detail = BTreeMap::<&str, Vec<String>>::new();
+        let mut replicas_by_detail = BTreeMap::<&str, Vec<ReplicaId>>::new();
         for failure in self.iter() {
-            replicas_by_detail.entry(&failure.detail).or_default().push(failure.replica.to_string());
+            replicas_by_detail.entry(&failure.detail).or_default().push(failure.replica);
         }
         let mut causes: Vec<_> = replicas_by_detail.into_iter().collect();
-        causes.sort_by_key(|(_, replicas)| std::cmp::Reverse(replicas.len()));
-        let describe_cause = |(detail, replicas): &(&str, Vec<String>)| {
+        causes.sort_by_key(|(_, replicas)| {
+            let has_follower = replicas.iter().any(|replica| replica.to_follower_index().is_some());
+            std::cmp::Reverse((has_follower, replicas.len()))
+        });
+        let describe_cause = |(detail, replicas): &(&str, Vec<ReplicaId>)| {
+            let replicas: Vec<_> = replicas.iter().map(ToString::to_string).collect();
             format!("replica{} {}: {detail}", if replicas.len() == 1 { "" } else { "s" }, replicas.join(", "))
         };
         let mut parts: Vec<_> = causes.iter().take(MAX_DISPLAYED_CAUSES).map(describe_cause).collect();

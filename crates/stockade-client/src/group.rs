@@ -41,6 +41,8 @@ pub(crate) struct Group {
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
     /// When the newest successful one of those checks started.
     pub confirmed_at: Arc<Mutex<Option<Instant>>>,
+    /// Why the last answer of a follower has not passed [`Self::confirm_history`].
+    pub history_failure: Mutex<Option<ReplicaFailure>>,
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
@@ -61,6 +63,7 @@ impl Group {
             epochs: Arc::new(Mutex::new(epochs.into())),
             epoch_check: Arc::default(),
             confirmed_at: Arc::default(),
+            history_failure: Mutex::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
             exact_query_permits: Arc::new(Semaphore::new(MAX_EXACT_QUERIES)),
@@ -78,6 +81,7 @@ impl Group {
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
             confirmed_at: self.confirmed_at.clone(),
+            history_failure: Mutex::default(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
             exact_query_permits: self.exact_query_permits.clone(),
@@ -146,19 +150,27 @@ impl Group {
         (0..self.config.followers.len()).map_while(ReplicaId::from_follower_index).collect()
     }
 
-    pub fn get_connection(&self, replica: ReplicaId) -> Result<Arc<Connection>, ReplicaFailure> {
-        let membership = self.get_membership();
+    pub fn get_address<'a>(
+        &'a self,
+        membership: &'a Membership,
+        replica: ReplicaId,
+    ) -> Result<&'a String, ReplicaFailure> {
         let listed_address = match replica.to_follower_index() {
             Some(index) => self.config.followers.get(index),
             None => membership.epoch.get_member(replica).map(|member| &member.api_address),
         };
-        let address = (self.config.api_addresses.get(&replica).or(listed_address)).ok_or_else(|| {
+        self.config.api_addresses.get(&replica).or(listed_address).ok_or_else(|| {
             ReplicaFailure::new(
                 replica,
                 FailureKind::Connection,
                 format!("not a member of epoch {}", membership.epoch.number),
             )
-        })?;
+        })
+    }
+
+    pub fn get_connection(&self, replica: ReplicaId) -> Result<Arc<Connection>, ReplicaFailure> {
+        let membership = self.get_membership();
+        let address = self.get_address(&membership, replica)?;
         self.connections.get_connection(self.id, (replica, address), self.config.tls.as_ref()).map_err(
             |error| {
                 let detail = format!("api_address {address:?} is not usable: {error:?}");

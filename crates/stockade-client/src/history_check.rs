@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use stockade_types::{READ_LEASE_DURATION, ReplicaId};
 
 use crate::{
-    FailureKind, ReplicaFailure,
+    ClientError, FailureKind, ReplicaFailure,
     connections::Stub,
     group::{Group, get_unix_ms},
     mutex::lock,
@@ -37,20 +37,56 @@ impl Group {
 
     /// Call it after verifying an answer of `source`. If it reveals a recovery, the caller discards that answer.
     pub async fn confirm_history(self: &Arc<Self>, source: ReplicaId) -> Result<(), ReplicaFailure> {
+        let timestamp_ms =
+            if self.is_history_current() { None } else { self.fetch_newest_timestamp_ms(source).await };
         if !self.is_history_current() {
-            // The block's timestamp is the evidence, so the source needs no read barrier.
-            let request =
-                proto::ReadRequest { from_index: MAX_INDEX, allow_stale: true, ..Default::default() };
-            if let Ok(page) = self.call_replica(source, async |mut stub: Stub| stub.read(request).await).await
-            {
-                self.verify_encoded_proof(source, &page.block_proof).await.ok();
+            let failure = self.describe_history_failure(source, timestamp_ms);
+            // A subscription can cancel this call while the epoch check waits for silent members.
+            if source.to_follower_index().is_some() {
+                *lock(&self.history_failure) = Some(failure.clone());
             }
+            self.confirm_epoch(MAX_EVIDENCE_AGE).await.map_err(|_| failure)?;
         }
-        if self.is_history_current() || self.confirm_epoch(MAX_EVIDENCE_AGE).await.is_ok() {
-            return Ok(());
+        *lock(&self.history_failure) = None;
+        Ok(())
+    }
+
+    /// Adds to the members' failures in an `unavailable` error why a follower's verified answer was discarded.
+    pub fn add_history_failure(&self, mut error: ClientError) -> ClientError {
+        if let ClientError::Unavailable(failures) = &mut error
+            && !self.is_history_current()
+            && let Some(failure) = lock(&self.history_failure).clone()
+        {
+            failures.record_failure(failure);
         }
-        let detail =
-            "it proves no recent block, and no quorum confirms that no recovery has abandoned its history";
-        Err(ReplicaFailure::new(source, FailureKind::Unconfirmed, detail))
+        error
+    }
+
+    /// Verifies the newest block of `source`, and returns its timestamp.
+    async fn fetch_newest_timestamp_ms(&self, source: ReplicaId) -> Option<u64> {
+        // The block's timestamp is the evidence, so the source needs no read barrier.
+        let request = proto::ReadRequest { from_index: MAX_INDEX, allow_stale: true, ..Default::default() };
+        let page = self.call_replica(source, async |mut stub: Stub| stub.read(request).await).await.ok()?;
+        let proof = self.verify_encoded_proof(source, &page.block_proof).await.ok()?;
+        proof.summaries.last().map(|summary| summary.timestamp_ms)
+    }
+
+    fn describe_history_failure(&self, source: ReplicaId, timestamp_ms: Option<u64>) -> ReplicaFailure {
+        let (membership, now_ms) = (self.get_membership(), get_unix_ms());
+        let address = self.get_address(&membership, source).map_or("a former member", String::as_str);
+        let evidence = match timestamp_ms {
+            Some(timestamp_ms) => format!(
+                "the newest verified block from {address} is {} ms {} the local clock (limit {} ms)",
+                timestamp_ms.abs_diff(now_ms),
+                if timestamp_ms > now_ms { "ahead of" } else { "behind" },
+                MAX_EVIDENCE_AGE.as_millis(),
+            ),
+            None => format!("{address} has not proved its newest block"),
+        };
+        let detail = format!(
+            "no recent block: {evidence}, and no quorum confirms the epoch; \
+             synchronize the clock, reach a quorum of members, or use allow_stale"
+        );
+        ReplicaFailure::new(source, FailureKind::Unconfirmed, detail)
     }
 }

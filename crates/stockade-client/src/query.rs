@@ -330,7 +330,7 @@ pub(crate) async fn run_query<Q: Query>(
             return Ok(output);
         }
     }
-    result
+    result.map_err(|error| group.add_history_failure(error))
 }
 
 /// Starts no further round after `timeout`, except in a newly learned epoch.

@@ -508,7 +508,8 @@ impl Subscription {
         self.failures.record_failure(failure);
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
         if failing_since.elapsed() >= STALL_TIMEOUT || self.has_every_member_failed() {
-            self.outage = Some(ClientError::Unavailable(self.failures.clone()));
+            self.outage =
+                Some(self.group.add_history_failure(ClientError::Unavailable(self.failures.clone())));
         }
     }
 
@@ -549,7 +550,7 @@ impl Subscription {
                         find_established_refusal(ErrorCode::NotFound, &self.failures, 0, thresholds);
                     pruned_error.or(resultless_error).filter(|_| is_confirmed)
                 }
-                error => Some(error),
+                error => Some(self.group.add_history_failure(error)),
             };
         }
         let membership = self.group.get_membership();

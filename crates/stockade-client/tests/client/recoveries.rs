@@ -6,7 +6,7 @@ use stockade_client::{ClientConfig, ClientError, ErrorCode};
 use stockade_types::{FORMAT_VERSION, RECOVERED_EPOCH_VERSION, ReplicaId, testing::TestGroup};
 
 use crate::{
-    mock::{Behavior, MockGroup},
+    mock::{Behavior, MockGroup, create_refusing_address},
     submitting::{assert_saved_once, submit_to_first_replica},
 };
 
@@ -310,5 +310,33 @@ async fn recent_block_of_the_source_replaces_the_quorum_unless_it_is_from_the_fu
         let client = group.create_client(create_follower_config(&group));
         assert_eq!(client.read_messages(0, 1).await.unwrap().len(), 1);
         assert_eq!(group.lock_log().epoch_request_counts != [0; 5], asks_members, "lead_ms={lead_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn error_names_the_clock_offset_of_a_client_that_reaches_only_a_follower() {
+    for (lead_ms, direction) in [(600_000, "ahead of"), (-600_000, "behind")] {
+        let mut group = MockGroup::start(&[]);
+        let started_at = SystemTime::now();
+        let now_ms = started_at.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;
+        // The mock adds 1 s per height.
+        group.lock_log().timestamp_offset_ms = now_ms.saturating_add_signed(lead_ms) - 1_000;
+        group.lock_log().append_block(1, &[]);
+        group.api_addresses.values_mut().take(4).for_each(|address| *address = create_refusing_address());
+        let config = create_follower_config(&group);
+        let prefix = format!("the newest verified block from {} is ", config.followers[0]);
+        let read_error = group.create_client(config.clone()).read_messages(0, 1).await.unwrap_err();
+        let mut subscription = group.create_client(config).subscribe(0);
+        let subscription_error = subscription.receive_messages().await.unwrap_err();
+        for error in [&read_error, &subscription_error, subscription.get_outage().unwrap()] {
+            assert!(matches!(error, ClientError::Unavailable(_)), "{error}");
+            let text = error.to_string();
+            let (offset_ms, suffix) = text.split_once(&prefix).expect(&text).1.split_once(" ms ").unwrap();
+            let deviation_ms = offset_ms.parse::<u128>().unwrap().abs_diff(600_000);
+            assert!(deviation_ms <= started_at.elapsed().unwrap().as_millis() + 1, "{text}");
+            assert!(suffix.starts_with(&format!("{direction} the local clock")), "{text}");
+            let remedies = "synchronize the clock, reach a quorum of members, or use allow_stale";
+            assert!(suffix.contains(remedies) && text.contains("replicas 0, 1, 2, 3"), "{text}");
+        }
     }
 }

@@ -188,13 +188,16 @@ class Connections:
             causes = f"they do not use TLS, but ClientOptions.tls is set: {causes}"
         return UnavailableError(f"{operation}: no replica of the group is reachable: {causes}", message)
 
-    def _start_call(self, replica: int) -> AbstractContextManager[Channel]:
+    def get_address(self, replica: int) -> str:
         if follower_address := self.follower_addresses.get(replica):
-            return self._channels.start_call(replica, follower_address)
+            return follower_address
         addresses = {member.replica: member.api_address for member in self.group.get_newest_epoch().members}
         if replica not in addresses:
             raise ReplicaError("unreachable", f"replica {replica} is not among the members {list(addresses)}")
-        return self._channels.start_call(replica, self.options.api_addresses.get(replica, addresses[replica]))
+        return self.options.api_addresses.get(replica, addresses[replica])
+
+    def _start_call(self, replica: int) -> AbstractContextManager[Channel]:
+        return self._channels.start_call(replica, self.get_address(replica))
 
     def _encode_request(self, request: ProtobufMessage) -> bytes:
         if self.options.allow_stale and "allow_stale" in request.DESCRIPTOR.fields_by_name:

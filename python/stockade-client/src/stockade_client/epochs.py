@@ -17,7 +17,7 @@ from contextlib import suppress
 from . import stockade_pb2 as pb
 from .calls import CallSet
 from .codec import Epoch
-from .connections import Connections, OtherHistoryError
+from .connections import FIRST_FOLLOWER_ID, Connections, OtherHistoryError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError
 
 # The interval between the searches for a later epoch while members fail. No answer rests on a check that old.
@@ -40,6 +40,8 @@ class EpochChecker:
         self._is_confirmed = False
         # When the newest successful check started.
         self._confirmed_at = -math.inf
+        # Why the last answer of a follower has not passed `confirm_history`. Later reads may skip that follower.
+        self._history_failure: str | None = None
         self._has_loaded_parameters = False
         self._call_permits: dict[int, threading.Semaphore] = {}
         # Of the newest check.
@@ -69,15 +71,46 @@ class EpochChecker:
 
     def confirm_history(self, source: int, timeout_s: float) -> None:
         """Call it after verifying an answer of `source`. If it reveals a recovery, the caller discards that answer."""
+        timestamp_ms = None if self._is_history_current() else self._fetch_newest_timestamp_ms(source, timeout_s)
         if not self._is_history_current():
-            # The block's timestamp is the evidence, so the source needs no read barrier.
-            request = pb.ReadRequest(from_index=MAX_INDEX, allow_stale=True)
-            with suppress(*REPLICA_ERRORS):
-                page = self._connections.call_method(source, "Read", request, pb.Page, timeout_s)
-                self._connections.verify_block_proof(source, page.block_proof)
-        if not (self._is_history_current() or self.confirm_epoch(MAX_EVIDENCE_AGE_S)):
-            detail = "it proves no recent block, and no quorum confirms that no recovery has abandoned its history"
-            raise ReplicaError("unconfirmed", detail)
+            # The offset is computed first, because the epoch check can take seconds.
+            detail = self._describe_missing_evidence(source, timestamp_ms)
+            if not self.confirm_epoch(MAX_EVIDENCE_AGE_S):
+                if source >= FIRST_FOLLOWER_ID:
+                    self._history_failure = detail
+                raise ReplicaError("unconfirmed", detail)
+        self._history_failure = None
+
+    def describe_history_failure(self) -> str:
+        """Return a suffix for an error message that states why a follower's verified answer was discarded, or ""."""
+        detail = self._history_failure
+        return f"; {detail}" if detail and not self._is_history_current() else ""
+
+    def _fetch_newest_timestamp_ms(self, source: int, timeout_s: float) -> int | None:
+        """Verify the newest block of `source`, and return its timestamp."""
+        # The block's timestamp is the evidence, so the source needs no read barrier.
+        request = pb.ReadRequest(from_index=MAX_INDEX, allow_stale=True)
+        try:
+            page = self._connections.call_method(source, "Read", request, pb.Page, timeout_s)
+            summaries, _, _ = self._connections.verify_block_proof(source, page.block_proof)
+        except REPLICA_ERRORS:
+            return None
+        return summaries[-1].timestamp_ms
+
+    def _describe_missing_evidence(self, source: int, timestamp_ms: int | None) -> str:
+        address = self._connections.get_address(source)
+        if timestamp_ms is None:
+            evidence = f"{address} has not proved its newest block"
+        else:
+            lead_ms = timestamp_ms - int(1000 * time.time())
+            evidence = (
+                f"the newest verified block from {address} is {abs(lead_ms)} ms "
+                f"{'ahead of' if lead_ms > 0 else 'behind'} the local clock (limit {1000 * MAX_EVIDENCE_AGE_S:.0f} ms)"
+            )
+        return (
+            f"no recent block: {evidence}, and no quorum confirms the epoch; "
+            "synchronize the clock, reach a quorum of members, or use allow_stale"
+        )
 
     def load_parameters(self) -> None:
         """Look for a later epoch, until a member has answered once. The group file's parameters may be outdated."""

@@ -158,7 +158,8 @@ class QueryRun(Generic[T, Claim]):
                     self._is_link_slow = self._query.HAS_LARGE_ANSWERS
                 self._query.record_failures(self._failures)
                 time.sleep(self._query.prepare_retry(self._claims, epoch))
-        raise UnavailableError(self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}"))
+        outcome = self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}")
+        raise UnavailableError(outcome + self._checker.describe_history_failure())
 
     def _fetch_confirmed_answer(self, replica: int, timeout_s: float) -> Proven[T] | Claim:
         while True:

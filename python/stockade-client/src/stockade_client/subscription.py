@@ -239,7 +239,8 @@ class Subscription:
         if self._failing_since is None:
             self._failing_since = now
         if now - self._failing_since >= connections.options.stall_timeout_s or self._has_every_member_failed():
-            self._outage = UnavailableError(f"no replica serves the subscription: {describe_failures(self._failures)}")
+            causes = describe_failures(self._failures) + self._checker.describe_history_failure()
+            self._outage = UnavailableError(f"no replica serves the subscription: {causes}")
 
     def _double_timeout(self, max_factor: int) -> None:
         self._timeout_factor = max(min(2 * self._timeout_factor, max_factor), self._timeout_factor)
