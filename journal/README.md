@@ -189,6 +189,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Independent check of the coded data path](promise-check-coded-path.md) | |
 | [Independent check of `1202eca`](promise-check-final.md) | |
 | [Independent check with hostile members and power loss](promise-check-all-promises.md) | |
+| [Independent check of results and followers](promise-check-results.md) | |
 | [An independent attempt to break the promises](independent-attack.md) | |
 | [A second independent attempt to break the promises](independent-attack-2.md) | |
 | [An independent attempt to break the promises on the coded data path](independent-attack-coded-path.md) | |
