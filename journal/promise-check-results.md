@@ -45,17 +45,17 @@ three false `pruned` answers, one loss of proofs, and libraries that accepted an
 
 ## Counts
 
-105 runs of 25 schedules, without the controls. 81 held every check. The others showed the bugs below, the known issues before their fixes, or errors of the driver.
+122 runs of 25 schedules, without the controls. 98 held every check. The others showed the bugs below, the known issues before their fixes, or errors of the driver.
 
 | | Count |
 |---|---|
-| Messages; results compared with the model; signed roots compared | 667,281; 8,286,004; 166,389 |
-| Pages of plain subscriptions; `pruned` answers; queries | 536,193; 25,574; 34,291 |
-| Kills of a replica or follower, of which power cuts; unsynced bytes dropped | 3,141, 1,151; 65 MB |
-| Pauses; cuts; empty disks; old disks; service resets | 356; 396; 291; 141; 247 |
-| Key rotations; first activations | 79; 21 |
-| False or stalled responses of mocks, and refused imports; forgeries that `stockade verify` refused | 54,353; 15,362 |
-| Accepted exports of the ledger | 1,170 |
+| Messages; results compared with the model; signed roots compared | 802,706; 10,023,665; 219,578 |
+| Pages of plain subscriptions; `pruned` answers; queries | 653,389; 29,668; 40,344 |
+| Kills of a replica or follower, of which power cuts; unsynced bytes dropped | 3,650, 1,340; 81 MB |
+| Pauses; cuts; empty disks; old disks; service resets | 409; 456; 336; 165; 298 |
+| Key rotations; first activations | 90; 24 |
+| False or stalled responses of mocks, and refused imports; forgeries that `stockade verify` refused | 62,444; 17,704 |
+| Accepted exports of the ledger | 1,423 |
 
 ## Can the checks fail?
 
@@ -74,7 +74,7 @@ three false `pruned` answers, one loss of proofs, and libraries that accepted an
 | `17af7aa5` | The results of 166 messages never got a proof | After a recovery from one backup, the pruning members computed its last results again, and pruned them 2 s later | Fixed by the [kept roots](kept-roots.md) |
 | `5040048d` | [Both libraries returned abandoned messages](bugs/library-accepts-abandoned-history.md) with proven results | A recovery that loses messages, an earlier group file, and one hostile source | Fixed by `cb27d170` |
 | `a14e4a24` | Both libraries reported history as `pruned`, and ended their subscriptions | The only holder is a configured follower, which restarts or pauses | Fixed by `8a672bcf` |
-| `32e3f0fc` | A ready member answered `pruned` for a result that it served a few seconds later | All replicas crash during a block, the services repeat no block, and another member has yet to compute the result again from a snapshot. Seen in 3 of 4 runs, and by no library | Open on `8bbc8822` |
+| `32e3f0fc` | A ready member answered `pruned` for a result that it served a few seconds later | All replicas crash during a block, the services repeat no block, and another member has yet to compute the result again from a snapshot. Seen in 3 of the last 5 runs, and by no library | Open on `8bbc8822` |
 
 These match the documents, but may surprise:
 
