@@ -24,6 +24,8 @@ pub struct CounterState {
     pub last_results: Vec<Bytes>,
     /// The next block with messages is applied, and its call fails.
     pub loses_response: bool,
+    /// The lost response also sets `is_down`.
+    pub stops_after_lost_response: bool,
     pub runtime_version: Option<&'static str>,
     pub is_down: bool,
     pub refuses_snapshots: bool,
@@ -72,6 +74,7 @@ impl Application for Counter {
             (state.last_results, state.height) = (results.collect(), block.height);
         }
         if !block.messages.is_empty() && std::mem::take(&mut state.loses_response) {
+            state.is_down = state.stops_after_lost_response;
             return Err("the connection has closed".into());
         }
         let results = if state.omits_results { Vec::new() } else { state.last_results.clone() };

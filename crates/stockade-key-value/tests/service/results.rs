@@ -261,6 +261,47 @@ fn response_that_every_member_lost_is_recomputed_from_the_newest_snapshot() {
     counters.check_current_after_samples();
 }
 
+/// Every member loses the response to the next message. Replica 3 cannot recompute it, and the other services are down.
+fn check_read_before_recomputation(counters: &CounterGroup, expected_result: &str) {
+    for (replica, service) in counters.services.iter().enumerate() {
+        let mut state = service.lock_state();
+        (state.loses_response, state.stops_after_lost_response) = (true, replica < 3);
+        state.refuses_snapshots = replica == 3;
+    }
+    let index = &counters.group.save_message(3, "add")["index"];
+    let height = counters.group.get_status(3)["height"].as_u64();
+    wait_until("the service of replica 3 has passed the message without its result", || {
+        let status = counters.group.get_status(3);
+        status["service_state"] == "current" && status["service_applied_height"].as_u64() > height
+    });
+    let (status, reply) = counters.group.get(3, &format!("/v1/results/{index}"));
+    let error_code = reply["error"]["code"].as_str();
+    assert_eq!(
+        (status, error_code),
+        (503, Some("unavailable")),
+        "the read preceded the recomputation: {reply}"
+    );
+
+    counters.services.iter().for_each(|service| service.lock_state().is_down = false);
+    assert_eq!(counters.group.wait_for_result(3, index), expected_result);
+}
+
+#[test]
+fn result_that_other_members_have_yet_to_recompute_is_unavailable() {
+    let counters = CounterGroup::start(|_| {});
+    let index = counters.save_with_result(0..4);
+    (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
+    check_read_before_recomputation(&counters, "2");
+}
+
+#[test]
+#[should_panic(expected = "the read preceded the recomputation")]
+fn first_result_that_other_members_have_yet_to_recompute_is_unavailable() {
+    let counters = CounterGroup::start(|_| {});
+    (0..4).for_each(|replica| _ = counters.wait_for_state(replica, "current"));
+    check_read_before_recomputation(&counters, "1");
+}
+
 #[test]
 fn response_that_every_member_lost_is_pruned_until_f_plus_one_new_disks_replay_its_block() {
     let mut counters = CounterGroup::start(|_| {});

@@ -6,6 +6,8 @@ use stockade_client::Inventory;
 use stockade_results::ResultClaims;
 use stockade_types::{HeightRanges, Membership, ReplicaId};
 
+use crate::service::exclude_claimed_indexes;
+
 /// More than a correct source states.
 pub(super) const MAX_CLAIMED_RANGES: usize = 1_024;
 
@@ -33,15 +35,14 @@ impl AbsentResults {
         claims: &ResultClaims,
         statements: &BTreeMap<ReplicaId, Self>,
     ) -> Self {
-        let claimed_indexes = claims.values().flat_map(HeightRanges::iter_ranges).collect();
         let select_indexes = |get_indexes: fn(&Self) -> &HeightRanges| {
             let stated =
                 membership.members.iter().filter_map(|member| statements.get(&member)).map(get_indexes);
-            HeightRanges::from_overlaps(
+            let indexes = HeightRanges::from_overlaps(
                 stated.flat_map(HeightRanges::iter_ranges),
                 membership.thresholds.quorum,
-            )
-            .compute_difference(&claimed_indexes)
+            );
+            exclude_claimed_indexes(&indexes, claims)
         };
         Self {
             resultless_indexes: select_indexes(|absent| &absent.resultless_indexes),

@@ -153,7 +153,8 @@ impl ServiceGateway {
                     match (state.insert(run_read(read).await?), demand.has_finished_attempt) {
                         (ResultState::Answered(section), _) => return Ok(section.clone()?),
                         (ResultState::Lacking(height, error), true)
-                            if !self.results.awaits_members(*height, index) =>
+                            if !matches!(error, ServiceCallError::ResultMissing { .. })
+                                || !self.results.awaits_members(*height, index) =>
                         {
                             return Err(error.clone().into());
                         }

@@ -43,7 +43,7 @@ pub(super) struct Health {
     pub mismatch_height: Option<u64>,
     /// Beside `mismatch_height`: the stored results from this lower height on were neither compared nor signed by a quorum.
     pub unconfirmed_height: Option<u64>,
-    /// At a follower: a quorum has passed these messages, and no source claims their results.
+    /// A quorum has passed these messages, and no source claims their results.
     pub unclaimed_indexes: HeightRanges,
     pub runtime_version: Option<String>,
     /// In ascending order; at most `MAX_SUPPORTED_VERSIONS`.

@@ -30,7 +30,7 @@ use stockade_storage::Reader;
 use stockade_types::{DeliverySummary, HeightRanges, ReplicaId, ResultRequest, Signature, is_bug_planted};
 use tokio::sync::watch;
 
-pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState};
+pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState, exclude_claimed_indexes};
 pub(super) use self::waiting::ProofBarrier;
 use super::{HeldResults, ProofNeed, ServiceState, lock, progress::Progress};
 use crate::notifier::Notifier;
@@ -291,6 +291,11 @@ impl Results {
         let is_quorum_expected =
             claims.is_empty() || claims.len() + 1 >= known_epochs.get_newest().thresholds.quorum;
         self.is_quorum_expected.store(is_quorum_expected, Ordering::Relaxed);
+        if self.prover.get_signer().is_some() {
+            // A member claims the results that it has yet to compute, so it has passed the indexes that it does not claim.
+            let passed_indexes = has_quorum_claims.then_some(0..=u64::MAX).into_iter().collect();
+            self.set_unclaimed_indexes(exclude_claimed_indexes(&passed_indexes, &claims));
+        }
         self.fetch_queue.set_claims(claims, has_quorum_claims);
         self.has_quorum_claims.store(has_quorum_claims, Ordering::Relaxed);
     }

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_replica::ServiceInput;
-use stockade_results::{ProvenResults, ResultLookup};
+use stockade_results::{ProvenResults, ResultClaims, ResultLookup};
 use stockade_storage::ReadError;
 use stockade_types::{DeliverySummary, HeightRanges, MAX_RESULT_BYTES};
 
@@ -65,6 +65,11 @@ fn describe_failure(index: u64, cause: &str) -> ServiceCallError {
     ))
 }
 
+/// Returns the `indexes` whose results no source in `claims` has stored or has yet to compute.
+pub(crate) fn exclude_claimed_indexes(indexes: &HeightRanges, claims: &ResultClaims) -> HeightRanges {
+    indexes.compute_difference(&claims.values().flat_map(HeightRanges::iter_ranges).collect())
+}
+
 impl Results {
     /// Blocks on the disk. The service has applied the blocks up to `applied_height`, and will not repeat them.
     pub fn read_results(&self, query: &ResultQuery, applied_height: u64) -> ResultState {
@@ -92,16 +97,15 @@ impl Results {
         *lock(&self.resultless_indexes) = indexes;
     }
 
-    /// For a follower.
+    /// `indexes` are those that a quorum of services has passed, after [`exclude_claimed_indexes`].
     pub fn set_unclaimed_indexes(&self, indexes: HeightRanges) {
         lock(&self.progress.health).unclaimed_indexes = indexes;
     }
 
-    /// Returns whether a follower may still copy the result at `index`, of the block at `height`. A failed attempt shows
-    /// nothing, since the members may be down, or may not have applied the block.
+    /// Returns whether this member or follower may still copy the result at `index`, of the block at `height`. A failed
+    /// attempt shows nothing, since the members may be down, or may have yet to apply or replay the block.
     pub fn awaits_members(&self, height: u64, index: u64) -> bool {
-        self.prover.get_signer().is_none()
-            && height >= self.store.get_pruned_height()
+        height >= self.store.get_pruned_height()
             && !lock(&self.progress.health).unclaimed_indexes.contains_height(index)
     }
 
