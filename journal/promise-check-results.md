@@ -4,7 +4,7 @@ A model tester that wrote none of the product listed the promises, recorded what
 each record offline. All verdicts are model-labelled. The Python driver is not in the repository. It ran on the commits from `17af7aa5` to `8bbc8822`.
 
 **No correct member or follower served a wrong, missing or reordered message or a wrong result, and no forged proof was accepted.** The check found [five bugs](#bugs):
-three false `pruned` answers, one loss of proofs, and libraries that accepted an abandoned history. The first four are fixed, and their schedules pass. The fifth was open on `8bbc8822`.
+three false `pruned` answers, one loss of proofs, and libraries that accepted an abandoned history. They are fixed, and their schedules pass. The fifth remains [for a group's first results](#when-a-member-answers-pruned).
 
 ## Promises and checks
 
@@ -74,13 +74,23 @@ three false `pruned` answers, one loss of proofs, and libraries that accepted an
 | `17af7aa5` | The results of 166 messages never got a proof | After a recovery from one backup, the pruning members computed its last results again, and pruned them 2 s later | Fixed by the [kept roots](kept-roots.md) |
 | `5040048d` | [Both libraries returned abandoned messages](bugs/library-accepts-abandoned-history.md) with proven results | A recovery that loses messages, an earlier group file, and one hostile source | Fixed by `cb27d170` |
 | `a14e4a24` | Both libraries reported history as `pruned`, and ended their subscriptions | The only holder is a configured follower, which restarts or pauses | Fixed by `8a672bcf` |
-| `32e3f0fc` | A ready member answered `pruned` for a result that it served a few seconds later | All replicas crash during a block, the services repeat no block, and another member has yet to compute the result again from a snapshot. Seen in 3 of the last 5 runs, and by no library | Open on `8bbc8822` |
+| `32e3f0fc` | A ready member answered `pruned` for a result that it served a few seconds later | All replicas crash during a block, the services repeat no block, and another member has yet to compute the result again from a snapshot. Seen in 3 of the last 5 runs, and by no library | [Fixed](#when-a-member-answers-pruned), except for a group's first results |
 
 These match the documents, but may surprise:
 
 - One hostile member that accepts connections without answering makes `recovery sign` refuse until it is stopped or unreachable.
 - After a recovery, a source with the abandoned history can end a new subscription of a client with an earlier group file as `HistoryReplaced`.
 - A new `stockade subscribe` exits if no member accepts a connection.
+
+## When a member answers `pruned`
+
+A member answered `pruned` after one failed fetch. It now uses the followers' rule: `unavailable` until a quorum has passed the index and nobody claims the result.
+A member's claim includes the results that it has yet to compute, so a quorum of inventories without the index shows both. A field with the passed index was rejected, since it would change the inventory with every block.
+`crash_during_block` failed in 6 of 8 runs before the change, and in 0 of 8 after it, with release builds and one seed.
+
+- A member without any stored result claims nothing, and so counts as having passed every index. A group's first results can therefore still get a [false `pruned`](../docs/known-issues.md#lost-results).
+  If such a member claimed every index, its peers would request the whole history from it after an upgrade. That option was not built.
+- A result that nobody has stays `unavailable` while a hostile member claims it, or while a member with over 64 ranges has merged its gap. Pruned blocks and results are not affected.
 
 ## Errors of the driver
 
