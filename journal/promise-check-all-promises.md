@@ -81,6 +81,11 @@ These break no promise:
 | Random faults with an added member | That member had no loop device, and the driver failed | It is only killed |
 | A forgotten prepare | The attack of at most 100 ms met no proposal | None; the run has no verdict |
 
+## After the last fixes
+
+The set of 58 runs was repeated on release builds of `87e4504a` and of `d8cbb12c`, the last change of the code. Each time 57 passed, including the upgrades from `96fea77` under load.
+`large_overload` failed both times, with 9 and 1 large messages that timed out instead of getting `busy`. At `87e4504a`, simulator seeds 0 to 19,999 passed except 4903, which is a known issue.
+
 ## Not covered
 
 - The 20% bound, groups above 13 members, attacks above 90 s, and more than one machine.

@@ -98,6 +98,11 @@ Five runs failed or ended early because of the driver. Two broke a documented pr
 One called a library's `pruned` false for the lookup of an abandoned message, which pruning members cannot deny. That cause was inferred from the error's text, and the corrected check passed with the same seed.
 Once the libraries waited for a stopped follower, its outage outlasted the retention and left it a real gap. That schedule now makes its calls concurrently, and still fails on the commit before the fix.
 
+## After the last fixes
+
+The set of 18 runs was repeated on a release build of `d8cbb12c`, the last change of the code, and all passed.
+Shortly before, one of four runs of the recomputation ended early, because `drain --discard-disk` found too few ready holders of 15 indexes. That refusal was not traced.
+
 ## Not covered
 
 - Every figure of speed, including back-pressure and the cost of subscribers. The machine had a load average of 30 to 300 on 32 cores, and most runs used a build with little optimization.
