@@ -55,8 +55,6 @@ fn greedy_client_gets_busy_instead_of_light_ones_and_doctor_names_it() {
     let diagnosis = run_json_command(group.get_path(), "doctor --group group.toml");
     let writer = &diagnosis["heaviest_writers"][0];
     assert!(writer["client"] == "127.0.0.1" && writer["busy_per_s"].as_u64() > Some(0), "{diagnosis}");
-    // `busy_causes` covers only the interval, and the library's congestion window avoids `busy` for seconds at a time.
-    let diagnosis = run_json_command(group.get_path(), "doctor --group group.toml --interval-s 10");
     assert_ne!(diagnosis["busy_causes"], serde_json::json!({}));
 }
 
