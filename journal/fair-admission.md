@@ -58,9 +58,5 @@ Admitting messages during that wait was not built. It would not remove `no_quoru
 The test later failed once with empty `busy_causes`, and now runs with all of the test runner's threads. Its load and assertions are the same, so it is as strict, but it no longer meets the
 contention that revealed [the forgotten flood](bugs/paused-flood-was-forgotten.md); unit tests cover that. A lost quorum need not have been the cause. `busy_causes` lists the refusals within
 `doctor`'s interval of 3 s, and after a `busy` the library's congestion window refuses locally until it has grown again. In three runs of 45 s on a busy machine, on 32, 2 and 1 cores,
-the longest time without any `busy` was 1.9, 3.1 and 1.6 s, and every replica was ready throughout the second run. The test now observes for 10 s.
-
-## The interval of the greedy client's test
-
-That test asserts that `doctor` reports `busy_causes` within its default interval of 3 s, and it failed once on a busy machine. The likely cause is the library's congestion window,
-which avoided `busy` for 3.1 s in one of three runs on such a machine. An interval of 10 s was tried and reverted, because a model reviewer found it less strict.
+the longest time without any `busy` was 1.9, 3.1 and 1.6 s, and every replica was ready throughout the second run.
+An interval of 10 s was tried and reverted, because a model reviewer found it less strict.
