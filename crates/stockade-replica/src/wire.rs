@@ -148,7 +148,7 @@ mod tests {
     /// Members with equal versions blame each other for a frame that does not decode.
     #[test]
     fn status_size_changes_only_with_the_wire_version() {
-        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (5, 24));
+        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (6, 24));
     }
 
     /// A longer status needs two more packets per peer and block.

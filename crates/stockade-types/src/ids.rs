@@ -252,7 +252,7 @@ impl Thresholds {
 
 /// Version of the packets and frames between replicas. Replicas with different versions refuse the link.
 /// Signed and stored data have their own version.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
 /// The UDP payload that every path must carry, and that of an MTU of 1,500, which no datagram packet exceeds.
 pub const MIN_PACKET_BYTES: usize = 1200;
 pub const MAX_PACKET_BYTES: usize = 1472;
