@@ -1,7 +1,7 @@
 //! The ids of delivered messages that have not expired.
 //!
 //! Invariant: whether a message is accepted depends only on the blocks delivered before it, and every change can
-//! be undone until its block is final.
+//! be undone without a trace until its block is final. No bucket is empty.
 //! Rationale: an id binds its expiry, so a lookup visits one bucket and expiry frees whole buckets. A bucket is
 //! split by expiry into several tables, so that the ones being filled stay in the CPU's cache.
 //! Invariant: each member has reserved entries that no other can take. The reserves are half of the table, and the
@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use stockade_types::{Digest, Epoch, MAX_MEMBERS, MemberSet, ReplicaId};
+use stockade_types::{Digest, Epoch, MAX_MEMBERS, MemberSet, ReplicaId, is_bug_planted};
 
 use crate::id_map::{IdMap, Key};
 
@@ -28,7 +28,7 @@ const UNORDERED_POOL_DIVISOR: u64 = 4;
 const TABLES_PER_BUCKET: usize = 20;
 const _: () = assert!((BUCKET_MS as usize).is_multiple_of(TABLES_PER_BUCKET));
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 struct Bucket {
     /// The low 32 bits of each message's index.
     indexes: Box<[IdMap; TABLES_PER_BUCKET]>,
@@ -37,7 +37,7 @@ struct Bucket {
     first_height: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct DedupTable {
     buckets: BTreeMap<u64, Bucket>,
     /// `counts` and `total_count` cover the buckets from this one on.
@@ -106,7 +106,6 @@ impl DedupTable {
     pub fn has_same_live_entries(&self, other: &Self) -> bool {
         let [own_buckets, other_buckets] = [self, other].map(|table| {
             (table.buckets.range(table.first_live_bucket..))
-                .filter(|(_, bucket)| bucket.counts != [0; MAX_MEMBERS])
                 .map(|(number, bucket)| (number, &bucket.counts, &bucket.indexes))
         });
         own_buckets.eq(other_buckets)
@@ -263,11 +262,19 @@ impl DedupTable {
 
     /// Undoes [`Self::insert_entry`], with the clock as it was then.
     pub fn remove_entry(&mut self, entry: DedupEntry) {
-        let Some(bucket) = self.buckets.get_mut(&(entry.expires_at_ms / BUCKET_MS)) else { return };
+        let number = entry.expires_at_ms / BUCKET_MS;
+        let Some(bucket) = self.buckets.get_mut(&number) else { return };
         if bucket.indexes[get_table_index(entry.expires_at_ms)].remove_key(&to_key(entry.id)) {
             bucket.counts[entry.owner.to_index()] -= 1;
             self.counts[entry.owner.to_index()] -= 1;
             self.total_count -= 1;
+        }
+        // The bucket's `first_height` would stop pruning until the bucket expires.
+        if bucket.counts[entry.owner.to_index()] == 0
+            && bucket.counts == [0; MAX_MEMBERS]
+            && !is_bug_planted("undo_keeps_empty_bucket")
+        {
+            self.buckets.remove(&number);
         }
     }
 

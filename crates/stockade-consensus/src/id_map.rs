@@ -23,6 +23,10 @@ pub(crate) struct IdMap {
     hasher: foldhash::fast::RandomState,
 }
 
+fn get_growth_count(entry_count: usize) -> usize {
+    MIN_GROWTH_COUNT.max(entry_count / 8)
+}
+
 impl PartialEq for IdMap {
     fn eq(&self, other: &Self) -> bool {
         self.entries.len() == other.entries.len()
@@ -50,7 +54,7 @@ impl IdMap {
         };
         slot.insert(entries.len() as u32);
         if entries.len() == entries.capacity() {
-            entries.reserve_exact(MIN_GROWTH_COUNT.max(entries.len() / 8));
+            entries.reserve_exact(get_growth_count(entries.len()));
         }
         entries.push((key, value));
         true
@@ -70,10 +74,10 @@ impl IdMap {
             *slot = position;
         }
         // Undone blocks must not leave capacity behind, since each can fill other maps.
-        if entries.len() < entries.capacity() / 2 {
+        if entries.capacity() > entries.len() + get_growth_count(entries.len()) {
             entries.shrink_to_fit();
-            positions.shrink_to_fit(|position| hasher.hash_one(entries[*position as usize].0));
         }
+        positions.shrink_to_fit(|position| hasher.hash_one(entries[*position as usize].0));
         true
     }
 }
@@ -114,6 +118,21 @@ mod tests {
             assert!(
                 size_bytes as u64 <= entry_count * DEDUPLICATION_ENTRY_BYTES + 400,
                 "entry_count={entry_count}"
+            );
+        }
+    }
+
+    #[test]
+    fn removed_keys_leave_no_memory_behind() {
+        let (mut map, to_key) = (IdMap::default(), |number: u64| u128::from(number).to_le_bytes());
+        (0..=40_000).for_each(|number| _ = map.insert_key(to_key(number), 0));
+        for entry_count in (0..=40_000).rev() {
+            assert!(map.remove_key(&to_key(entry_count)));
+            let size_bytes =
+                map.entries.capacity() * size_of::<(Key, u32)>() + map.positions.allocation_size();
+            assert!(
+                size_bytes as u64 <= entry_count * DEDUPLICATION_ENTRY_BYTES + 400,
+                "entry_count={entry_count}, size_bytes={size_bytes}"
             );
         }
     }

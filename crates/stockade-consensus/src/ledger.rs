@@ -1,7 +1,7 @@
 //! Delivery: turns blocks into a dense, duplicate-free sequence of messages.
 //!
 //! Invariant: the result depends only on the chain of blocks. Blocks are executed before they are final, so that
-//! commit votes can attest their summaries; an execution is undone if its block is abandoned.
+//! commit votes can attest their summaries; an execution is undone without a trace if its block is abandoned.
 //! Memory: the deduplication table, and one execution per block in the pipeline.
 
 use std::{
@@ -377,3 +377,6 @@ impl Ledger {
         Some(DeliveredBlock { block: Arc::new(FinalBlock { certificate, next_epoch, ..block }), tree })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,12 +1,12 @@
 //! The one chain of blocks above the final block that the replica validates, executes and votes on.
 //!
 //! Invariant: the blocks are consecutive, start at the final block's child and passed validation. The *held* prefix
-//! has valid bodies and is executed in the ledger.
+//! has valid bodies, and a prefix of it is executed in the ledger.
 //! Memory: one entry per block, which the voters' bound limits; the batches are shared with the body store.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use stockade_types::{Batch, Instant, Membership, Proposal};
+use stockade_types::{Batch, BlockHeader, Instant, Membership, Proposal};
 
 use crate::{
     BatchRange, BlockId, ChainEnd, Ledger,
@@ -133,10 +133,19 @@ impl Pipeline {
         self.blocks.iter().take_while(|block| block.body.is_ok()).count()
     }
 
-    pub fn execute_held_blocks(&self, ledger: &mut Ledger, membership: &Membership) {
+    /// Executes the held blocks before the first one for whose index and header `is_executable` is false.
+    pub fn execute_held_blocks(
+        &self,
+        ledger: &mut Ledger,
+        membership: &Membership,
+        is_executable: impl Fn(usize, &BlockHeader) -> bool,
+    ) {
         let executed_count = (ledger.get_executed_head().height - ledger.get_head().height) as usize;
-        for block in self.blocks.iter().skip(executed_count) {
+        for (index, block) in self.blocks.iter().enumerate().skip(executed_count) {
             let Ok(batches) = &block.body else { return };
+            if !is_executable(index, &block.proposal.header) {
+                return;
+            }
             ledger.execute_block(&block.proposal.header, block.proposal.digest, batches, membership);
         }
     }

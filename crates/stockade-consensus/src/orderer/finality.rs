@@ -46,11 +46,8 @@ impl Orderer {
             self.observe_commit_certificate(certificate.block);
         }
         let digest = header.compute_digest();
-        let is_executed = self
-            .pipeline
-            .blocks
-            .front()
-            .is_some_and(|block| block.proposal.digest == digest && block.body.is_ok());
+        let is_executed = self.ledger.get_executed_head().height >= header.height
+            && self.pipeline.blocks.front().is_some_and(|block| block.proposal.digest == digest);
         if !is_executed {
             self.ledger.undo_above(self.get_final_height());
             match record {
@@ -76,7 +73,7 @@ impl Orderer {
             self.pipeline = Pipeline::new(&self.ledger);
         }
         // Bodies that were resolved behind the missing body of `header` are now in the held prefix, which must be executed.
-        self.pipeline.execute_held_blocks(&mut self.ledger, context.membership);
+        self.execute_held_blocks(context);
         delivered
     }
 

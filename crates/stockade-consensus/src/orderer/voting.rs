@@ -294,7 +294,7 @@ impl Orderer {
         }
         let accepted_count = self.count_accepted_blocks(context, &self.pipeline);
         self.pipeline.resolve_bodies(&mut self.bodies, context.membership, accepted_count);
-        self.pipeline.execute_held_blocks(&mut self.ledger, context.membership);
+        self.execute_held_blocks(context);
 
         let final_block = self.get_final_block();
         let lowest_anchor = self.views.get_lowest_anchor(context).filter(|_| !self.has_anchor());
@@ -309,6 +309,21 @@ impl Orderer {
         let limit_bytes =
             get_max_held_bytes(context.get_parameters()) - RETAINED_FINAL_BYTES - 2 * MAX_ADVANCE_BYTES;
         self.bodies.evict_bodies(final_block.height, limit_bytes, is_in_use);
+    }
+
+    /// Executes the held blocks. One whose timestamp this replica would refuse waits for a certificate, since its
+    /// execution sets the clock of the deduplication table, on which admission depends.
+    pub(super) fn execute_held_blocks(&mut self, context: &Context) {
+        let committed = self.certificates.values().map(|certificate| certificate.block.into());
+        let certified_index = committed
+            .chain(self.get_prepared_block())
+            .filter_map(|block| self.pipeline.find_index(block))
+            .max();
+        self.pipeline.execute_held_blocks(&mut self.ledger, context.membership, |index, header| {
+            Some(index) <= certified_index
+                || context.clock.is_timestamp_acceptable(context.now, header.timestamp_ms)
+                || is_bug_planted("execution_ignores_timestamp")
+        });
     }
 
     /// Returns the number of blocks of `pipeline` that a commit certificate or `f + 1` reports cover.
@@ -340,6 +355,7 @@ impl Orderer {
         {
             self.events.extend(self.pipeline.blocks.iter_mut().take(index + 1).flat_map(log_body));
             self.voter.observe_prepare_certificate(Arc::new(certificate));
+            self.execute_held_blocks(context);
         }
     }
 

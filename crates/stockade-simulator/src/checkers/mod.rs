@@ -114,6 +114,9 @@ impl Checkers {
                 }
             }
             Output::Append(LogRecord::Batch(batch)) => self.signing.record_logged_batch(&hosts[host], batch),
+            Output::Append(LogRecord::Checkpoint(checkpoint)) => {
+                retention::check_replay_height(host, checkpoint, &self.history.blocks)?
+            }
             Output::StoreItems(items) => durability::check_stored_items(host, items, &self.history.blocks)?,
             Output::Deliver(delivered) => delivery::check_delivered_block(host, disk, delivered)?,
             Output::Send { frame, .. } => {

@@ -1,9 +1,10 @@
 //! Retention: a block that an honest host can read disappears only by pruning or by injected damage. A host prunes only if
-//! it is no archive, the block is older than the retention period, and a snapshot on its disk covers the block.
+//! it is no archive, the block is older than the retention period, and a snapshot on its disk covers the block. Only a message that
+//! has not expired keeps a checkpoint from allowing that.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::HeightRanges;
+use stockade_types::{Checkpoint, FinalBlock, HeightRanges};
 
 use super::require;
 use crate::{HostId, Simulation, Violation, fault::BENIGN_CLOCK_OFFSET_MS};
@@ -26,6 +27,28 @@ impl RetentionChecker {
     pub fn record_loss_above(&mut self, host: HostId, height: u64) {
         self.readable_heights.entry(host).or_default().remove_range(height + 1..=u64::MAX);
     }
+}
+
+/// Checks that the replay of `checkpoint`, below which pruning stops, starts at the oldest block with a live message.
+pub(super) fn check_replay_height(
+    host: HostId,
+    checkpoint: &Checkpoint,
+    blocks: &[Arc<FinalBlock>],
+) -> Result<(), Violation> {
+    let Checkpoint { height, replay_from_height, .. } = *checkpoint;
+    let to_second = |time_ms| time_ms / 1_000;
+    let blocks = &blocks[..height as usize];
+    let block_time_s = blocks.last().map_or(0, |block| to_second(block.header.timestamp_ms));
+    let has_live_message = |block: &&Arc<FinalBlock>| {
+        block.messages.iter().any(|message| to_second(message.expires_at_ms) >= block_time_s)
+    };
+    let expected = blocks.iter().find(has_live_message).map_or(height + 1, |block| block.header.height);
+    require!(
+        replay_from_height == expected,
+        Liveness,
+        "the checkpoint of host {host} at height {height} has replay_from_height {replay_from_height}, not {expected}"
+    );
+    Ok(())
 }
 
 impl Simulation {

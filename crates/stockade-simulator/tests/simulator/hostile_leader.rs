@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stockade_consensus::{Phase, Vote};
 use stockade_replica::wire::{Control, Frame, Status};
 use stockade_simulator::{
-    Config, Fault, FrameKind, Simulation, Violation,
+    Config, Fault, FrameKind, RetentionConfig, Simulation, Violation,
     adversaries::{Context, LeaderBlock, Outgoing, Strategy, create_slice_frames, edit_frame},
 };
 use stockade_types::{
@@ -452,4 +452,24 @@ fn replaces_a_leader_that_keeps_proposing_blocks_that_nobody_holds_yet() -> Test
     let latency = simulation.get_completion(request_index).unwrap().latency;
     assert_ne!(simulation.get_status(1).unwrap().leader, to_replica(0), "the latency is {latency:?}");
     Ok(())
+}
+
+#[test]
+fn block_with_a_future_timestamp_is_not_executed_and_does_not_stop_pruning() -> TestResult {
+    let (mut config, duration) = (create_idle_config(4), Duration::from_secs(12));
+    config.parameters.max_lifetime_ms = 10_000;
+    config.retention = Some(RetentionConfig { snapshot_interval_blocks: 8, duration, service_bytes: 0 });
+    let mut leader = Leader::take_over(config)?;
+    let lead = Duration::from_secs(365 * 86_400);
+    let message = leader.simulation.create_message(16, lead + Duration::from_secs(5));
+    let batch = leader.seal_batch(leader.tip, BatchContent::Messages(vec![message]));
+    let timestamp_ms = leader.head.timestamp_ms + lead.as_millis() as u64;
+    let header = BlockHeader { timestamp_ms, ..leader.create_block(&leader.head, &batch) };
+    assert!(!leader.propose_chain(&[(&header, &[&batch])])?);
+    let live_message_count = leader.simulation.get_status(1).unwrap().live_message_count;
+    leader.simulation.run_until(4 * TIMEOUT, |simulation| {
+        (1..4).all(|host| simulation.get_disk(host).get_first_height() > header.height + 10)
+    })?;
+    assert_eq!(live_message_count, 0);
+    leader.assert_abandoned(&header)
 }
