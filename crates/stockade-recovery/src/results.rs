@@ -3,12 +3,12 @@
 //! Invariant: a final block never changes within a process, so a cached summary is the stored one.
 //! Memory: [`MAX_CACHED_SUMMARIES`] summaries.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use stockade_results::{ResultLog, copy_proven_results};
-use stockade_storage::{Reader, open_copy};
-use stockade_types::{DeliverySummary, Digest};
+use stockade_storage::{ReadError, Reader, open_copy};
+use stockade_types::{DeliverySummary, Digest, FinalBlock};
 
 use crate::{Backup, RecoveryError, error::IoContext};
 
@@ -26,24 +26,34 @@ impl StoredLog {
     pub fn new(reader: Reader) -> Self {
         Self { reader, summaries: Mutex::default() }
     }
+
+    fn read_held_block(&self, height: u64) -> io::Result<Option<Arc<FinalBlock>>> {
+        match self.reader.read_block(height) {
+            Ok(block) => Ok(Some(block)),
+            Err(ReadError::NotFinal { .. } | ReadError::Pruned { .. }) => Ok(None),
+            Err(error @ ReadError::Damaged { .. }) => Err(io::Error::new(io::ErrorKind::InvalidData, error)),
+        }
+    }
 }
 
 impl ResultLog for StoredLog {
-    fn read_summary(&self, height: u64) -> Option<DeliverySummary> {
+    fn read_summary(&self, height: u64) -> io::Result<Option<DeliverySummary>> {
         if let Some(&summary) = self.summaries.lock().get(&height) {
-            return Some(summary);
+            return Ok(Some(summary));
         }
-        let summary = self.reader.read_block(height).ok()?.summary;
+        let Some(block) = self.read_held_block(height)? else { return Ok(None) };
         let mut summaries = self.summaries.lock();
-        summaries.insert(height, summary);
+        summaries.insert(height, block.summary);
         if summaries.len() > MAX_CACHED_SUMMARIES {
             summaries.pop_first();
         }
-        Some(summary)
+        Ok(Some(block.summary))
     }
 
-    fn read_message_ids(&self, height: u64) -> Option<Vec<Digest>> {
-        Some(self.reader.read_block(height).ok()?.messages.iter().map(|message| message.id).collect())
+    fn read_message_ids(&self, height: u64) -> io::Result<Option<Vec<Digest>>> {
+        Ok(self
+            .read_held_block(height)?
+            .map(|block| block.messages.iter().map(|message| message.id).collect()))
     }
 }
 

@@ -63,7 +63,7 @@ pub fn copy_results(
     copy.target.sync_results()?;
     let certificates = CertificateStore::open(&source)?;
     for heights in certificates.list_spans().into_iter().filter(|heights| *heights.start() <= max_height) {
-        copy.target.add_certificates(&certificates.list_records(&heights))?;
+        copy.target.add_certificates(&certificates.list_records(&heights)?)?;
     }
     copy.target.roots.copy_records(&RootStore::open(&source)?, &copy.withdrawn_heights)?;
     copy.report.damaged_block_count += copy.damaged_heights.count_heights() + damaged_slot_count;
@@ -131,13 +131,13 @@ pub fn copy_proven_results(
         for stored in blocks {
             let block = stored.entry.to_block_results();
             let summary = log
-                .read_summary(block.height)
+                .read_summary(block.height)?
                 .filter(|summary| summary.compute_digest() == block.summary_digest);
             let Some(summary) = summary.filter(|_| !withdrawn_heights.contains_height(block.height)) else {
                 continue;
             };
             let certified =
-                certificates.list_records(&(block.height..=block.height)).into_iter().find(|certified| {
+                certificates.list_records(&(block.height..=block.height))?.into_iter().find(|certified| {
                     let certificate = &certified.certificate;
                     certified.blocks.binary_search(&block).is_ok()
                         && covers_height(certificate, epochs, block.height)
@@ -160,6 +160,8 @@ pub fn copy_proven_results(
             let has_certified_root = || {
                 let tree = log
                     .read_message_ids(block.height)
+                    .ok()
+                    .flatten()
                     .and_then(|ids| stored.build_tree(summary.first_index, &ids));
                 tree.is_some_and(|tree| tree.get_root() == block.root)
                     || is_bug_planted("restored_results_are_not_verified")

@@ -88,6 +88,19 @@ pub fn decode_record<T: BorshDeserialize>(mut bytes: &[u8], key: u64) -> Option<
     Some((borsh::from_slice(content).ok()?, RECORD_PREFIX_BYTES + content.len()))
 }
 
+/// Returns whether `bytes` are empty, or what a reader sees of a record that is still being appended.
+pub fn is_partial_record(mut bytes: &[u8], key: u64) -> bool {
+    // A complete record whose size is damaged still has its checksum.
+    <(u32, u64)>::deserialize(&mut bytes).map_or(true, |(size_bytes, checksum)| {
+        bytes.len() < size_bytes as usize && xxh3_64_with_seed(bytes, key) != checksum
+    })
+}
+
+/// Returns `error` with the name of the file that it concerns.
+pub fn add_path(error: &io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
 pub fn delete_file(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

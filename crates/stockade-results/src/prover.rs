@@ -24,11 +24,12 @@ use crate::{
 pub(crate) const MAX_CACHED_BLOCKS: usize = 64;
 pub(crate) const MAX_CACHED_RESULTS: u64 = 32_768;
 
-/// The final blocks of a replica. A method returns `None` if the block is not readable.
+/// The final blocks of a replica. A method returns `None` if the log does not hold the block, because it is pruned or not
+/// final. It fails if the log holds the block and cannot read it.
 pub trait ResultLog: Send + Sync {
-    fn read_summary(&self, height: u64) -> Option<DeliverySummary>;
+    fn read_summary(&self, height: u64) -> io::Result<Option<DeliverySummary>>;
 
-    fn read_message_ids(&self, height: u64) -> Option<Vec<Digest>>;
+    fn read_message_ids(&self, height: u64) -> io::Result<Option<Vec<Digest>>>;
 }
 
 /// What proves each result of one block.
@@ -133,7 +134,8 @@ impl ResultProver {
         self.group.lock().known_epochs.clone()
     }
 
-    /// Returns the entries at `heights` that this member may sign and serve.
+    /// Returns the entries at `heights` that this member may sign and serve. After a recovery, it omits those whose
+    /// block the log cannot read.
     pub(crate) fn list_own_blocks(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<StoredBlock>> {
         self.select_own_blocks(heights, |_| true)
     }
@@ -150,7 +152,10 @@ impl ResultProver {
             let is_in_log = |summary: DeliverySummary| summary.compute_digest() == entry.summary_digest;
             is_selected(entry.get_height())
                 && (!has_recovery
-                    || self.log.read_summary(entry.get_height()).is_some_and(is_in_log)
+                    || self
+                        .log
+                        .read_summary(entry.get_height())
+                        .is_ok_and(|summary| summary.is_some_and(is_in_log))
                     || is_bug_planted("abandoned_results_are_signed"))
         })
     }
@@ -197,7 +202,7 @@ impl ResultProver {
         heights: RangeInclusive<u64>,
         goal: SignerGoal,
     ) -> io::Result<(usize, Vec<u64>)> {
-        let (epochs, mut certificates) = (self.get_epochs(), self.store.list_certificates(&heights));
+        let (epochs, mut certificates) = (self.get_epochs(), self.store.list_certificates(&heights)?);
         certificates.retain(|certified| {
             let ResultCertificate { epoch, signatures, .. } = &certified.certificate;
             epochs.get_membership(*epoch).is_some_and(|epoch| signatures.len() >= goal.count_signers(epoch))
@@ -279,17 +284,20 @@ impl ResultProver {
         if let Some(proven) = cached.as_ref()
             && (proven.is_verified || goal == SignerGoal::UnverifiedQuorum)
             && !self.store.is_withdrawn(block.height)
-            && !self.has_better_certificate(&proven.proof, &epochs)
+            && !self.has_better_certificate(&proven.proof, &epochs)?
         {
             return Ok(ResultLookup::Found(Some(proven.clone())));
         }
-        Ok(self.store.find_block(block)?.read_found(|stored| {
-            let Some((proof, is_verified)) =
-                self.find_block_proof(block, stored.entry.to_block_results(), &epochs, goal)
-            else {
-                return Some(None);
-            };
-            let message_ids = self.log.read_message_ids(block.height)?;
+        let lookup = self.store.find_block(block)?;
+        let proof = match &lookup {
+            ResultLookup::Found(stored) => {
+                self.find_block_proof(block, stored.entry.to_block_results(), &epochs, goal)?
+            }
+            _ => None,
+        };
+        Ok(lookup.read_found(|stored| {
+            let Some((proof, is_verified)) = proof else { return Some(None) };
+            let message_ids = self.log.read_message_ids(block.height).ok()??;
             let tree = stored
                 .build_tree(block.first_index, &message_ids)
                 .filter(|tree| tree.get_root() == proof.root)?;
@@ -307,20 +315,24 @@ impl ResultProver {
     }
 
     /// Returns the stored certificate of `block` with the most current keys.
-    fn find_certificate(&self, block: BlockResults, epochs: &EpochChain) -> Option<Arc<CertifiedBlocks>> {
-        (self.store.list_certificates(&(block.height..=block.height)).into_iter())
+    fn find_certificate(
+        &self,
+        block: BlockResults,
+        epochs: &EpochChain,
+    ) -> io::Result<Option<Arc<CertifiedBlocks>>> {
+        Ok((self.store.list_certificates(&(block.height..=block.height))?.into_iter())
             .filter(|certified| {
                 certified.blocks.binary_search(&block).is_ok()
                     && covers_height(&certified.certificate, epochs, block.height)
             })
-            .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len())
+            .max_by_key(|certified| certified.certificate.list_current_signers(epochs).len()))
     }
 
     /// Returns whether a stored certificate has the quorum that `proof` lacks, which a verifier with old epochs needs.
-    fn has_better_certificate(&self, proof: &BlockResultProof, epochs: &EpochChain) -> bool {
-        !proof.certificate.has_current_quorum(epochs)
-            && (self.find_certificate(BlockResults::new(&proof.summary, proof.root), epochs))
-                .is_some_and(|certified| certified.certificate.has_current_quorum(epochs))
+    fn has_better_certificate(&self, proof: &BlockResultProof, epochs: &EpochChain) -> io::Result<bool> {
+        Ok(!proof.certificate.has_current_quorum(epochs)
+            && (self.find_certificate(BlockResults::new(&proof.summary, proof.root), epochs)?)
+                .is_some_and(|certified| certified.certificate.has_current_quorum(epochs)))
     }
 
     /// Prefers a stored certificate, which costs no verification, unless it rests on retired keys. Also returns whether
@@ -331,17 +343,23 @@ impl ResultProver {
         block: BlockResults,
         epochs: &EpochChain,
         goal: SignerGoal,
-    ) -> Option<(BlockResultProof, bool)> {
+    ) -> io::Result<Option<(BlockResultProof, bool)>> {
         let build_recent = || {
             let (certificate, is_verified) =
                 self.signatures.build_certificate(block, epochs.get_newest(), goal)?;
             Some((Arc::new(CertifiedBlocks { blocks: vec![block], certificate }), is_verified))
         };
-        let (certified, is_verified) = match self.find_certificate(block, epochs) {
-            Some(certified) if !certified.certificate.rests_on_retired_keys(epochs) => (certified, true),
-            stored => build_recent().or(stored.map(|certified| (certified, true)))?,
+        let chosen = match self.find_certificate(block, epochs) {
+            Ok(Some(certified)) if !certified.certificate.rests_on_retired_keys(epochs) => {
+                Some((certified, true))
+            }
+            stored => match build_recent() {
+                None => stored?.map(|certified| (certified, true)),
+                recent => recent,
+            },
         };
-        let (position, _) = certified.find_block(block.height)?;
+        let Some((certified, is_verified)) = chosen else { return Ok(None) };
+        let Some((position, _)) = certified.find_block(block.height) else { return Ok(None) };
         let proof = BlockResultProof {
             summary: *summary,
             root: block.root,
@@ -349,6 +367,6 @@ impl ResultProver {
             path: BlockResults::build_tree(&certified.blocks).get_path(position),
             certificate: select_signatures(certified.certificate.clone(), epochs),
         };
-        Some((proof, is_verified))
+        Ok(Some((proof, is_verified)))
     }
 }

@@ -1,7 +1,9 @@
 //! Files of small checksummed records, each file for one span of heights.
 //!
-//! Invariant: a record's heights lie in one file. Damage or a torn write costs the rest of that file, which peers can
-//! supply again.
+//! Invariants:
+//! - A record's heights lie in one file. Damage or a torn write costs only the records whose bytes it hits.
+//! - A read tells a complete file from a damaged one, and fails if it learns nothing about the content.
+//!
 //! Memory: the records of [`MAX_CACHED_FILES`] files, and 16 bytes per file.
 
 use std::{
@@ -23,6 +25,10 @@ use crate::files::{self, FileKind};
 pub(crate) const MAX_CACHED_FILES: usize = 4;
 /// Linux's `ENOENT`, `EIO`, `EBADMSG` and `EUCLEAN`: the file is missing, or the device or the file system has damaged it.
 const DAMAGE_ERROR_NUMBERS: [i32; 4] = [2, 5, 74, 117];
+/// The unit in which a device loses data.
+const PAGE_BYTES: usize = 4 << 10;
+/// Above the size of any record. It bounds the work per byte of the search for a record after damage.
+const MAX_RECORD_BYTES: usize = 64 << 10;
 
 pub(crate) trait Record: BorshSerialize + BorshDeserialize + Eq {
     const FILE_KIND: FileKind;
@@ -36,10 +42,58 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize + Eq {
     fn supersedes(&self, other: &Self) -> bool;
 }
 
-/// The intact records of a file, and their size.
+/// The intact records of a file, or some of them.
+pub(crate) struct IntactRecords<T> {
+    pub records: Vec<Arc<T>>,
+    /// Whether the file has lost records, at unknown heights. A last record that is still being written is no damage.
+    #[allow(dead_code)]
+    pub is_damaged: bool,
+}
+
 struct FileContent<T> {
     records: Vec<Arc<T>>,
+    /// Up to the end of the last intact record.
     size_bytes: u64,
+    is_damaged: bool,
+}
+
+impl<T: Record> FileContent<T> {
+    fn decode_bytes(bytes: &[u8], key: u64) -> Self {
+        let (mut content, mut offset) = (Self { records: Vec::new(), size_bytes: 0, is_damaged: false }, 0);
+        while offset < bytes.len() {
+            let candidate = &bytes[offset..bytes.len().min(offset + MAX_RECORD_BYTES)];
+            match files::decode_record::<T>(candidate, key)
+                .filter(|(record, _)| record.find_heights().is_some())
+            {
+                Some((record, size_bytes)) => {
+                    content.is_damaged |= offset as u64 > content.size_bytes;
+                    content.records.push(record.into());
+                    offset += size_bytes;
+                    content.size_bytes = offset as u64;
+                }
+                None => offset += 1,
+            }
+        }
+        content.is_damaged |= !files::is_partial_record(&bytes[content.size_bytes as usize..], key);
+        content
+    }
+}
+
+fn is_damage_error(error: &io::Error) -> bool {
+    error.raw_os_error().is_some_and(|number| DAMAGE_ERROR_NUMBERS.contains(&number))
+}
+
+/// Returns the bytes of the file at `path`, with zeros for its unreadable pages.
+fn read_pages(path: &Path) -> io::Result<Vec<u8>> {
+    let file = File::open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
+        match file.read_exact_at(page, offset) {
+            Err(error) if is_damage_error(&error) => page.fill(0),
+            outcome => outcome?,
+        }
+    }
+    Ok(bytes)
 }
 
 /// Any thread may read. One thread at a time adds or prunes.
@@ -86,31 +140,26 @@ impl<T: Record> RecordStore<T> {
         files::get_path(&self.directory, T::FILE_KIND, first_height)
     }
 
-    /// A file with one of [`DAMAGE_ERROR_NUMBERS`] counts as empty, so the next record replaces it. Other errors,
-    /// such as a lack of file descriptors, say nothing about its content.
+    /// The next added record replaces what [`DAMAGE_ERROR_NUMBERS`] have made unreadable in two attempts. Other errors,
+    /// such as a lack of file descriptors, say nothing about the content.
     fn read_file(&self, first_height: u64) -> io::Result<FileContent<T>> {
-        let bytes = match fs::read(self.get_path(first_height)) {
-            Err(error)
-                if error.raw_os_error().is_some_and(|number| DAMAGE_ERROR_NUMBERS.contains(&number)) =>
-            {
-                Vec::new()
-            }
-            outcome => outcome?,
+        let path = self.get_path(first_height);
+        let outcome = match fs::read(&path) {
+            Err(error) if is_damage_error(&error) => read_pages(&path),
+            outcome => outcome,
         };
-        let mut content = FileContent { records: Vec::new(), size_bytes: 0 };
-        while let Some((record, size_bytes)) =
-            files::decode_record::<T>(&bytes[content.size_bytes as usize..], first_height)
-            && record.find_heights().is_some()
-        {
-            content.records.push(record.into());
-            content.size_bytes += size_bytes as u64;
-        }
-        Ok(content)
+        let bytes = match outcome {
+            Err(error) if is_damage_error(&error) => Vec::new(),
+            outcome => outcome.map_err(|error| files::add_path(&error, &path))?,
+        };
+        let content = FileContent::decode_bytes(&bytes, first_height);
+        // A file is created with its first record.
+        Ok(FileContent { is_damaged: content.is_damaged || content.records.is_empty(), ..content })
     }
 
     fn load_file(&self, first_height: u64) -> io::Result<Arc<FileContent<T>>> {
         if !self.file_sizes.lock().contains_key(&first_height) {
-            return Ok(FileContent { records: Vec::new(), size_bytes: 0 }.into());
+            return Ok(FileContent::decode_bytes(&[], first_height).into());
         }
         let mut cache = self.cache.lock();
         let position = cache.iter().position(|(height, _)| *height == first_height);
@@ -125,16 +174,20 @@ impl<T: Record> RecordStore<T> {
         Ok(content)
     }
 
-    /// Returns the records that overlap `heights`, in the file of the first of those. It has none while it cannot be read.
-    pub fn list_records(&self, heights: &RangeInclusive<u64>) -> Vec<Arc<T>> {
-        let Ok(content) = self.load_file(get_window_start(T::SPAN_BLOCKS, *heights.start())) else {
-            return Vec::new();
-        };
+    /// Returns the intact records that overlap `heights`, in the file of the first of those.
+    pub fn read_records(&self, heights: &RangeInclusive<u64>) -> io::Result<IntactRecords<T>> {
+        let content = self.load_file(get_window_start(T::SPAN_BLOCKS, *heights.start()))?;
         let overlaps = |record: &&Arc<T>| {
             (record.find_heights())
                 .is_some_and(|covered| covered.start() <= heights.end() && heights.start() <= covered.end())
         };
-        content.records.iter().filter(overlaps).cloned().collect()
+        let records = content.records.iter().filter(overlaps).cloned().collect();
+        Ok(IntactRecords { records, is_damaged: content.is_damaged })
+    }
+
+    /// Like [`Self::read_records`], for a caller that draws no conclusion from a missing record.
+    pub fn list_records(&self, heights: &RangeInclusive<u64>) -> io::Result<Vec<Arc<T>>> {
+        Ok(self.read_records(heights)?.records)
     }
 
     /// Durably adds those of `added` that are not superseded, and deletes the records that they supersede. They belong to
@@ -155,7 +208,7 @@ impl<T: Record> RecordStore<T> {
         };
         let size_bytes = match records.strip_prefix(&previous.records[..]) {
             Some([]) => return Ok(()),
-            Some(appended) if previous.size_bytes > 0 => {
+            Some(appended) if previous.size_bytes > 0 && !previous.is_damaged => {
                 let (file, bytes) = (File::options().write(true).open(&path)?, encode_records(appended));
                 file.set_len(previous.size_bytes)?;
                 file.write_all_at(&bytes, previous.size_bytes)?;
@@ -176,7 +229,7 @@ impl<T: Record> RecordStore<T> {
         let mut cache = self.cache.lock();
         cache.retain(|(height, _)| *height != first_height);
         cache.truncate(MAX_CACHED_FILES - 1);
-        cache.push_back((first_height, FileContent { records, size_bytes }.into()));
+        cache.push_back((first_height, FileContent { records, size_bytes, is_damaged: false }.into()));
         Ok(())
     }
 

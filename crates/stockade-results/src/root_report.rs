@@ -2,7 +2,7 @@
 //!
 //! Bound: the statements of one page, and the roots of [`MAX_LISTED_WINDOWS`] windows.
 
-use std::ops::RangeInclusive;
+use std::{io, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
@@ -86,21 +86,21 @@ impl RootReport {
 }
 
 impl ResultProver {
-    pub(crate) fn report_roots(&self, query: &RootQuery) -> Option<(RootReport, Signature)> {
-        let (valid, (first_height, last_height)) =
-            (self.get_valid_roots()?, query.heights.clone().into_inner());
-        let mut statements = Vec::from_iter(valid.list_statements(&query.heights));
+    pub(crate) fn report_roots(&self, query: &RootQuery) -> io::Result<Option<(RootReport, Signature)>> {
+        let Some(valid) = self.get_valid_roots() else { return Ok(None) };
+        let (first_height, last_height) = query.heights.clone().into_inner();
+        let mut statements = Vec::from_iter(valid.list_statements(&query.heights)?);
         statements.retain(|&(height, _)| *get_window(height).end() <= last_height);
         let recent_height = first_height.max(last_height.saturating_sub(RECENT_WINDOWS * WINDOW_BLOCKS));
-        statements.extend(valid.compute_missing_statements(&(recent_height..=last_height)));
+        statements.extend(valid.compute_missing_statements(&(recent_height..=last_height))?);
         statements.sort();
         statements.dedup_by_key(|(height, _)| *height);
-        let mut blocks = Vec::from_iter(
-            iter_windows(query.listed_heights.clone()).flat_map(|window| valid.list_blocks(&window)),
-        );
+        let mut blocks = Vec::new();
+        for window in iter_windows(query.listed_heights.clone()) {
+            blocks.extend(valid.list_blocks(&window)?);
+        }
         blocks.retain(|block| query.listed_heights.contains(&block.height));
         let report = RootReport { statements, blocks };
-        let signature = self.sign_under_id(valid.signing_id, &report)?;
-        Some((report, signature))
+        Ok(self.sign_under_id(valid.signing_id, &report).map(|signature| (report, signature)))
     }
 }

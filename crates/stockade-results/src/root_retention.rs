@@ -10,7 +10,7 @@ impl ResultProver {
     /// Keeps the roots of the stored results in `window` that have a certificate. Returns whether any results are stored.
     pub(crate) fn keep_roots(&self, valid: &ValidRoots, window: &RangeInclusive<u64>) -> io::Result<bool> {
         let (certificates, stored) =
-            (self.store.list_certificates(window), self.list_own_blocks(window.clone())?);
+            (self.store.list_certificates(window)?, self.list_own_blocks(window.clone())?);
         let certified = stored.iter().map(|stored| stored.entry.to_block_results()).filter(|block| {
             certificates.iter().any(|certified| certified.blocks.binary_search(block).is_ok())
                 || is_bug_planted("unproven_roots_are_kept")
@@ -23,7 +23,7 @@ impl ResultProver {
     pub fn keep_pruned_roots(&self, heights: RangeInclusive<u64>) -> io::Result<()> {
         let Some(valid) = self.get_valid_roots().filter(|_| !self.store.is_empty()) else { return Ok(()) };
         for window in iter_windows(heights.clone()) {
-            let kept = valid.list_blocks(&window);
+            let kept = valid.list_blocks(&window)?;
             let is_lacking = |height| {
                 heights.contains(&height) && kept.binary_search_by_key(&height, |block| block.height).is_err()
             };

@@ -119,11 +119,11 @@ impl RootStore {
                 blocks.retain(|block| !withdrawn_heights.contains_height(block.height));
                 (!blocks.is_empty()).then(|| Arc::new(KeptRoots { signing_id: kept.signing_id, blocks }))
             };
-            let records = source.roots.list_records(&heights).into_iter().filter_map(remove_withdrawn);
+            let records = source.roots.list_records(&heights)?.into_iter().filter_map(remove_withdrawn);
             self.roots.add_records(&Vec::from_iter(records))?;
         }
         for heights in source.statements.list_spans() {
-            let mut records = source.statements.list_records(&heights);
+            let mut records = source.statements.list_records(&heights)?;
             records.retain(|kept| {
                 kept.withdrawn_count == count_withdrawn_heights(withdrawn_heights, kept.first_height)
             });

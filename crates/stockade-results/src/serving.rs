@@ -45,13 +45,13 @@ impl ResultProver {
                 encode(&self.sign_blocks(limit_heights(first_height, last_height), known_root)?)
             }
             ResultRequest::Certificates { first_height, last_height, .. } => {
-                encode(&self.select_certificates(limit_heights(first_height, last_height)))
+                encode(&self.select_certificates(limit_heights(first_height, last_height))?)
             }
             ResultRequest::Results { first_height, last_height, first_position } => {
                 encode(&self.read_chunks(limit_heights(first_height, last_height), first_position)?)
             }
             ResultRequest::Roots { first_height, last_height, first_listed_height, .. } => {
-                encode(&self.report_roots(&RootQuery::new(first_height, last_height, first_listed_height)))
+                encode(&self.report_roots(&RootQuery::new(first_height, last_height, first_listed_height))?)
             }
         })
     }
@@ -62,7 +62,7 @@ impl ResultProver {
         heights: RangeInclusive<u64>,
         valid: Option<&ValidRoots>,
     ) -> io::Result<Vec<BlockResults>> {
-        let kept = valid.map(|valid| valid.list_blocks(&heights)).unwrap_or_default();
+        let kept = valid.map(|valid| valid.list_blocks(&heights)).transpose()?.unwrap_or_default();
         let stored = self.list_own_blocks(heights)?;
         let mut blocks =
             Vec::from_iter(stored.iter().map(|block| block.entry.to_block_results()).chain(kept));
@@ -77,7 +77,7 @@ impl ResultProver {
         known_root: Digest,
     ) -> io::Result<Option<SignedBlocks>> {
         let valid = self.get_valid_roots();
-        let kept = valid.as_ref().and_then(|valid| valid.find_statement(&heights));
+        let kept = valid.as_ref().map(|valid| valid.find_statement(&heights)).transpose()?.flatten();
         let (statement, mut blocks) = match kept.filter(|kept| kept.root == known_root) {
             Some(kept) => (kept, Vec::new()),
             None => {
@@ -95,15 +95,15 @@ impl ResultProver {
         Ok(signature.flatten().map(|signature| SignedBlocks { blocks, signature }))
     }
 
-    fn select_certificates(&self, heights: RangeInclusive<u64>) -> Vec<CertifiedBlocks> {
-        let (mut certificates, mut size_bytes) = (self.store.list_certificates(&heights), 0);
+    fn select_certificates(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<CertifiedBlocks>> {
+        let (mut certificates, mut size_bytes) = (self.store.list_certificates(&heights)?, 0);
         certificates.sort_by_key(|certified| certified.blocks[0].height);
         let fitting = certificates.iter().take_while(|certified| {
             let has_space = size_bytes < FULL_RESPONSE_BYTES;
             size_bytes += encode(certified).len();
             has_space
         });
-        fitting.map(|certified| CertifiedBlocks::clone(certified)).collect()
+        Ok(fitting.map(|certified| CertifiedBlocks::clone(certified)).collect())
     }
 
     /// Omits the damaged blocks.

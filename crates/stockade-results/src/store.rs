@@ -24,6 +24,7 @@ use crate::{
     entry::Entry,
     files,
     inserted::InsertedSegments,
+    records::IntactRecords,
     roots::RootStore,
     segment::StoredBlock,
 };
@@ -262,9 +263,20 @@ impl ResultStore {
         Ok(!stored.iter().any(is_sufficient))
     }
 
-    /// Returns the certificates with a block from the first to the last of `heights`, which lie in one window.
-    pub(crate) fn list_certificates(&self, heights: &RangeInclusive<u64>) -> Vec<Arc<CertifiedBlocks>> {
-        self.certificates.list_records(heights)
+    /// Returns the intact certificates with a block from the first to the last of `heights`, which lie in one window.
+    pub(crate) fn read_certificates(
+        &self,
+        heights: &RangeInclusive<u64>,
+    ) -> io::Result<IntactRecords<CertifiedBlocks>> {
+        self.certificates.read_records(heights)
+    }
+
+    /// Like [`Self::read_certificates`], for a caller that draws no conclusion from a missing certificate.
+    pub(crate) fn list_certificates(
+        &self,
+        heights: &RangeInclusive<u64>,
+    ) -> io::Result<Vec<Arc<CertifiedBlocks>>> {
+        Ok(self.read_certificates(heights)?.records)
     }
 
     /// Durably adds well-formed certificates of one window, or of one file of another store.
@@ -275,7 +287,7 @@ impl ResultStore {
 
     /// Stores `certified` in place of a certificate of the same statement with fewer signatures, if there is one.
     pub(crate) fn replace_certificate(&self, certified: &CertifiedBlocks) -> io::Result<()> {
-        let stored = self.list_certificates(&certified.get_heights());
+        let stored = self.list_certificates(&certified.get_heights())?;
         match stored.iter().any(|stored| stored.certificate.statement == certified.certificate.statement) {
             true => self.add_certificates(&[certified.clone().into()]),
             false => Ok(()),

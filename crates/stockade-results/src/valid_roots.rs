@@ -43,9 +43,9 @@ impl<'a> ValidRoots<'a> {
     }
 
     /// Returns the roots at `heights`, which lie in one window, in ascending order.
-    pub fn list_blocks(&self, heights: &RangeInclusive<u64>) -> Vec<BlockResults> {
+    pub fn list_blocks(&self, heights: &RangeInclusive<u64>) -> io::Result<Vec<BlockResults>> {
         let mut blocks = Vec::new();
-        for kept in self.store.roots.list_records(heights) {
+        for kept in self.store.roots.list_records(heights)? {
             blocks.extend(kept.blocks.iter().filter(|block| {
                 heights.contains(&block.height)
                     && self.is_in_history(kept.signing_id, block.height)
@@ -54,37 +54,40 @@ impl<'a> ValidRoots<'a> {
         }
         blocks.sort_by_key(|block: &BlockResults| block.height);
         blocks.dedup_by_key(|block| block.height);
-        blocks
+        Ok(blocks)
     }
 
     /// Returns the statement with the most blocks for each window at `heights`, which lie in one page, by first height.
-    pub fn list_statements(&self, heights: &RangeInclusive<u64>) -> BTreeMap<u64, ResultStatement> {
-        let mut records = self.store.statements.list_records(heights);
+    pub fn list_statements(
+        &self,
+        heights: &RangeInclusive<u64>,
+    ) -> io::Result<BTreeMap<u64, ResultStatement>> {
+        let mut records = self.store.statements.list_records(heights)?;
         records.retain(|kept| {
             self.is_in_history(kept.signing_id, *get_window(kept.first_height).end())
                 && kept.withdrawn_count == self.count_withdrawn_heights(kept.first_height)
         });
         records.sort_by_key(|kept| kept.statement.block_count);
-        records.iter().map(|kept| (kept.first_height, kept.statement)).collect()
+        Ok(records.iter().map(|kept| (kept.first_height, kept.statement)).collect())
     }
 
     /// Returns the statement of `heights` if they are a whole window, and it has one.
-    pub fn find_statement(&self, heights: &RangeInclusive<u64>) -> Option<ResultStatement> {
+    pub fn find_statement(&self, heights: &RangeInclusive<u64>) -> io::Result<Option<ResultStatement>> {
         let is_window = *heights == get_window(*heights.start());
-        is_window.then(|| self.list_statements(heights).remove(heights.start()))?
+        Ok(if is_window { self.list_statements(heights)?.remove(heights.start()) } else { None })
     }
 
     /// Returns the statement of the roots in `window`, if it has any.
-    pub fn compute_statement(&self, window: &RangeInclusive<u64>) -> Option<ResultStatement> {
-        let blocks = self.list_blocks(window);
-        (!blocks.is_empty()).then(|| ResultStatement::from_blocks(&blocks))
+    pub fn compute_statement(&self, window: &RangeInclusive<u64>) -> io::Result<Option<ResultStatement>> {
+        let blocks = self.list_blocks(window)?;
+        Ok((!blocks.is_empty()).then(|| ResultStatement::from_blocks(&blocks)))
     }
 
     /// Durably adds those of `blocks` whose heights have no root. They ascend and lie in one window.
     pub fn add_blocks(&self, mut blocks: Vec<BlockResults>) -> io::Result<()> {
         let Some(first) = blocks.first() else { return Ok(()) };
         let _insertion = self.insertion_lock.lock();
-        let kept = self.list_blocks(&get_window(first.height));
+        let kept = self.list_blocks(&get_window(first.height))?;
         blocks.retain(|block| {
             kept.binary_search_by_key(&block.height, |kept| kept.height).is_err()
                 && !self.withdrawn_heights.contains_height(block.height)
@@ -109,16 +112,23 @@ impl<'a> ValidRoots<'a> {
     }
 
     /// Returns the statements of the whole windows among `heights` that have roots and no kept statement.
-    pub fn compute_missing_statements(&self, heights: &RangeInclusive<u64>) -> Vec<(u64, ResultStatement)> {
-        let kept = self.list_statements(heights);
+    pub fn compute_missing_statements(
+        &self,
+        heights: &RangeInclusive<u64>,
+    ) -> io::Result<Vec<(u64, ResultStatement)>> {
+        let kept = self.list_statements(heights)?;
         let missing = iter_windows(heights.clone())
             .filter(|window| window.end() <= heights.end() && !kept.contains_key(window.start()));
-        missing.filter_map(|window| Some((*window.start(), self.compute_statement(&window)?))).collect()
+        let mut statements = Vec::new();
+        for window in missing {
+            statements.extend(self.compute_statement(&window)?.map(|statement| (*window.start(), statement)));
+        }
+        Ok(statements)
     }
 
     /// Keeps the statement of the roots in `window`, if that ends at or below `applied_height`.
     pub fn record_statement(&self, window: &RangeInclusive<u64>, applied_height: u64) -> io::Result<()> {
-        let statement = (*window.end() <= applied_height).then(|| self.compute_statement(window)).flatten();
+        let statement = if *window.end() <= applied_height { self.compute_statement(window)? } else { None };
         statement.map_or(Ok(()), |statement| self.add_statements(&[(*window.start(), statement)]))
     }
 }

@@ -107,14 +107,14 @@ impl Round {
     }
 
     /// Returns whether the peers that have not answered could give `f + 1` reports to a window that has no statement here.
-    fn has_undecided_window(&self, prover: &ResultProver, valid: &ValidRoots) -> bool {
+    fn has_undecided_window(&self, prover: &ResultProver, valid: &ValidRoots) -> io::Result<bool> {
         let unanswered = self.membership.members - self.answered - prover.get_signer().into_iter().collect();
-        let kept = valid.list_statements(&self.query.heights);
-        self.statement_counts.iter().any(|((first_height, _), count)| {
+        let kept = valid.list_statements(&self.query.heights)?;
+        Ok(self.statement_counts.iter().any(|((first_height, _), count)| {
             count + unanswered.len() >= self.membership.thresholds.one_honest
                 && !kept.contains_key(first_height)
                 && valid.count_withdrawn_heights(*first_height) == 0
-        })
+        }))
     }
 
     /// Returns the first heights of the windows for which `f + 1` peers have other statements than this replica had.
@@ -131,7 +131,7 @@ impl Round {
             valid.add_blocks(blocks.iter().copied().filter(is_consistent).collect())?;
             valid.record_statement(&window, last_height)?;
         }
-        valid.add_statements(&valid.compute_missing_statements(heights))?;
+        valid.add_statements(&valid.compute_missing_statements(heights)?)?;
         let is_disputed = |&(first_height, own): &(u64, ResultStatement)| {
             let reports = (self.statement_counts.range((first_height, ResultStatement::from_blocks(&[]))..))
                 .take_while(|((height, _), _)| *height == first_height);
@@ -139,7 +139,7 @@ impl Round {
                 reports.filter_map(|((_, statement), count)| (*statement != own).then_some(count)).sum();
             other_count >= self.membership.thresholds.one_honest
         };
-        let disputed = valid.list_statements(heights).into_iter().filter(is_disputed);
+        let disputed = valid.list_statements(heights)?.into_iter().filter(is_disputed);
         let disputed_heights = disputed.map(|(first_height, _)| first_height).collect();
         let mut agreed = list_agreed_items(&self.statement_counts, &self.membership);
         // The peers' statement can have another result for a height that this replica has answered.
@@ -285,12 +285,12 @@ impl Comparison {
         applied_height: u64,
     ) -> io::Result<()> {
         let (Some(valid), window) = (prover.get_valid_roots(), get_window(height)) else { return Ok(()) };
-        let (previous, has_results) = (valid.find_statement(&window), prover.keep_roots(&valid, &window)?);
+        let (previous, has_results) = (valid.find_statement(&window)?, prover.keep_roots(&valid, &window)?);
         valid.record_statement(&window, applied_height)?;
-        let statement = valid.find_statement(&window);
+        let statement = valid.find_statement(&window)?;
         if statement != previous {
             self.request_pass(height);
-        } else if has_results && statement.is_some() && statement != valid.compute_statement(&window) {
+        } else if has_results && statement.is_some() && statement != valid.compute_statement(&window)? {
             // The proof of a stored result by this statement needs the window's other roots.
             self.add_incomplete_window(height);
         }
@@ -310,7 +310,7 @@ impl Comparison {
         if let Some(pass) = &mut self.pass {
             pass.is_conclusive &= adoption.is_ok()
                 && round.report_count >= round.membership.thresholds.one_honest
-                && !round.has_undecided_window(prover, valid);
+                && matches!(round.has_undecided_window(prover, valid), Ok(false));
         }
         let is_unlisted = |height: &u64| !round.query.listed_heights.contains(height);
         adoption?.into_iter().filter(is_unlisted).for_each(|height| self.add_incomplete_window(height));

@@ -38,7 +38,7 @@ impl Completeness {
         self.settled_heights.extend(prover.store.list_withdrawn_heights().iter_ranges());
         for heights in context.awaited_heights.iter_ranges() {
             let ends = [*heights.start(), *heights.end()];
-            let summaries = ends.map(|height| prover.log.read_summary(height));
+            let summaries = ends.map(|height| prover.log.read_summary(height).ok().flatten());
             let [Some(first), Some(last)] = summaries else {
                 // No result can be stored without its block.
                 let unreadable = ends.into_iter().zip(summaries).filter(|(_, summary)| summary.is_none());

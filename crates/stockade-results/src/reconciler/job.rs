@@ -72,8 +72,9 @@ impl Job {
         let (phase, deadline, mut signing_ranges) = (Phase::Start, Instant::default(), vec![ALL_HEIGHTS]);
         // Members that have pruned a window long ago sign only all of it.
         let window = get_window(start_height);
-        let has_statement =
-            |window: &_| prover.get_valid_roots().is_some_and(|valid| valid.find_statement(window).is_some());
+        let has_statement = |window: &_| {
+            prover.get_valid_roots().is_some_and(|valid| matches!(valid.find_statement(window), Ok(Some(_))))
+        };
         signing_ranges
             .extend(Some(window).filter(|window| !targets.blocks.is_empty() && has_statement(window)));
         Self {

@@ -30,10 +30,13 @@ impl SigningRound {
     ) -> io::Result<Self> {
         // A member that has only the statement of a window signs it for a requester that states its root.
         let valid = prover.get_valid_roots();
-        let stated_blocks = valid.as_ref().and_then(|valid| {
-            let (statement, blocks) = (valid.find_statement(&heights)?, valid.list_blocks(&heights));
-            (ResultStatement::from_blocks(&blocks) == statement).then_some(blocks)
-        });
+        let mut stated_blocks = None;
+        if let Some(valid) = &valid
+            && let Some(statement) = valid.find_statement(&heights)?
+        {
+            stated_blocks = Some(valid.list_blocks(&heights)?)
+                .filter(|blocks| ResultStatement::from_blocks(blocks) == statement);
+        }
         let own_blocks =
             stated_blocks.map_or_else(|| prover.list_known_blocks(heights.clone(), valid.as_ref()), Ok)?;
         let own_root = ResultStatement::from_blocks(&own_blocks).root;

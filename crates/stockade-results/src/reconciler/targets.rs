@@ -93,10 +93,10 @@ impl Targets {
             targets.read_bytes += block.entry.get_body_bytes();
             targets.damaged_heights.extend((!block.has_intact_body()).then(|| block.entry.get_height()));
         }
-        let certificates = prover.store.list_certificates(&heights);
+        let certificates = prover.store.list_certificates(&heights)?;
         let complete_blocks = targets.list_complete_blocks(&own_blocks, &certificates, &epochs, seeks_quorum);
         let [first, last] = [heights.start(), heights.end()].map(|&height| prover.log.read_summary(height));
-        if let Some((first, last)) = first.zip(last) {
+        if let (Ok(Some(first)), Ok(Some(last))) = (first, last) {
             let result_count: u64 =
                 complete_blocks.iter().map(|block| u64::from(block.entry.result_count)).sum();
             if first.first_index + result_count == last.get_end_index() {
@@ -116,8 +116,8 @@ impl Targets {
             let stored = find_block(height).map(|block| block.entry.to_block_results());
             let is_readable = stored.is_some() && !targets.damaged_heights.contains(&height);
             match prover.log.read_summary(height) {
-                Some(summary) if summary.message_count == 0 => {}
-                Some(summary)
+                Ok(Some(summary)) if summary.message_count == 0 => {}
+                Ok(Some(summary))
                     if is_readable
                         || !(context.is_space_low
                             || find_holders(context.claims, &summary, &summary).is_empty()) =>

@@ -130,7 +130,7 @@ impl Transfer {
 }
 
 fn create_buffer(prover: &ResultProver, target: &Target) -> Option<ResultBuffer> {
-    let message_ids = prover.log.read_message_ids(target.summary.height)?;
+    let message_ids = prover.log.read_message_ids(target.summary.height).ok()??;
     let buffer =
         ResultBuffer::new(prover.store.get_data_directory(), target.summary.first_index, message_ids);
     Some(buffer.limit_memory(MAX_RESPONSE_BYTES))

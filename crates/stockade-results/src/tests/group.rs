@@ -24,12 +24,12 @@ const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 struct SharedLog(Mutex<Vec<DeliverySummary>>);
 
 impl ResultLog for SharedLog {
-    fn read_summary(&self, height: u64) -> Option<DeliverySummary> {
-        self.0.lock().get(height as usize - 1).copied()
+    fn read_summary(&self, height: u64) -> std::io::Result<Option<DeliverySummary>> {
+        Ok(self.0.lock().get(height as usize - 1).copied())
     }
 
-    fn read_message_ids(&self, height: u64) -> Option<Vec<Digest>> {
-        Some(vec![Digest::ZERO; self.read_summary(height)?.message_count as usize])
+    fn read_message_ids(&self, height: u64) -> std::io::Result<Option<Vec<Digest>>> {
+        Ok(self.read_summary(height)?.map(|block| vec![Digest::ZERO; block.message_count as usize]))
     }
 }
 
@@ -310,7 +310,7 @@ impl Group {
     /// Returns those of [`Self::list_proven_heights`] whose proofs have a quorum of current keys.
     fn list_quorum_heights(&self, index: usize) -> Vec<u64> {
         let has_quorum = |&height: &u64| {
-            let block = self.log.read_summary(height).unwrap();
+            let block = self.log.read_summary(height).unwrap().unwrap();
             matches!(
                 self.members[index].prover.prove_block(&block, SignerGoal::OneHonest).unwrap(),
                 ResultLookup::Found(Some(proven)) if proven.proof.certificate.has_current_quorum(&self.keys.epochs)
@@ -435,7 +435,10 @@ fn results_of_an_abandoned_block_are_not_signed_under_the_new_signing_id() {
     group.start_epoch(&[], RECOVERY_VIEW);
     let signed = group.members[0].prover.sign_blocks(37..=40, Digest::ZERO).unwrap().unwrap();
     assert_eq!(Vec::from_iter(signed.blocks.iter().map(|block| block.height)), [37, 38]);
-    assert_eq!(group.members[0].prover.sign_block(&group.log.read_summary(39).unwrap()).unwrap(), None);
+    assert_eq!(
+        group.members[0].prover.sign_block(&group.log.read_summary(39).unwrap().unwrap()).unwrap(),
+        None
+    );
 }
 
 #[test]
@@ -490,7 +493,7 @@ fn fetched_results_are_compared_with_a_replay_copied_and_pruned() {
     assert_eq!(group.list_proven_heights(0), list_result_heights());
 
     let (store, first_index) =
-        (group.members[0].replica.store.clone(), group.log.read_summary(31).unwrap().first_index);
+        (group.members[0].replica.store.clone(), group.log.read_summary(31).unwrap().unwrap().first_index);
     let used_bytes = store.get_used_bytes();
     store.prune_below(31).unwrap();
     assert!(
@@ -511,7 +514,7 @@ fn untrusted_copy_has_only_the_results_that_a_certificate_proves() {
     // The forged source has results of rule 1 under the certified entries, with matching checksums.
     let certificates = format!("{RESULT_DIRECTORY}/{:020}.certificates", 1);
     std::fs::copy(honest.join(&certificates), forged.join(&certificates)).unwrap();
-    let (forger, block) = (&group.members[6].replica, group.log.read_summary(1).unwrap());
+    let (forger, block) = (&group.members[6].replica, group.log.read_summary(1).unwrap().unwrap());
     let stored = forger.store.find_entry(&block).unwrap().unwrap();
     let root = forger.create_buffer(&block, 0).compute_root().unwrap();
     stored.segment.write_entry(0, &crate::entry::Entry { root, ..stored.entry }).unwrap();
@@ -528,7 +531,7 @@ fn untrusted_copy_has_only_the_results_that_a_certificate_proves() {
 #[test]
 fn recent_signatures_prove_a_block_beside_forged_ones() {
     let group = Group::new(|index, _| Some(u8::from(index == 1)));
-    let (prover, block) = (&group.members[0].prover, group.log.read_summary(39).unwrap());
+    let (prover, block) = (&group.members[0].prover, group.log.read_summary(39).unwrap().unwrap());
     let mut signatures = BTreeMap::from_iter(
         (0..MEMBER_COUNT)
             .map(|index| (index, group.members[index].prover.sign_block(&block).unwrap().unwrap())),
@@ -556,7 +559,7 @@ fn recent_signatures_prove_a_block_beside_forged_ones() {
 #[test]
 fn cached_proof_of_f_plus_one_signers_is_replaced_by_a_stored_quorum() {
     let mut group = Group::new(|_, _| Some(0));
-    let (prover, block) = (group.members[0].prover.clone(), group.log.read_summary(39).unwrap());
+    let (prover, block) = (group.members[0].prover.clone(), group.log.read_summary(39).unwrap().unwrap());
     for member in &group.members[..3] {
         let signature = member.prover.sign_block(&block).unwrap().unwrap();
         prover.add_signature(BLOCK_COUNT, member.prover.get_signer().unwrap(), block.height, signature);
@@ -609,7 +612,7 @@ fn forged_signature_reaches_only_callers_that_verify_and_only_until_it_is_found(
     let group = Group::new(|_, _| Some(0));
     let prover = &group.members[0].prover;
     let is_proof_valid = |height, goal| {
-        let block = group.log.read_summary(height).unwrap();
+        let block = group.log.read_summary(height).unwrap().unwrap();
         prover.add_signature(BLOCK_COUNT, ReplicaId::from_index(6), height, Signature([7; 64]));
         for member in &group.members {
             let signature = member.prover.sign_block(&block).unwrap().unwrap();

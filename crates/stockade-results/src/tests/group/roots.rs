@@ -230,7 +230,7 @@ fn report_counts_once_per_item_and_only_with_the_signature_of_its_sender() {
     let group = Group::with_proven_results();
     let (query, membership) = (RootQuery::new(17, 32, 0), group.keys.epochs.get_newest());
     let is_accepted = |sender: usize, edit_report: fn(&mut RootReport)| {
-        let (mut report, _) = group.members[1].prover.report_roots(&query).unwrap();
+        let (mut report, _) = group.members[1].prover.report_roots(&query).unwrap().unwrap();
         edit_report(&mut report);
         let signature = group.keys.keys[1].sign_statement(membership.signing_id, &report);
         let body = encode(&Some((report, signature)));
@@ -329,7 +329,7 @@ fn scrub_repairs_a_damaged_file_of_old_statements() {
     group.run_for(10);
     group.prune_members(0..MEMBER_COUNT, Remainder::Statements);
     let name = format!("{RESULT_DIRECTORY}/{:020}.statements", 17);
-    edit_file(&group.members[1].replica.directory.path().join(name), |content| content[20] ^= 1);
+    edit_file(&group.members[1].replica.directory.path().join(name), |content| content.fill(1));
     group.restart_members();
     group.run_for(15);
     assert!(!group.list_signed_heights(1, 0).contains(&17), "the damaged statement is recent");
@@ -350,7 +350,7 @@ fn file_of_statements_survives_a_transient_read_error() {
     // The link makes `open` fail, as a lack of file descriptors would.
     fs::rename(&path, &moved_path).unwrap();
     std::os::unix::fs::symlink(&path, &path).unwrap();
-    assert!(valid.list_statements(&(1..=16)).is_empty());
+    assert!(valid.list_statements(&(1..=16)).is_err());
     assert!(valid.add_statements(&[(9, ResultStatement::from_blocks(&[]))]).is_err());
     fs::rename(&moved_path, &path).unwrap();
     assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
