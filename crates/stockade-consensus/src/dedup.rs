@@ -5,22 +5,27 @@
 //! Rationale: an id binds its expiry, so a lookup visits one bucket and expiry frees whole buckets. A bucket is
 //! split by expiry into several tables, so that the ones being filled stay in the CPU's cache.
 //! Invariant: each member has reserved entries that no other can take. The reserves are half of the table, and the
-//! other half is a pool, in which a member may hold twice as many entries as are free. Admission stops at half of that
+//! other half is a pool, in which a member may hold twice as many entries as are free. Admission stops well before that
 //! and leaves most of the free entries to the other members, so only hostile lanes make delivery skip an admitted message.
 //! Memory: at most `max_live_messages` entries of [`crate::DEDUPLICATION_ENTRY_BYTES`].
 
-use std::{collections::BTreeMap, ops::Range};
+mod allowance;
+
+use std::collections::BTreeMap;
 
 use stockade_types::{Digest, Epoch, MAX_MEMBERS, MemberSet, ReplicaId, is_bug_planted};
 
+pub use self::allowance::TableAllowance;
 use crate::id_map::{IdMap, Key};
 
 /// Width of a bucket's range of expiry times.
 pub(crate) const BUCKET_MS: u64 = 1_000;
 
-/// A burst may take this fraction of a member's share at once. The rest is released evenly over one lifetime, so a member
-/// always admits that much of the rate that its share sustains.
+/// A burst may take this fraction of a member's share at once.
 const BURST_DIVISOR: u64 = 8;
+
+/// A member at its limit has 7/8 of the pace of its share after a burst. The others must not claim the rest.
+const PACE_MARGIN: f64 = 8.0 / 7.0;
 
 /// The unordered messages of all members together take at most this fraction of the pool's free entries.
 const UNORDERED_POOL_DIVISOR: u64 = 4;
@@ -44,6 +49,8 @@ pub(crate) struct DedupTable {
     first_live_bucket: u64,
     counts: [u64; MAX_MEMBERS],
     total_count: u64,
+    /// Per owner, the wrapping sum over all inserted entries of the buckets in which each was to be live.
+    entry_seconds: [u64; MAX_MEMBERS],
 }
 
 /// How an epoch divides the table.
@@ -54,6 +61,30 @@ pub(crate) struct TableShares {
     /// Per member.
     reserved_count: u64,
     pool_count: u64,
+    max_lifetime_ms: u64,
+}
+
+/// The entries that one member may hold.
+#[derive(Clone, Copy, Debug, Default)]
+struct Share {
+    /// The hard limit, which only light clients reach.
+    max_count: u64,
+    /// Beside the present entries of the others.
+    current_count: u64,
+    /// If the others continue at their paces.
+    projected_count: u64,
+    max_unordered_count: u64,
+}
+
+impl Share {
+    fn select_lower(self, other: Self) -> Self {
+        Self {
+            max_count: self.max_count.min(other.max_count),
+            current_count: self.current_count.min(other.current_count),
+            projected_count: self.projected_count.min(other.projected_count),
+            max_unordered_count: self.max_unordered_count.min(other.max_unordered_count),
+        }
+    }
 }
 
 /// One member's view of the table.
@@ -73,6 +104,7 @@ impl TableShares {
             max_count,
             reserved_count,
             pool_count: max_count - reserved_count * members.len() as u64,
+            max_lifetime_ms: epoch.parameters.max_lifetime_ms,
         }
     }
 }
@@ -89,13 +121,25 @@ pub(crate) fn to_key(id: Digest) -> Key {
     std::array::from_fn(|index| id.0[index])
 }
 
+/// Returns the entries that a member may add until it holds 5/4 as many pooled entries as are free. Delivery allows twice
+/// as many, which is 3/2 after the unordered messages of all members.
+fn count_pool_room(own_pooled_count: u64, free_count: u64) -> u64 {
+    (5 * free_count).saturating_sub(4 * own_pooled_count) / 9
+}
+
 fn get_table_index(expires_at_ms: u64) -> usize {
     (expires_at_ms % BUCKET_MS) as usize * TABLES_PER_BUCKET / BUCKET_MS as usize
 }
 
 impl DedupTable {
     pub fn new() -> Self {
-        Self { buckets: BTreeMap::new(), first_live_bucket: 0, counts: [0; MAX_MEMBERS], total_count: 0 }
+        Self {
+            buckets: BTreeMap::new(),
+            first_live_bucket: 0,
+            counts: [0; MAX_MEMBERS],
+            total_count: 0,
+            entry_seconds: [0; MAX_MEMBERS],
+        }
     }
 
     pub fn get_live_count(&self) -> u64 {
@@ -137,66 +181,58 @@ impl DedupTable {
         self.counts[owner.to_index()] + self.total_count < shares.max_count
     }
 
-    /// Returns how many unordered messages `owner` may have, if they typically live for `period_ms` from now on.
-    pub fn count_admissible_messages(
-        &self,
-        owner: ReplicaId,
-        shares: &TableShares,
-        period_ms: &Range<u64>,
-    ) -> u64 {
-        let share_count = self.project_share(owner, shares, period_ms) as f64;
-        let released_counts =
-            self.list_expiry_points(period_ms).scan(0.0, |live_count, (counts, released)| {
-                *live_count += f64::from(counts[owner.to_index()]);
-                Some((share_count * released - *live_count).ceil() as u64)
-            });
+    /// `paces` has the entries that each member would hold if it continued as it has recently.
+    fn compute_share(&self, owner: ReplicaId, shares: &TableShares, paces: &[f64; MAX_MEMBERS]) -> Share {
+        let max_count = self.counts[owner.to_index()] + self.count_room(owner, shares);
+        let current_count = self.project_share(owner, shares, &[0.0; MAX_MEMBERS]).min(max_count);
+        let projected_count = self.project_share(owner, shares, paces).min(max_count);
         // No member sees the bursts that the others admit at the same time.
         let burst_count =
-            (shares.max_count / shares.members.len() as u64).min(share_count as u64).div_ceil(BURST_DIVISOR);
-        released_counts.fold(burst_count, u64::min).min(self.count_free_entries(owner, shares))
+            (shares.max_count / shares.members.len() as u64).min(projected_count).div_ceil(BURST_DIVISOR);
+        let max_unordered_count = burst_count.min(self.count_free_entries(owner, shares));
+        Share { max_count, current_count, projected_count, max_unordered_count }
     }
 
-    /// Returns the counts of each live bucket, latest first, and the fraction of a share that the entries which outlast
-    /// the previous bucket may take. The rest is for the messages that are admitted until then.
-    fn list_expiry_points(&self, period_ms: &Range<u64>) -> impl Iterator<Item = (&[u32; MAX_MEMBERS], f64)> {
-        // An entry stays until the end of its bucket.
-        let lifetime_ms = (period_ms.end - period_ms.start).saturating_add(BUCKET_MS);
-        self.buckets.range(self.first_live_bucket..).rev().map(move |(number, bucket)| {
-            let remaining_ms =
-                (number + 1).saturating_mul(BUCKET_MS).saturating_sub(period_ms.start).min(lifetime_ms);
-            let steady_fraction = 1.0 - 1.0 / BURST_DIVISOR as f64;
-            (&bucket.counts, 1.0 - steady_fraction * remaining_ms as f64 / lifetime_ms as f64)
+    /// Returns the entries of `owner` that are live in each bucket from `first_bucket` on. The first count includes the
+    /// earlier buckets that the table's clock has not passed.
+    fn iter_live_counts(&self, owner: ReplicaId, first_bucket: u64) -> impl Iterator<Item = u64> {
+        let mut buckets = self.buckets.range(self.first_live_bucket..).peekable();
+        (first_bucket..).scan(self.counts[owner.to_index()], move |remaining_count, number| {
+            let live_count = *remaining_count;
+            while let Some((_, bucket)) = buckets.next_if(|bucket| *bucket.0 <= number) {
+                *remaining_count -= u64::from(bucket.counts[owner.to_index()]);
+            }
+            Some(live_count)
         })
     }
 
     /// Returns how many entries `owner` can reach: its reserve and half of what the others leave of the pool, if each
     /// of them keeps its entries and continues at its pace up to the same number.
-    fn project_share(&self, owner: ReplicaId, shares: &TableShares, period_ms: &Range<u64>) -> u64 {
-        let (others, mut paces) = (shares.members.without(owner), [(0.0, 0.0_f64); MAX_MEMBERS]);
-        for (counts, released) in self.list_expiry_points(period_ms) {
-            for index in others.iter().map(ReplicaId::to_index) {
-                let (live_count, needed_share) = &mut paces[index];
-                *live_count += f64::from(counts[index]);
-                *needed_share = needed_share.max(*live_count / released);
-            }
-        }
+    fn project_share(&self, owner: ReplicaId, shares: &TableShares, paces: &[f64; MAX_MEMBERS]) -> u64 {
         let Occupancy { own_pooled_count, pooled_count, .. } = self.get_occupancy(owner, shares);
         let is_reachable = |share_count: u64| {
             let get_growth = |member: ReplicaId| {
-                let (count, (_, needed_share)) = (self.counts[member.to_index()], paces[member.to_index()]);
-                // The margin keeps members at the same limit from each claiming what the others have just earned.
-                (needed_share as u64 * (BURST_DIVISOR + 1) / BURST_DIVISOR)
+                ((paces[member.to_index()] * PACE_MARGIN) as u64)
                     .min(share_count)
-                    .saturating_sub(count.max(shares.reserved_count))
+                    .saturating_sub(self.counts[member.to_index()].max(shares.reserved_count))
             };
-            let used_count = pooled_count - own_pooled_count + others.iter().map(get_growth).sum::<u64>();
-            used_count + 2 * (share_count - shares.reserved_count) <= shares.pool_count
+            let growth: u64 = shares.members.without(owner).iter().map(get_growth).sum();
+            pooled_count - own_pooled_count + growth + 2 * (share_count - shares.reserved_count)
+                <= shares.pool_count
         };
         let steps = (0..=shares.pool_count.max(1).ilog2()).rev().map(|bit| 1 << bit);
         steps.fold(
             shares.reserved_count,
             |count, step| if is_reachable(count + step) { count + step } else { count },
         )
+    }
+
+    /// Returns how many further entries admission allows `owner`, if the other members add none.
+    pub fn count_room(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
+        let Occupancy { free_reserved_count, own_pooled_count, pooled_count } =
+            self.get_occupancy(owner, shares);
+        let pool_room = count_pool_room(own_pooled_count, shares.pool_count.saturating_sub(pooled_count));
+        (free_reserved_count + pool_room).min(shares.max_count.saturating_sub(self.total_count))
     }
 
     /// Returns how many unordered messages of `owner` delivery accepts, whatever the other correct members admit.
@@ -209,7 +245,7 @@ impl DedupTable {
             return free_reserved_count.min(shares.max_count.saturating_sub(self.total_count) / divisor);
         }
         let free_count = shares.pool_count - pooled_count;
-        free_reserved_count + (free_count / divisor).min(free_count.saturating_sub(own_pooled_count) / 2)
+        free_reserved_count + (free_count / divisor).min(count_pool_room(own_pooled_count, free_count))
     }
 
     /// Returns how close `owner` is to the end of both its reserve and its part of the pool.
@@ -257,6 +293,7 @@ impl DedupTable {
         bucket.counts[entry.owner.to_index()] += 1;
         self.counts[entry.owner.to_index()] += 1;
         self.total_count += 1;
+        self.add_entry_seconds(entry, 1);
         true
     }
 
@@ -264,11 +301,10 @@ impl DedupTable {
     pub fn remove_entry(&mut self, entry: DedupEntry) {
         let number = entry.expires_at_ms / BUCKET_MS;
         let Some(bucket) = self.buckets.get_mut(&number) else { return };
-        if bucket.indexes[get_table_index(entry.expires_at_ms)].remove_key(&to_key(entry.id)) {
-            bucket.counts[entry.owner.to_index()] -= 1;
-            self.counts[entry.owner.to_index()] -= 1;
-            self.total_count -= 1;
+        if !bucket.indexes[get_table_index(entry.expires_at_ms)].remove_key(&to_key(entry.id)) {
+            return;
         }
+        bucket.counts[entry.owner.to_index()] -= 1;
         // The bucket's `first_height` would stop pruning until the bucket expires.
         if bucket.counts[entry.owner.to_index()] == 0
             && bucket.counts == [0; MAX_MEMBERS]
@@ -276,6 +312,15 @@ impl DedupTable {
         {
             self.buckets.remove(&number);
         }
+        self.counts[entry.owner.to_index()] -= 1;
+        self.total_count -= 1;
+        self.add_entry_seconds(entry, -1);
+    }
+
+    fn add_entry_seconds(&mut self, entry: DedupEntry, sign: i64) {
+        let bucket_count = (entry.expires_at_ms / BUCKET_MS + 1).saturating_sub(self.first_live_bucket);
+        let total = &mut self.entry_seconds[entry.owner.to_index()];
+        *total = total.wrapping_add_signed(sign * bucket_count as i64);
     }
 
     /// Frees the buckets that expired before the final block's `timestamp_ms`.
@@ -332,32 +377,9 @@ mod tests {
     }
 
     fn add_entry(table: &mut DedupTable, owner: ReplicaId) {
-        add_expiring_entry(table, owner, 1_000_000);
-    }
-
-    fn add_expiring_entry(table: &mut DedupTable, owner: ReplicaId, expires_at_ms: u64) {
+        let expires_at_ms = 1_000_000;
         let id = Digest::of_value("test", &(table.get_live_count(), expires_at_ms));
         assert!(table.insert_entry(DedupEntry { id, expires_at_ms, owner }, 0, 1));
-    }
-
-    /// Lets the first `active_count` members admit all that they may every 100 ms, unaware of each other, and returns
-    /// the messages of each second. They live for 30 s.
-    fn measure_overload(shares: &TableShares, active_count: usize) -> Vec<u64> {
-        let (mut table, mut counts) = (DedupTable::new(), vec![0; 100]);
-        for now_ms in (0..100_000).step_by(100) {
-            table.set_time(now_ms);
-            let count_messages =
-                |owner| (owner, table.count_admissible_messages(owner, shares, &(now_ms..now_ms + 30_000)));
-            let admitted: Vec<_> = (0..active_count).map(ReplicaId::from_index).map(count_messages).collect();
-            for owner in
-                admitted.into_iter().flat_map(|(owner, count)| std::iter::repeat_n(owner, count as usize))
-            {
-                assert!(table.has_capacity_for(owner, shares), "now_ms={now_ms}, owner={owner}");
-                add_expiring_entry(&mut table, owner, now_ms + 30_000);
-                counts[now_ms as usize / 1_000] += 1;
-            }
-        }
-        counts
     }
 
     #[test]
@@ -377,36 +399,6 @@ mod tests {
         }
         assert!(rebuilt.has_same_live_entries(&table));
         assert_eq!([7_999, 8_000].map(|timestamp_ms| table.is_expired_at(timestamp_ms)), [false, true]);
-    }
-
-    #[test]
-    fn overload_is_admitted_at_85_percent_of_the_sustainable_rate_in_every_second() {
-        let shares = create_shares(13, 260_000);
-        for active_count in [1, 3, 13] {
-            let entry_count = active_count as u64 * (10_000 + 130_000 / (active_count as u64 + 1));
-            // An entry stays until the end of its bucket.
-            let (rate, counts) = (entry_count / 31, measure_overload(&shares, active_count));
-            assert!(counts.iter().all(|count| count * 100 >= rate * 85), "rate={rate}, counts={counts:?}");
-            assert!(
-                counts[..90].iter().sum::<u64>() * 100 >= 90 * rate * 97,
-                "rate={rate}, counts={counts:?}"
-            );
-        }
-    }
-
-    #[test]
-    fn steady_load_that_nearly_fills_the_share_is_never_refused() {
-        let (mut table, shares, owner) =
-            (DedupTable::new(), create_shares(4, 32_000), ReplicaId::from_index(0));
-        // The share is 12,000 entries, and the load keeps up to 11,470.
-        for now_ms in (0..100_000).step_by(100) {
-            table.set_time(now_ms);
-            assert!(
-                table.count_admissible_messages(owner, &shares, &(now_ms..now_ms + 30_000)) >= 37,
-                "now_ms={now_ms}"
-            );
-            (0..37).for_each(|_| add_expiring_entry(&mut table, owner, now_ms + 30_000));
-        }
     }
 
     #[test]

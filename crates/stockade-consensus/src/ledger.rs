@@ -7,7 +7,6 @@
 use std::{
     collections::VecDeque,
     io::{self, BufRead, BufWriter, Write},
-    ops::Range,
     sync::Arc,
 };
 
@@ -239,9 +238,13 @@ impl Ledger {
         self.dedup.get_first_height().unwrap_or(u64::MAX).min(self.state.head.height + 1)
     }
 
-    /// Returns how many unordered messages `owner` may have in `epoch`, if they typically live for `period_ms` from now on.
-    pub fn count_admissible_messages(&self, owner: ReplicaId, epoch: &Epoch, period_ms: &Range<u64>) -> u64 {
-        self.dedup.count_admissible_messages(owner, &TableShares::from_epoch(epoch), period_ms)
+    pub(crate) fn get_table(&self) -> &DedupTable {
+        &self.dedup
+    }
+
+    /// Returns whether the deduplication table has room for another message that `owner` admits in `epoch`.
+    pub fn has_admission_capacity(&self, owner: ReplicaId, epoch: &Epoch) -> bool {
+        self.dedup.count_room(owner, &TableShares::from_epoch(epoch)) > 0
     }
 
     /// Returns whether delivery would accept another message of `owner` in `epoch`, under the current rules.

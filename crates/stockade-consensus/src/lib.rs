@@ -55,6 +55,7 @@ pub(crate) use block_rules::{get_max_pipeline_limit, get_voter_limit, get_voter_
 pub use block_store::{BlockId, BlockStore, MAX_STORED_BLOCKS, PathError, RETAINED_FINAL_BLOCKS};
 pub use body_store::BatchRange;
 pub use context::Context;
+pub use dedup::TableAllowance;
 pub use echo_times::EchoTimes;
 pub use group_clock::GroupClock;
 pub use id_map::DEDUPLICATION_ENTRY_BYTES;

@@ -71,6 +71,11 @@ impl Precedence {
         Self(percent.min(Self::MAX.0.into()) as u8)
     }
 
+    /// Returns a value from 0 to 1.
+    pub fn to_fraction(self) -> f64 {
+        f64::from(self.0) / f64::from(Self::MAX.0)
+    }
+
     /// Returns between one and two times a `limit` that only keeps a queue short.
     pub fn scale_soft_limit(self, limit: u64) -> u64 {
         limit.saturating_add(limit / 100 * u64::from(self.0))

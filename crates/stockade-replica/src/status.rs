@@ -84,7 +84,7 @@ pub struct ReplicaStatus {
     pub view_change_cause: Option<String>,
     /// The same for programs.
     pub view_change_code: Option<Cause>,
-    /// Whether this replica's lanes had used their share of the deduplication table within the last 5 s.
+    /// Whether this replica's share of the deduplication table has no room, and it has admitted no message for 5 s.
     pub is_deduplication_full: bool,
     /// Whether `f + 1` members state that their disk space is low, so that no member admits messages.
     pub is_group_space_low: bool,

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use stockade_replica::Admission;
+use stockade_replica::{Admission, Precedence};
 use stockade_types::{DeliveredBlock, Digest, Instant, MAX_PAYLOAD_BYTES, Message, Now};
 
 use crate::{
@@ -151,9 +151,19 @@ impl Simulation {
 
     /// Submits `message` to `entry` once, and waits for no receipt.
     pub fn offer_message(&mut self, entry: HostId, message: Message) -> Admission {
+        self.offer_with_precedence(entry, message, Precedence::default())
+    }
+
+    /// Like [`Self::offer_message`], for a client that is not the heaviest.
+    pub fn offer_with_precedence(
+        &mut self,
+        entry: HostId,
+        message: Message,
+        precedence: Precedence,
+    ) -> Admission {
         self.schedule_wake(entry, self.events.now);
         let now = self.hosts[entry].read_clocks(self.events.now);
-        self.get_protocol_mut(entry).submit_message(now, message, Default::default())
+        self.get_protocol_mut(entry).submit_message(now, message, precedence)
     }
 
     pub fn get_completion(&self, request_index: usize) -> Option<Completion> {
@@ -220,8 +230,9 @@ impl Simulation {
         let is_duplicated = rng.f64() < load.duplicate_probability;
         let short_lifetime =
             (rng.f64() < load.short_lifetime_probability).then(|| Duration::from_millis(rng.u64(..1000)));
-        let message =
-            self.create_message(payload_bytes, short_lifetime.unwrap_or(self.get_default_lifetime()));
+        let factor = if load.has_mixed_lifetimes { 0.1 + 1.5 * rng.f64() } else { 1.0 };
+        let lifetime = short_lifetime.unwrap_or(self.get_default_lifetime().mul_f64(factor));
+        let message = self.create_message(payload_bytes, lifetime);
         for _ in 0..=usize::from(is_duplicated) {
             let entry = self.choose_entry(load.zipf_exponent);
             self.start_request(entry, message.clone(), RetryPolicy::AtEachHost);

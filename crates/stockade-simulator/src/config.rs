@@ -63,6 +63,7 @@ impl Config {
                 large_probability: 0.0,
                 duplicate_probability: 0.0,
                 short_lifetime_probability: 0.0,
+                has_mixed_lifetimes: false,
                 uses_hostile_entries: true,
                 has_retry_backoff: false,
             },
@@ -123,6 +124,8 @@ pub struct LoadConfig {
     pub duplicate_probability: f64,
     /// Probability that a message expires within a second.
     pub short_lifetime_probability: f64,
+    /// Whether the other lifetimes range from a tenth to 1.6 times the default one.
+    pub has_mixed_lifetimes: bool,
     pub uses_hostile_entries: bool,
     /// Without it, a client sends an admitted message to a further replica every second.
     pub has_retry_backoff: bool,

@@ -79,6 +79,7 @@ fn generate_config(seed: u64, rng: &mut Rng) -> Config {
     config.load.large_probability = choose_value(rng, &[0.0, 0.0, 0.0, 0.3]) / config.load.messages_per_s;
     config.load.duplicate_probability = 0.1;
     config.load.short_lifetime_probability = 0.05;
+    config.load.has_mixed_lifetimes = !seed.is_multiple_of(4);
     config.tick = Duration::from_micros(choose_value(rng, &[500, 2500, 2500, 10_000]));
     config
 }

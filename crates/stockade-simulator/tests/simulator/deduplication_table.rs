@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_replica::{Admission, wire::Frame};
+use stockade_replica::{Admission, Precedence, wire::Frame};
 use stockade_simulator::{Fault, HostId, Simulation, Violation};
 use stockade_types::{Batch, BatchContent, Change, Parameters};
 
@@ -151,16 +151,55 @@ fn reports_admitted_messages_that_delivery_skips() -> TestResult {
     Ok(())
 }
 
+fn is_table_full(simulation: &Simulation, host: HostId) -> bool {
+    simulation.get_status(host).unwrap().is_deduplication_full
+}
+
+fn offer_light_message(simulation: &mut Simulation, entry: HostId, lifetime: Duration) -> bool {
+    let message = simulation.create_message(0, lifetime);
+    simulation.offer_with_precedence(entry, message, Precedence::from_percent(90)) == Admission::Admitted
+}
+
 #[test]
-fn reports_a_full_table_although_it_releases_a_few_entries_each_second() -> TestResult {
-    let mut simulation = start_group_with_table(4, 1_000)?;
-    let is_full = |simulation: &Simulation| simulation.get_status(1).unwrap().is_deduplication_full;
-    while !is_full(&simulation) {
-        offer_load(&mut simulation, 1..2, 30, 1)?;
+fn admits_short_lifetimes_after_long_ones() -> TestResult {
+    let mut simulation = start_group_with_table(4, 8_000)?;
+    offer_load(&mut simulation, 0..4, 3, 750)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    for step in 0..400 {
+        let message = simulation.create_message(0, Duration::from_secs(10));
+        assert_eq!(simulation.offer_message(step % 4, message), Admission::Admitted, "step={step}");
+        simulation.run_for(Duration::from_millis(10))?;
     }
-    for (duration_s, expected) in [(4, true), (4, false)] {
-        simulation.run_for(Duration::from_secs(duration_s))?;
-        assert_eq!(is_full(&simulation), expected);
+    Ok(())
+}
+
+#[test]
+fn admits_light_clients_beside_a_greedy_one_and_reports_no_full_table() -> TestResult {
+    let (mut simulation, mut admitted_count) = (start_group_with_table(4, 8_000)?, 0);
+    for step in 0..60 {
+        admitted_count += offer_load(&mut simulation, 0..4, 10, 10)?;
+        let lifetime = if step % 8 < 4 { LIFETIME } else { Duration::from_secs(30) };
+        assert!(offer_light_message(&mut simulation, step % 4, lifetime), "step={step}");
+        assert!(!is_table_full(&simulation, step % 4), "step={step}");
     }
+    assert!((1_000..2_500).contains(&admitted_count), "admitted_count={admitted_count}");
+    assert_eq!(count_saved_messages(&mut simulation)?, admitted_count + 60);
+    Ok(())
+}
+
+#[test]
+fn reports_a_full_table_exactly_while_no_message_is_admitted() -> TestResult {
+    let mut simulation = start_group_with_table(4, 20_000)?;
+    offer_load(&mut simulation, 0..4, 2, 200)?;
+    let parameters = Parameters { max_live_messages: 1_000, ..create_wide_area_config(4).parameters };
+    submit_approvals(&mut simulation, Change::SetParameters { parameters })?;
+    simulation.run_until(TIMEOUT, |simulation| is_table_full(simulation, 1))?;
+    while is_table_full(&simulation, 1) {
+        assert!(!offer_light_message(&mut simulation, 1, LIFETIME));
+        assert!(simulation.get_status(1).unwrap().live_message_count >= 1_000);
+        simulation.run_for(Duration::from_secs(1))?;
+    }
+    simulation.run_for(Duration::from_secs(1))?;
+    assert!(offer_light_message(&mut simulation, 1, LIFETIME));
     Ok(())
 }

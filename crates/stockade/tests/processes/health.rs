@@ -148,18 +148,40 @@ fn member_with_a_stalled_sync_is_not_counted_as_a_vote() {
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["spare_vote_count"], 0);
 }
 
+fn create_long_lived_request() -> Value {
+    let expires_at_ms = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 140_000) as u64;
+    json!({"payload": "", "expires_at_ms": expires_at_ms})
+}
+
 #[test]
 fn full_deduplication_table_is_named() {
-    let group = Group::start("--parameter max_live_messages=1000");
-    let expires_at_ms = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 140_000) as u64;
+    let group = Group::start("");
     let fill_table = || {
-        let request = json!({"payload": "", "expires_at_ms": expires_at_ms});
-        wait_until("the table is full", || {
-            group.post_message(0, &request).1["error"]["cause"] == "deduplication_full"
+        for _ in 0..17 {
+            wait_until("a message is saved", || group.post_message(0, &create_long_lived_request()).0 == 200);
+        }
+    };
+    std::thread::scope(|scope| (0..64).for_each(|_| _ = scope.spawn(fill_table)));
+    group.adopt_changes("--parameter max_live_messages=1000", 3);
+    wait_for_cause(&group, 0, "deduplication_full");
+    wait_until("the reply names the cause", || {
+        group.post_message(0, &create_long_lived_request()).1["error"]["cause"] == "deduplication_full"
+    });
+}
+
+#[test]
+fn replica_that_throttles_a_client_at_the_deduplication_limit_stays_ready() {
+    let (group, start) = (Group::start("--parameter max_live_messages=1000"), std::sync::OnceLock::new());
+    let exceed_limit = || {
+        wait_until("the limit has applied for 2 s", || {
+            let (_, reply) = group.post_message(0, &create_long_lived_request());
+            assert_ne!(reply["error"]["cause"], "deduplication_full");
+            reply["error"]["cause"] == "deduplication_table"
+                && start.get_or_init(std::time::Instant::now).elapsed() > Duration::from_secs(2)
+                && group.get(0, "/readyz").0 == 200
         });
     };
-    std::thread::scope(|scope| (0..32).for_each(|_| _ = scope.spawn(fill_table)));
-    wait_for_cause(&group, 0, "deduplication_full");
+    std::thread::scope(|scope| (0..32).for_each(|_| _ = scope.spawn(exceed_limit)));
 }
 
 #[test]
