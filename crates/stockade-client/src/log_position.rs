@@ -112,7 +112,7 @@ impl LogPosition {
         };
         let start_check = |replica| {
             let (group, proof) = (group.clone(), proof.clone());
-            async move { group.check_closing_ancestor(replica, &proof.certificate, self.summary).await }
+            async move { group.check_closing_ancestor(&mut [replica], &proof.certificate, self.summary).await }
         };
         let mut checks: JoinSet<_> = group.get_membership().members.iter().map(start_check).collect();
         let mut failures = Failures::default();

@@ -97,6 +97,18 @@ impl Client {
         })
     }
 
+    /// Returns the summaries from `height` up to the one with the height and the digest of `anchor`, which is at most
+    /// [`proto::MAX_DESCENDANT_COUNT`] above it. It asks `sources`, of which there must be one, in order, without waiting
+    /// long for any, and moves the one that has answered to the front.
+    pub async fn fetch_ancestors(
+        &self,
+        sources: &mut [ReplicaId],
+        height: u64,
+        anchor: (u64, Digest),
+    ) -> Result<Vec<DeliverySummary>, ReplicaFailure> {
+        self.group.fetch_ancestors(sources, height, anchor).await
+    }
+
     /// Returns an unverified chunk of the snapshot with the manifest `digest`, or that manifest.
     pub async fn get_snapshot_part(
         &self,

@@ -3,9 +3,12 @@
 //! Invariant: if a certificate has a quorum, or more than `f` attesters, only with retired keys, the client accepts its
 //! summary only with further evidence that the block is final. Either `f + 1` current members return the summary, or, for
 //! history that a quorum has pruned, a chain of summaries leads from it to the epoch's closing block or to a distant
-//! descendant that a correct member has attested.
+//! descendant that a correct member has attested. Each part of that chain may come from any member or follower.
 //! Bound: one call per member for each such certificate, and one `request_timeout` for the chain. Memory: `MAX_ANCESTORS` digests.
 
+use std::task::Poll;
+
+use rand::seq::SliceRandom;
 use stockade_types::{BlockProof, Certificate, DeliverySummary, Digest, EpochChain, ReplicaId};
 use tokio::task::JoinSet;
 
@@ -21,6 +24,8 @@ use crate::{
 const FINALITY_DEPTH: u64 = MAX_DESCENDANT_COUNT as u64;
 /// Beyond this many, every second one is dropped.
 const MAX_ANCESTORS: usize = 16_384;
+/// Unless a source fails, this many are asked for the same summaries per `request_timeout`.
+const SOURCES_PER_TIMEOUT: u32 = 5;
 
 enum Confirmation {
     Confirmed,
@@ -107,7 +112,45 @@ impl Group {
             .ok_or_else(|| report_broken_chain(replica, height))
     }
 
-    /// Returns whether the summaries that `replica` has prove that `summary`, of the closed `epoch`, is final.
+    /// See [`crate::Client::fetch_ancestors`].
+    pub async fn fetch_ancestors(
+        &self,
+        sources: &mut [ReplicaId],
+        height: u64,
+        (proven_height, proven_digest): (u64, Digest),
+    ) -> Result<Vec<DeliverySummary>, ReplicaFailure> {
+        let fetch_from_source = |index: usize, source| async move {
+            let (mut summaries, _) = self.fetch_summaries(source, height, proven_height).await?;
+            summaries.truncate((proven_height - height) as usize + 1);
+            let is_proven = summaries.last().is_some_and(|last| last.compute_digest() == proven_digest);
+            is_proven.then_some((index, summaries)).ok_or_else(|| report_broken_chain(source, height))
+        };
+        let (mut calls, mut next_index) = (Vec::new(), 0);
+        loop {
+            if let Some(&source) = sources.get(next_index) {
+                calls.push(Box::pin(fetch_from_source(next_index, source)));
+                next_index += 1;
+            }
+            let next_result = std::future::poll_fn(|context| {
+                let mut polls = calls.iter_mut().map(|call| call.as_mut().poll(context)).enumerate();
+                let ready = polls.find(|(_, poll)| poll.is_ready());
+                ready.map_or(Poll::Pending, |(call_index, poll)| poll.map(|result| (call_index, result)))
+            });
+            match tokio::time::timeout(self.config.request_timeout / SOURCES_PER_TIMEOUT, next_result).await {
+                Ok((_, Ok((index, summaries)))) => {
+                    sources.swap(0, index);
+                    return Ok(summaries);
+                }
+                Ok((_, Err(failure))) if calls.len() == 1 && next_index == sources.len() => {
+                    return Err(failure);
+                }
+                Ok((call_index, Err(_))) => drop(calls.swap_remove(call_index)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Returns whether later summaries prove that `summary`, of the closed `epoch`, is final. It asks `replica` first.
     async fn check_descendants(
         &self,
         replica: ReplicaId,
@@ -128,7 +171,12 @@ impl Group {
         {
             return Some(true);
         }
-        self.check_closing_ancestor(replica, closing, summary).await.ok()
+        let members = epochs.get_newest().members.iter();
+        let mut sources =
+            Vec::from_iter(members.chain(self.list_followers()).filter(|&other| other != replica));
+        sources.shuffle(&mut rand::rng());
+        sources.insert(0, replica);
+        self.check_closing_ancestor(&mut sources, closing, summary).await.ok()
     }
 
     /// Returns the height and the digest of the lowest summary from `min_height` on that is known to lead to `closing`.
@@ -138,21 +186,17 @@ impl Group {
         ancestor.unwrap_or((closing.block.height, closing.summary))
     }
 
-    /// Returns whether `summary` leads to that of `closing`. Fails if `replica` proves neither.
+    /// Returns whether `summary` leads to that of `closing`. Fails if `sources` prove neither.
     pub async fn check_closing_ancestor(
         &self,
-        replica: ReplicaId,
+        sources: &mut [ReplicaId],
         closing: &Certificate,
         summary: DeliverySummary,
     ) -> Result<bool, ReplicaFailure> {
         let (mut proven_height, mut proven_digest) = self.find_closing_ancestor(closing, summary.height);
         while proven_height > summary.height {
             let height = summary.height.max(proven_height.saturating_sub(MAX_DESCENDANT_COUNT.into()));
-            let (summaries, _) = self.fetch_summaries(replica, height, proven_height).await?;
-            summaries
-                .get((proven_height - height) as usize)
-                .filter(|last| last.compute_digest() == proven_digest)
-                .ok_or_else(|| report_broken_chain(replica, height))?;
+            let summaries = self.fetch_ancestors(sources, height, (proven_height, proven_digest)).await?;
             (proven_height, proven_digest) = (height, summaries[0].compute_digest());
             if height > summary.height {
                 let (mut ancestors, mut is_kept) = (lock(&self.closing_ancestors), false);

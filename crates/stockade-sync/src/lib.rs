@@ -26,7 +26,7 @@ mod tuning;
 pub use catch_up::CatchUp;
 pub use history::{
     BlockContent, BlockRequest, DiskQuery, DiskReport, FetchedBlock, HistoryFetcher, HistoryPosition,
-    MAX_HEADERS_PER_RESPONSE, Purpose, StoredHistory, build_history_response,
+    LaneCheck, MAX_HEADERS_PER_RESPONSE, Purpose, StoredHistory, build_history_response,
 };
 pub use inventory::{
     Inventory, MAX_STATED_RANGES, PeerInventory, SnapshotOffer, SnapshotPolicy, SnapshotUse, SpaceReport,

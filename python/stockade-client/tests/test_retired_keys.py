@@ -116,6 +116,22 @@ def test_descendants_prove_the_history_that_only_one_member_has(create_mocked_cl
         assert [client.read_messages(index, 1)[0].payload for index in range(20)] == payloads
 
 
+def test_summaries_come_from_another_member_than_the_block(create_mocked_client, create_group, monkeypatch):
+    monkeypatch.setattr("stockade_client.connections.MAX_DESCENDANT_COUNT", 1)
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        client.submit_message(b"archived")
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+    handlers = dict.fromkeys(("Read", "GetBlock", "GetBlockRange"), refuse_as_pruned)
+    handlers[0] = {"GetBlockRange": refuse_as_pruned}
+    handlers[1] = dict.fromkeys(("Read", "GetBlock"), refuse_as_pruned)
+    handlers[2] = {**handlers[1], "GetBlockRange": lambda *_: pb.BlockResponse(summaries=b"malformed")}
+    client = create_mocked_client(handlers, range(4), group)
+    assert client.read_messages(0, 1)[0].payload == b"archived"
+
+
 @pytest.mark.parametrize("is_linked", [True, False])
 def test_summaries_of_a_gap_prove_a_block_only_if_they_are_linked(create_mocked_client, create_group, is_linked):
     def omit_certificate(forward, request, context):

@@ -4,19 +4,21 @@
 //! - A block is passed on only if it continues the previous summary and each lane, so its execution yields its summary.
 //! - A source is replaced when it sends anything invalid, and after a timeout in which the log neither reaches the height
 //!   that the members had confirmed before, nor advances at twice the speed of block time.
-//! - A snapshot replaces blocks only after every source has failed, and `f + 1` members have said `pruned`.
+//! - A snapshot replaces blocks only after every source has failed or given no inventory, and `f + 1` members have said `pruned`.
 //!
-//! Memory: one entry per source, and one proof per failed stream among the next 1,024 heights.
+//! Memory: one entry per source.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use stockade_client::{BlockStream, ErrorCode, FailureKind, ReplicaFailure, VerifiedBlock};
 use stockade_consensus::LedgerState;
-use stockade_types::{BlockProof, FinalBlock, ReplicaId, is_bug_planted};
+use stockade_types::{FinalBlock, ReplicaId, is_bug_planted};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    inventories::Inventories,
     snapshots::download_snapshot,
+    stream_proofs::StreamProofs,
     upstream::{LogInput, Report, Upstream},
 };
 
@@ -33,7 +35,8 @@ const ROUND_DELAY: Duration = Duration::from_millis(200);
 /// Why a stream has ended.
 enum StreamEnd {
     Failed(ReplicaFailure),
-    /// The confirmation is outdated, or a configured upstream that precedes the source is due for another attempt.
+    /// The confirmation is outdated, the head pauses, or a configured upstream that precedes the source is due for another
+    /// attempt.
     Interrupted,
     Conflict {
         height: u64,
@@ -56,14 +59,14 @@ struct HeadCopy {
     failures: BTreeMap<ReplicaId, FailureKind>,
     /// The timeouts without a block since the log last reached a confirmed height.
     timeout_count: usize,
-    /// By the height of the certificate. Blocks that a failed stream has left uncertified still get it.
-    proofs: BTreeMap<u64, Arc<BlockProof>>,
+    proofs: StreamProofs,
 }
 
 pub async fn follow_head(upstream: Arc<Upstream>) {
     let (retries, failures, proofs) = Default::default();
     let mut copy = HeadCopy { upstream: upstream.clone(), retries, failures, timeout_count: 0, proofs };
     loop {
+        upstream.is_head_paused.subscribe().wait_for(|is_paused| !is_paused).await.ok();
         upstream.wait_for_confirmation().await;
         let mut state = upstream.ask_event_loop(LogInput::GetState).await;
         let Some(source) = copy.choose_source() else {
@@ -106,8 +109,19 @@ impl HeadCopy {
         // A source that has delayed the log is avoided for longer than that.
         let retry_at = Instant::now() + delay + started_at.elapsed().min(STALL_TIMEOUT);
         self.retries.insert(failure.replica, (retry_at, delay));
+        let is_pruned = |kind: &FailureKind| *kind == FailureKind::Refused(ErrorCode::Pruned);
+        let is_first_refusal = is_pruned(&failure.kind) && !self.failures.values().any(is_pruned);
         self.failures.insert(failure.replica, failure.kind);
         self.upstream.send_report(Report::Failure(self.upstream.describe_failure(&failure))).await;
+        if is_first_refusal {
+            // The members keep pruning, so the silent sources are awaited together.
+            let answers = Inventories::fetch_from_sources(&self.upstream).await.answers;
+            for source in
+                self.upstream.list_sources().into_iter().filter(|source| !answers.contains_key(source))
+            {
+                self.failures.entry(source).or_insert(FailureKind::Timeout);
+            }
+        }
     }
 
     async fn finish_round(&mut self, height: u64) {
@@ -165,7 +179,7 @@ impl HeadCopy {
             if !upstream.is_confirmed() {
                 return Err(StreamEnd::Interrupted);
             }
-            let (record, height) = (&mut block.record, state.head.height + 1);
+            let (record, height) = (&block.record, state.head.height + 1);
             if record.summary.previous != state.head.summary {
                 return Err(StreamEnd::Conflict { height });
             } else if !continues_lanes(state, record) {
@@ -173,18 +187,17 @@ impl HeadCopy {
                 let failure = ReplicaFailure { replica: source, kind: FailureKind::InvalidAnswer, detail };
                 return Err(StreamEnd::Failed(failure));
             }
-            self.proofs.insert(block.proof.certificate.block.height, block.proof.clone());
-            let proof =
-                self.proofs.remove(&height).filter(|proof| proof.summaries.last() == Some(&record.summary));
-            record.certificate =
-                record.certificate.take().or(proof.map(|proof| proof.certificate.clone().into()));
             state.advance(record);
+            let items = self.proofs.certify_block(&mut block);
+            if !items.is_empty() {
+                upstream.send_input(LogInput::Items(items)).await;
+            }
             self.failures.clear();
             if height == first_height {
                 upstream.send_report(Report::Source(upstream.describe_source(source))).await;
             }
             upstream.send_input(LogInput::Block(block.into())).await;
-            if preferred.iter().any(|&upstream| self.is_due(upstream)) {
+            if *upstream.is_head_paused.borrow() || preferred.iter().any(|&upstream| self.is_due(upstream)) {
                 return Err(StreamEnd::Interrupted);
             }
         }

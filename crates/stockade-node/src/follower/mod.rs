@@ -5,6 +5,7 @@
 //! | [`confirmation`] | Asks a quorum for the end of the log, which yields the read lease and the read barriers |
 //! | [`head`] | Streams the next blocks from one source, and replaces a source that fails |
 //! | [`backfill`] | Fetches the missing and damaged blocks below the head |
+//! | [`gap_summaries`] | Fetches the summaries that link the blocks below a gap to the head |
 //! | [`snapshots`] | Downloads a certified snapshot, if the next block of the log or of the service is pruned |
 //! | [`results`] | Sends the requests of the result reconciler |
 //! | [`event_loop`] | Executes and stores what they have verified, and publishes the status |
@@ -13,14 +14,19 @@
 
 mod absent_results;
 mod backfill;
+mod backfill_plan;
 mod config;
 mod confirmation;
 mod event_loop;
+mod gap_summaries;
 mod head;
 mod health;
+mod inventories;
 mod missing_results;
+mod pruning_race;
 mod results;
 mod snapshots;
+mod stream_proofs;
 mod upstream;
 
 use std::{
@@ -157,6 +163,7 @@ fn start_tasks(upstream: &Arc<Upstream>) -> JoinSet<()> {
     tasks.spawn(confirmation::search_later_epochs(upstream.clone()));
     tasks.spawn(head::follow_head(upstream.clone()));
     tasks.spawn(backfill::fill_gaps(upstream.clone()));
+    tasks.spawn(gap_summaries::link_gaps(upstream.clone()));
     tasks.spawn(snapshots::supply_service(upstream.clone()));
     tasks.spawn(results::exchange_results(upstream.clone()));
     tasks

@@ -12,12 +12,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use stockade_replica::{SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotOffer, StorageInput};
 use stockade_types::{Checkpoint, MAX_MEMBERS, Membership, ReplicaId, Signature};
 use tokio::task::block_in_place;
 
-use super::upstream::{Report, Upstream};
+use super::{
+    inventories::Inventories,
+    upstream::{Report, Upstream},
+};
 use crate::service::SnapshotStore;
 
 /// More than a correct source has.
@@ -73,21 +76,30 @@ fn select_certified(
 /// block. An error continues a sentence.
 pub async fn download_snapshot(upstream: &Upstream, min_height: u64) -> Result<(Checkpoint, u64), String> {
     let store = upstream.snapshot_store.lock().await;
-    let fetch_offers = async |source| {
-        let inventory = upstream.client.get_inventory(source).await.ok();
-        (
-            source,
-            inventory
-                .and_then(|inventory| borsh::from_slice(&inventory.snapshot_offers).ok())
-                .unwrap_or_default(),
-        )
-    };
-    let offers = join_all(upstream.list_sources().into_iter().map(fetch_offers)).await;
+    let mut inventories = Inventories::fetch_from_sources(upstream).await;
+    let result = download_offered_snapshot(upstream, &store, &inventories, min_height).await;
+    let answer_count = inventories.answers.len();
+    while result.is_err() && inventories.receive_answer().await {}
+    if inventories.answers.len() == answer_count {
+        return result;
+    }
+    download_offered_snapshot(upstream, &store, &inventories, min_height).await
+}
+
+async fn download_offered_snapshot(
+    upstream: &Upstream,
+    store: &SnapshotStore,
+    inventories: &Inventories,
+    min_height: u64,
+) -> Result<(Checkpoint, u64), String> {
+    let decode_offers =
+        |source| Some((source, borsh::from_slice(&inventories.answers.get(&source)?.snapshot_offers).ok()?));
+    let offers = upstream.list_sources().into_iter().filter_map(decode_offers).collect();
     let membership = upstream.client.get_epochs().get_newest().clone();
     let mut error = format!("no source offers a certified snapshot from height {min_height} on");
     let candidates = block_in_place(|| select_certified(offers, &membership));
     for (id, candidate) in candidates.into_iter().rev().filter(|(id, _)| id.height >= min_height) {
-        match store_snapshot(upstream, &store, id, candidate).await {
+        match store_snapshot(upstream, store, id, candidate).await {
             Ok((manifest, state)) if manifest.epoch <= membership.epoch.number => {
                 let checkpoint = Checkpoint { height: id.height, replay_from_height: id.height + 1, state };
                 return Ok((checkpoint, manifest.epoch));

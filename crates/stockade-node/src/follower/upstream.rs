@@ -82,6 +82,8 @@ pub struct Upstream {
     pub barrier_token: watch::Sender<u64>,
     /// The missing and damaged heights that the follower retains.
     pub needed_heights: watch::Sender<HeightRanges>,
+    /// See [`super::pruning_race`].
+    pub is_head_paused: watch::Sender<bool>,
     pub needed_snapshot_height: watch::Sender<Option<u64>>,
     pub result_needs: watch::Sender<Vec<(ResultRequest, MemberSet)>>,
 }
@@ -109,6 +111,7 @@ impl Upstream {
             confirmation: Default::default(),
             barrier_token: Default::default(),
             needed_heights: Default::default(),
+            is_head_paused: Default::default(),
             needed_snapshot_height: Default::default(),
             result_needs: Default::default(),
         };

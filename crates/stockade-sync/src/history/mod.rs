@@ -44,7 +44,7 @@ use self::{
 };
 pub use self::{
     encoding::MAX_HEADERS_PER_RESPONSE,
-    reconciler::{BlockContent, BlockRequest, DiskQuery, DiskReport, Purpose},
+    reconciler::{BlockContent, BlockRequest, DiskQuery, DiskReport, LaneCheck, Purpose},
     serving::build_history_response,
     stored::StoredHistory,
 };

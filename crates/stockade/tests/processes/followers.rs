@@ -27,7 +27,7 @@ use crate::{
 
 /// The launcher's ids of two followers, which are above the members' peer ports.
 pub const FOLLOWER: usize = 8;
-const SECOND_FOLLOWER: usize = 9;
+pub const SECOND_FOLLOWER: usize = 9;
 
 impl Group {
     pub fn get_address(&self, id: usize) -> String {
@@ -43,6 +43,10 @@ impl Group {
 
     /// The follower has its own copy of the group file, which is never updated.
     pub fn launch_follower(&mut self, id: usize, options: &str) {
+        self.launch_follower_with_environment(id, options, &[]);
+    }
+
+    pub fn launch_follower_with_environment(&mut self, id: usize, options: &str, variables: &[(&str, &str)]) {
         let group_file = format!("follower-{id}.toml");
         if !self.get_path().join(&group_file).exists() {
             fs::copy(self.get_path().join("group.toml"), self.get_path().join(&group_file)).unwrap();
@@ -50,7 +54,7 @@ impl Group {
         let arguments =
             format!("{} --stop-on-stdin-close {options}", self.format_follow_command(id, &group_file));
         let (mut command, log) = (create_command(self.get_path(), &arguments), self.open_log(id));
-        self.launch_replica(id, command.stdin(Stdio::piped()).stderr(log));
+        self.launch_replica(id, command.envs(variables.iter().copied()).stdin(Stdio::piped()).stderr(log));
     }
 
     pub fn start_follower(&mut self, id: usize, options: &str) {

@@ -6,6 +6,7 @@
 )]
 
 use std::{
+    ops::Range,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering},
@@ -36,18 +37,20 @@ use crate::{
     retired_keys::replace_key,
 };
 
-const MOCK: usize = 10;
+pub const MOCK: usize = 10;
 
 /// Edits the items of one page, and returns how long to delay it.
-type Falsification = fn(&mut Vec<BlockItem>) -> Duration;
+pub type Falsification = fn(&mut Vec<BlockItem>) -> Duration;
 
 #[derive(Clone)]
-struct MockUpstream {
+pub struct MockUpstream {
     member_address: String,
-    falsification: Arc<Mutex<Falsification>>,
+    pub falsification: Arc<Mutex<Falsification>>,
+    /// A stream fails at the first header in this range.
+    pub refused_heights: Arc<Mutex<Range<u64>>>,
+    /// Of each request for blocks below the follower's head.
+    pub first_heights: Arc<Mutex<Vec<u64>>>,
     page_count: Arc<AtomicUsize>,
-    /// Requests for blocks below the follower's head.
-    repair_request_count: Arc<AtomicUsize>,
     /// The responses to requests for certificates and for results.
     result_responses: Arc<Mutex<[Vec<u8>; 2]>>,
     certificate_request_count: Arc<AtomicUsize>,
@@ -61,8 +64,9 @@ impl Replication for MockUpstream {
         &self,
         request: Request<proto::BlocksRequest>,
     ) -> Result<Response<Self::SubscribeBlocksStream>, Status> {
-        self.repair_request_count
-            .fetch_add((request.get_ref().last_height < u64::MAX).into(), Ordering::Relaxed);
+        let &proto::BlocksRequest { first_height, last_height } = request.get_ref();
+        self.first_heights.lock().unwrap().extend((last_height < u64::MAX).then_some(first_height));
+        let refused_heights = self.refused_heights.lock().unwrap().clone();
         let channel =
             tonic::transport::Endpoint::from_shared(self.member_address.clone()).unwrap().connect_lazy();
         let pages =
@@ -70,17 +74,26 @@ impl Replication for MockUpstream {
         let (falsify, page_count) = (*self.falsification.lock().unwrap(), self.page_count.clone());
         let falsify_page = move |page: Result<proto::BlockPage, Status>| {
             page_count.fetch_add(1, Ordering::Relaxed);
+            let refused_heights = refused_heights.clone();
             async move {
-                let (encoding, mut items) = (page?.items, Vec::new());
+                let Ok(proto::BlockPage { items: encoding }) = page else { return vec![page] };
+                let mut items = Vec::new();
                 let mut unread = &encoding[..];
                 while !unread.is_empty() {
                     items.push(BlockItem::deserialize(&mut unread).unwrap());
                 }
                 tokio::time::sleep(falsify(&mut items)).await;
-                Ok(proto::BlockPage { items: items.iter().flat_map(encode).collect() })
+                let refused_index = items.iter().position(|item| {
+                    matches!(item, BlockItem::Header { header, .. } if refused_heights.contains(&header.height))
+                });
+                items.truncate(refused_index.unwrap_or(usize::MAX));
+                let mut refusal = Status::out_of_range("the mock refuses this height");
+                refusal.metadata_mut().insert(proto::ERROR_CODE_HEADER, "pruned".parse().unwrap());
+                let page = proto::BlockPage { items: items.iter().flat_map(encode).collect() };
+                [Ok(page)].into_iter().chain(refused_index.map(|_| Err(refusal))).collect()
             }
         };
-        Ok(Response::new(pages.then(falsify_page).boxed()))
+        Ok(Response::new(pages.then(falsify_page).flat_map(futures_util::stream::iter).boxed()))
     }
 
     async fn get_inventory(
@@ -122,14 +135,24 @@ impl Replication for MockUpstream {
     }
 }
 
-/// The mock runs until the returned runtime is dropped.
 fn start_group_with_mock(falsification: Falsification) -> (Group, MockUpstream, tokio::runtime::Runtime) {
     let group = Group::start("--parameter block_interval_ms=10");
+    let (mock, runtime) = start_mock(&group, 0, falsification);
+    (group, mock, runtime)
+}
+
+/// The mock relays the process with the id `source`, until the returned runtime is dropped.
+pub fn start_mock(
+    group: &Group,
+    source: usize,
+    falsification: Falsification,
+) -> (MockUpstream, tokio::runtime::Runtime) {
     let mock = MockUpstream {
-        member_address: format!("http://{}", group.get_address(0)),
+        member_address: format!("http://{}", group.get_address(source)),
         falsification: Arc::new(Mutex::new(falsification)),
         page_count: Arc::default(),
-        repair_request_count: Arc::default(),
+        refused_heights: Arc::default(),
+        first_heights: Arc::default(),
         result_responses: Arc::default(),
         certificate_request_count: Arc::default(),
     };
@@ -137,7 +160,7 @@ fn start_group_with_mock(falsification: Falsification) -> (Group, MockUpstream, 
         (tokio::runtime::Runtime::new().unwrap(), group.get_address(MOCK).parse().unwrap());
     let listener = runtime.block_on(async { tonic::transport::server::TcpIncoming::bind(address).unwrap() });
     runtime.spawn(Server::builder().serve_with_incoming(ReplicationServer::new(mock.clone()), listener));
-    (group, mock, runtime)
+    (mock, runtime)
 }
 
 fn edit_items(items: &mut [BlockItem], edit_item: impl FnMut(&mut BlockItem)) -> Duration {
@@ -193,7 +216,7 @@ fn skip_first_block(items: &mut Vec<BlockItem>) -> Duration {
 }
 
 /// Adds the parent of a lane's only batch to its block. That changes no message, and no digest of the header.
-fn extend_lane_range(items: &mut Vec<BlockItem>) -> Duration {
+pub fn extend_lane_range(items: &mut Vec<BlockItem>) -> Duration {
     let decode_header = |item: &BlockItem| match item {
         BlockItem::Batch { encoding, .. } => Batch::decode_header(encoding).ok(),
         _ => None,
@@ -269,7 +292,7 @@ fn follower_repairs_a_damaged_block_with_nothing_that_its_upstream_has_falsified
             log == expected
         });
         assert!(
-            mock.repair_request_count.swap(0, Ordering::Relaxed) > 0,
+            !std::mem::take(&mut *mock.first_heights.lock().unwrap()).is_empty(),
             "the mock was not asked for the block"
         );
         assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));

@@ -12,6 +12,7 @@ mod discarded_disk;
 mod fairness;
 mod faults;
 mod fleet;
+mod follower_gaps;
 mod followers;
 mod harness;
 mod health;

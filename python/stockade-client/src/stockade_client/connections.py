@@ -45,6 +45,8 @@ MAX_CACHED_CERTIFICATES = 256
 MAX_DESCENDANT_COUNT = 1024
 # Beyond this many, every second one is dropped.
 MAX_CACHED_ANCESTORS = 16_384
+# Unless a source fails, this many are asked for the same summaries per `stall_timeout_s`.
+SOURCES_PER_TIMEOUT = 5
 # The service queries that may ask for an exact height at a time.
 MAX_EXACT_QUERIES = 8
 # Replica ids are below it. In calls, each configured follower has an id from here on.
@@ -330,10 +332,37 @@ class Connections:
             raise VerificationError(f"the summaries do not cover heights {height} to {last_height}")
         return summaries, certificate
 
-    def check_descendants(self, replica: int, position: LogPosition, timeout_s: float, accepts_attested: bool) -> bool:
-        """Return whether the replica's summaries lead from `position` to the closing block of its epoch, or with
-        `accepts_attested` to a distant descendant that a correct member has attested. A later call continues where this
-        one has timed out.
+    def _fetch_ancestor(self, sources: list[int], height: int, anchor: tuple[int, bytes], deadline: float) -> Summary:
+        """Return the summary at `height` that leads to the height and digest of `anchor`.
+
+        Ask `sources` in order, without waiting long for any, and move the one that has answered to the front.
+        """
+
+        def fetch_from_source(source: int) -> Summary:
+            summaries, _ = self._fetch_summaries(source, height, anchor[0], deadline)
+            if summaries[anchor[0] - height].digest != anchor[1]:
+                raise VerificationError(f"the summary at height {anchor[0]} does not lead to the closing block")
+            return summaries[0]
+
+        calls, unasked = CallSet(fetch_from_source), sources[::-1]
+        error = ReplicaError("timeout", f"no source has sent the summaries from height {height} in time")
+        while (unasked or calls.open_count) and time.monotonic() < deadline:
+            if unasked:
+                calls.start_call(unasked.pop())
+            if received := calls.receive_result(self.options.stall_timeout_s / SOURCES_PER_TIMEOUT):
+                source, result = received
+                if not isinstance(result, ReplicaError):
+                    sources.sort(key=lambda other: other != source)
+                    return result
+                error = result
+        raise error
+
+    def check_descendants(
+        self, sources: list[int], position: LogPosition, timeout_s: float, accepts_attested: bool
+    ) -> bool:
+        """Return whether the summaries of `sources` lead from `position` to the closing block of its epoch, or with
+        `accepts_attested` those of the first to a distant descendant that a correct member has attested. A later call
+        continues where this one has timed out.
         """
         summary, deadline = position.summary, time.monotonic() + timeout_s
         if (closing := self.group.find_closing_summary(position.epoch)) is None:
@@ -342,16 +371,15 @@ class Connections:
             ancestors = [(key[1], digest) for key, digest in self._closing_ancestors.items() if key[0] == closing[1]]
         proven_height, proven_digest = min((item for item in ancestors if item[0] >= summary.height), default=closing)
         if accepts_attested and (distant_height := summary.height + MAX_DESCENDANT_COUNT) < proven_height:
-            summaries, certificate = self._fetch_summaries(replica, summary.height, distant_height, deadline)
-            if certificate and summaries[0] == summary and not self.group.rests_on_retired_keys(certificate):
-                self.group.verify_certificate(certificate)
-                return True
+            with suppress(*REPLICA_ERRORS):
+                summaries, certificate = self._fetch_summaries(sources[0], summary.height, distant_height, deadline)
+                if certificate and summaries[0] == summary and not self.group.rests_on_retired_keys(certificate):
+                    self.group.verify_certificate(certificate)
+                    return True
         while proven_height > summary.height:
             height = max(summary.height, proven_height - MAX_DESCENDANT_COUNT)
-            summaries, _ = self._fetch_summaries(replica, height, proven_height, deadline)
-            if summaries[proven_height - height].digest != proven_digest:
-                raise VerificationError(f"the summary at height {proven_height} does not lead to the closing block")
-            proven_height, proven_digest = height, summaries[0].digest
+            ancestor = self._fetch_ancestor(sources, height, (proven_height, proven_digest), deadline)
+            proven_height, proven_digest = height, ancestor.digest
             if height > summary.height:
                 with self._certificate_lock:
                     if len(self._closing_ancestors) >= MAX_CACHED_ANCESTORS:
@@ -362,7 +390,7 @@ class Connections:
     def _confirm_summary(self, sender: int, position: LogPosition) -> None:
         """Raise ReplicaError unless f + 1 members of the newest epoch return the summary of `position` for its height.
 
-        If a quorum has either returned or pruned the block, `sender` can prove it by its descendants instead.
+        If a quorum has either returned or pruned the block, its descendants can prove it instead.
         """
         epoch, timeout_s, summary = self.group.get_newest_epoch(), self.options.stall_timeout_s, position.summary
 
@@ -380,8 +408,10 @@ class Connections:
             if confirmation_count > epoch.get_max_faulty():
                 return
             if confirmation_count + pruned_count >= epoch.get_quorum():
+                others = [other for other in (*self.rank_replicas(), *self.follower_addresses) if other != sender]
+                sources = [sender, *random.sample(others, len(others))]
                 with suppress(*REPLICA_ERRORS):
-                    if self.check_descendants(sender, position, timeout_s, accepts_attested=True):
+                    if self.check_descendants(sources, position, timeout_s, accepts_attested=True):
                         return
                 break
         raise ReplicaError(

@@ -168,7 +168,9 @@ def check_archives(connections: Connections, position: LogPosition) -> bool:
     otherwise `ArchiveUnavailableError`.
     """
     timeout_s, members = connections.options.timeout_s, connections.group.get_newest_epoch().members
-    calls = CallSet(lambda replica: connections.check_descendants(replica, position, timeout_s, accepts_attested=False))
+    calls = CallSet(
+        lambda replica: connections.check_descendants([replica], position, timeout_s, accepts_attested=False)
+    )
     failures = {member.replica: ReplicaError("timeout", f"no answer within {timeout_s} s") for member in members}
     for member in members:
         calls.start_call(member.replica)

@@ -15,6 +15,7 @@ mod claim;
 mod disk;
 mod holders;
 mod job;
+mod lane_check;
 mod outbox;
 mod pass;
 mod task;
@@ -27,6 +28,7 @@ use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId};
 use self::task::Task;
 pub use self::{
     disk::{DiskQuery, DiskReport},
+    lane_check::LaneCheck,
     wire::{BlockContent, BlockRequest, Purpose},
 };
 use super::StoredHistory;

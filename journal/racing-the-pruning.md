@@ -1,0 +1,30 @@
+# Filling a gap while the members prune it
+
+## Problem
+
+An archive that returns after the members have pruned its next block continues from a snapshot, and then fetches the gap. Followers and members both fetched it downward, while the members prune upward,
+so everything below the meeting point was lost: a share of `1 / (s + 1)` of the retention, if the copy runs at `s` times the speed of the log. Upward, nothing is lost once `s` exceeds 1.
+
+## Followers
+
+Four members kept 50 s at 1 MB/s, and the follower's downlink was shaped with `tc`. The table has the lost messages, of about 5,020 that every member held at its start. Each figure is one run on a busy host, except the first row's three.
+
+| Backfill | Link of twice the load | The same with a paused member | 1.5 times the load |
+|---|---|---|---|
+| Downward | 1,804 to 2,350 | | |
+| Upward | 979 | | |
+| Upward, and a first attempt at pausing the head, which never took effect | 1,062 | 967 | 1,757 |
+| Upward, and the head pauses | 140 | 301 | 180 |
+
+Going upward was not enough: TCP gives the head half of the link, which left the gap about 0.85 times the speed of the log. The head's blocks expire last, so it now pauses when the gap is slower than block time.
+It resumes if the whole link is too slow as well, or if half of it would do. The first attempt measured only whole windows, and at the pruning's edge nearly every window ends in a refusal.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Always copy the gap first | A new follower on a fast link would be unready for the whole copy |
+| Pause the head for 2 s of every 3 | The stream's flow-control window keeps the link busy for longer than that |
+| Several concurrent streams, for a larger share of the link | The lane check and the proofs need consecutive blocks |
+| Take the oldest snapshot | It is deleted first, and the head would compete for longer |
+| A minimum rate per source | On a slow link every source misses it, and each change wastes the bytes in flight. Sources are compared with each other instead |
+
+The download of the snapshot still precedes the race, and includes the service's state.
