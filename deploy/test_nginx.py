@@ -238,3 +238,32 @@ def test_replica_tells_the_clients_behind_nginx_apart(group):
         assert connection.getresponse().status == 200
         wait_until("a writer is listed", list_writers)
         assert list_writers() == {"127.0.0.9"}
+
+
+def test_reads_that_end_as_unavailable_disable_no_replica(group):
+    """Every replica answers /readyz with 503 while it has no quorum, and /v1/status with 200."""
+    with run_nginx(group):
+        for replica in (2, 3):
+            group.processes["replica", replica].kill()
+        wait_until(
+            "the quorum is lost",
+            lambda: all(
+                send_request(get_port(group, replica), "/readyz")[0] == 503
+                for replica in (0, 1)
+            ),
+        )
+        for _ in range(20):
+            assert send_request(get_port(group, JSON_REPLICA), "/readyz")[0] != 200
+            assert send_request(get_port(group, JSON_REPLICA), "/v1/status")[0] == 200
+
+
+def test_read_that_one_replica_cannot_answer_is_repeated_at_another(group):
+    with run_nginx(group):
+        run_command("drain", "--config", group.get_config_path(3))
+        assert send_request(get_port(group, 3), "/readyz")[0] == 503
+        for _ in range(20):
+            wait_until(
+                "the others are ready",
+                lambda: send_request(get_port(group, 0), "/readyz")[0] == 200,
+            )
+            assert send_request(get_port(group, JSON_REPLICA), "/readyz")[0] == 200
