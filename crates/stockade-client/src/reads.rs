@@ -8,7 +8,8 @@
 use std::sync::Arc;
 
 use stockade_types::{
-    BlockHeader, BlockProof, DeliverySummary, Digest, Message, PartialTree, Receipt, ReplicaId, Thresholds,
+    BlockHeader, BlockProof, BlockResultProof, DeliverySummary, Digest, Message, PartialTree, Receipt,
+    ReplicaId, Thresholds,
 };
 use tokio::task::JoinSet;
 
@@ -36,20 +37,34 @@ pub enum Lookup {
     Expired,
 }
 
-/// Returns the page's messages, which start at `request.from_index` and have no gap, and its newest proven block. The caller
-/// confirms their results with [`Group::confirm_page_results`].
+#[derive(Default)]
+pub(crate) struct VerifiedPage {
+    /// They start at the request's `from_index`, and have no gap.
+    pub messages: Vec<LogMessage>,
+    /// The newest proven block.
+    pub position: Option<LogPosition>,
+    /// One per section, also if its results exceed the limit. The caller passes them to [`Group::confirm_page_results`].
+    pub result_proofs: Vec<Arc<BlockResultProof>>,
+}
+
 pub(crate) async fn verify_page(
     group: &Group,
     replica: ReplicaId,
     proto::ReadRequest { from_index, results: has_results, .. }: proto::ReadRequest,
     page: proto::Page,
-) -> Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure> {
+) -> Result<VerifiedPage, ReplicaFailure> {
     if page.sections.is_empty() && page.block_proof.is_empty() {
-        return Ok((Vec::new(), None));
+        return Ok(VerifiedPage::default());
+    } else if !page.sections.is_sorted_by(|left, right| left.height < right.height) {
+        return Err(ReplicaFailure::from_invalid_answer(
+            replica,
+            "the heights of the page's sections do not ascend",
+        ));
     }
     let proof = group.verify_encoded_proof(replica, &page.block_proof).await?;
     let mut newest_summary = proof.summaries[0];
     let mut messages = Vec::with_capacity(page.sections.iter().map(|section| section.messages.len()).sum());
+    let mut result_proofs = Vec::new();
     for mut section in page.sections {
         let results = section.results.take().unwrap_or_default();
         let (first_index, height) = (from_index + messages.len() as u64, section.height);
@@ -63,13 +78,8 @@ pub(crate) async fn verify_page(
                 )
             })?;
         if has_results {
-            group
-                .verify_section_results(
-                    replica,
-                    &mut messages[(first_index - from_index) as usize..],
-                    results,
-                )
-                .await?;
+            let section_messages = &mut messages[(first_index - from_index) as usize..];
+            result_proofs.push(group.verify_section_results(replica, section_messages, results).await?);
         }
     }
     if messages.is_empty() && newest_summary.get_end_index() > from_index {
@@ -78,7 +88,8 @@ pub(crate) async fn verify_page(
             format!("the page omits the message at index {from_index}"),
         ));
     }
-    Ok((messages, Some(LogPosition { epoch: proof.certificate.block.epoch, summary: newest_summary })))
+    let position = Some(LogPosition { epoch: proof.certificate.block.epoch, summary: newest_summary });
+    Ok(VerifiedPage { messages, position, result_proofs })
 }
 
 fn verify_section(
@@ -113,7 +124,7 @@ fn verify_section(
 struct PageQuery(proto::ReadRequest);
 
 impl Query for PageQuery {
-    type Output = Vec<LogMessage>;
+    type Output = VerifiedPage;
     /// The log ends before `from_index`.
     type Claim = ();
 
@@ -128,10 +139,10 @@ impl Query for PageQuery {
         let (request, proven) = (self.0, group.get_newest_summary());
         let page =
             group.call_replica(replica, |mut stub: Stub| async move { stub.read(request).await }).await?;
-        let (mut messages, _) = verify_page(group, replica, request, page).await?;
-        if !messages.is_empty() {
-            messages.truncate(if request.limit == 0 { usize::MAX } else { request.limit as usize });
-            return Ok(Answer::Proven(messages));
+        let mut page = verify_page(group, replica, request, page).await?;
+        if !page.messages.is_empty() {
+            page.messages.truncate(if request.limit == 0 { usize::MAX } else { request.limit as usize });
+            return Ok(Answer::Proven(page));
         }
         if proven.is_some_and(|summary| request.from_index < summary.get_end_index()) {
             let detail = format!("the replica lacks the saved message at index {}", request.from_index);
@@ -141,7 +152,7 @@ impl Query for PageQuery {
     }
 
     fn evaluate_claims(claims: &[()], thresholds: &Thresholds) -> Option<Self::Output> {
-        (claims.len() >= thresholds.quorum).then_some(Vec::new())
+        (claims.len() >= thresholds.quorum).then(VerifiedPage::default)
     }
 }
 
@@ -242,7 +253,10 @@ impl Group {
             async move {
                 let page =
                     group.call_replica(replica, async |mut stub: Stub| stub.read(request).await).await?;
-                Ok(verify_page(&group, replica, request, page).await?.1.map(|position| position.summary))
+                Ok(verify_page(&group, replica, request, page)
+                    .await?
+                    .position
+                    .map(|position| position.summary))
             }
         };
         let (membership, mut summaries, mut failures) =
@@ -270,7 +284,7 @@ impl Client {
     /// The result is empty only if a quorum of members has no message at `from_index` yet.
     pub async fn read_messages(&self, from_index: u64, limit: u32) -> Result<Vec<LogMessage>, ClientError> {
         let query = PageQuery(self.group.create_read_request(from_index, limit));
-        run_query(&self.group, query, self.group.config.request_timeout).await
+        Ok(run_query(&self.group, query, self.group.config.request_timeout).await?.messages)
     }
 
     /// Like [`Self::read_messages`], with each message's proven result. The page ends where the service has not answered
@@ -286,10 +300,9 @@ impl Client {
             ..self.group.create_read_request(from_index, limit)
         };
         loop {
-            let messages =
-                run_query(&self.group, PageQuery(request), self.group.config.request_timeout).await?;
-            if self.group.confirm_page_results(&messages).await.map_err(ClientError::Unavailable)? {
-                return Ok(messages);
+            let page = run_query(&self.group, PageQuery(request), self.group.config.request_timeout).await?;
+            if self.group.confirm_page_results(&page.result_proofs).await.map_err(ClientError::Unavailable)? {
+                return Ok(page.messages);
             }
         }
     }

@@ -95,24 +95,25 @@ impl Group {
         }))
     }
 
-    /// Like [`Self::confirm_result_proofs`], for the messages of a verified page.
-    pub async fn confirm_page_results(self: &Arc<Self>, messages: &[LogMessage]) -> Result<bool, Failures> {
-        let blocks = messages.chunk_by(|left, right| left.height == right.height);
-        let results = blocks.filter_map(|block| block.iter().find_map(|message| message.result.as_ref()));
-        self.confirm_result_proofs(&Vec::from_iter(results.map(|result| &*result.proof.proof)), true).await
+    /// Like [`Self::confirm_result_proofs`], for the proofs of a verified page.
+    pub async fn confirm_page_results(
+        self: &Arc<Self>,
+        proofs: &[Arc<BlockResultProof>],
+    ) -> Result<bool, Failures> {
+        self.confirm_result_proofs(&Vec::from_iter(proofs.iter().map(Arc::as_ref)), true).await
     }
 
-    /// Sets the results of `messages`, which are verified, consecutive and of one block.
+    /// Sets the results of `messages`, which are verified, consecutive and of one block. Returns their proof.
     pub async fn verify_section_results(
         &self,
         replica: ReplicaId,
         messages: &mut [LogMessage],
         block: proto::BlockResults,
-    ) -> Result<(), ReplicaFailure> {
+    ) -> Result<Arc<BlockResultProof>, ReplicaFailure> {
         let ids = Vec::from_iter(messages.iter().map(|message| (message.index, message.message.get_id())));
-        let results = self.verify_block_results(replica, &ids, block).await?;
+        let (results, proof) = self.verify_block_results(replica, &ids, block).await?;
         messages.iter_mut().zip(results).for_each(|(message, result)| message.result = result);
-        Ok(())
+        Ok(proof)
     }
 
     /// `messages` has the index and id of each result of `block`. A result above the limit yields `None`.
@@ -121,7 +122,7 @@ impl Group {
         replica: ReplicaId,
         messages: &[(u64, Digest)],
         block: proto::BlockResults,
-    ) -> Result<Vec<Option<ProvenResult>>, ReplicaFailure> {
+    ) -> Result<(Vec<Option<ProvenResult>>, Arc<BlockResultProof>), ReplicaFailure> {
         let describe_failure = || {
             let index = messages.first().map_or(0, |message| message.0);
             ReplicaFailure::from_invalid_answer(
@@ -147,7 +148,7 @@ impl Group {
             let proof = ResultProof { format_version: FORMAT_VERSION, inclusion, proof: proof.clone() };
             (result.len() <= MAX_RESULT_BYTES).then_some(ProvenResult { result, proof })
         };
-        Ok(messages.iter().zip(block.results).map(prove_result).collect())
+        Ok((messages.iter().zip(block.results).map(prove_result).collect(), proof))
     }
 
     /// Asks the member that sent the receipt of `saved` for the results of all messages in that reply. A failure only costs
@@ -164,7 +165,7 @@ impl Group {
         let call = |mut stub: Stub| async move { stub.get_results(request).await };
         let block = self.call_replica(saved.replica, call).await.ok()?.blocks.into_iter().next()?;
         let messages = Vec::from_iter(indexes.into_iter().zip(proto::decode_digests(&block.message_ids)));
-        let results = self.verify_block_results(saved.replica, &messages, block).await.ok()?;
+        let (results, _) = self.verify_block_results(saved.replica, &messages, block).await.ok()?;
         Some(results.into_iter().flatten().map(|proven| (proven.proof.inclusion.index, proven)).collect())
     }
 

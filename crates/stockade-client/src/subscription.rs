@@ -28,7 +28,7 @@ use crate::{
     log_position::{BlockStatus, LogPosition},
     proto,
     query::{find_established_refusal, shuffle_followers, shuffle_members},
-    reads::verify_page,
+    reads::{VerifiedPage, verify_page},
 };
 
 /// Also the greatest age of a recent block.
@@ -97,11 +97,12 @@ async fn read_pages(
         pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
     {
         progress.is_verifying.store(true, Ordering::Relaxed);
-        let (messages, position) = verify_page(group, replica, request, page).await?;
+        let VerifiedPage { messages, position, result_proofs } =
+            verify_page(group, replica, request, page).await?;
         if !messages.is_empty() {
             group.confirm_history(replica).await?;
         }
-        if group.confirm_page_results(&messages).await != Ok(true) {
+        if group.confirm_page_results(&result_proofs).await != Ok(true) {
             let detail = "fewer than a quorum have signed the page's results, and no quorum confirms that their keys are current";
             return Err(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));
         }

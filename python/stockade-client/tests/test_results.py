@@ -168,3 +168,35 @@ def test_consecutive_results_are_read_ahead(shared_group, client, create_mocked_
     assert requests[0] == [0] and len(requests) < 30
     assert [proven.result for proven in reader.wait_for_proven_results([9, 2, 9])] == [b"9", b"2", b"9"]
     assert requests[-1] == [2, 9]
+
+
+def test_true_proof_of_a_height_does_not_confirm_another_one_with_a_retired_key(create_group, create_mocked_client):
+    group = create_group(replica_count=5)
+    group.start_replicas(range(5))
+    group.wait_until_ready()
+
+    def create_handlers(replica):
+        def handle_results(forward, request, context):
+            group_id, (first_index, *later_indexes) = reader.group.group_id, request.indexes
+            true_keys = read_keys(group, (1, 2, 3, 4))
+            first_keys, first_result = (read_keys(group, (0, 1)), b"false") if is_hostile else (true_keys, b"true")
+            blocks = [prove_result(group_id, first_keys, first_index, first_result)]
+            blocks += [prove_result(group_id, true_keys, index, b"true") for index in later_indexes]
+            return pb.ResultsResponse(blocks=blocks)
+
+        return {"GetResults": handle_results}
+
+    is_hostile = False
+    reader = create_mocked_client(
+        {replica: create_handlers(replica) for replica in range(5)}, range(5), group, timeout_s=3
+    )
+    options = ["--json", "--config", group.get_config_path(1), "--remove", 0]
+    proposal_id = json.loads(group.run_command("member", "propose", *options))["id"]
+    for replica in (2, 3, 4):
+        group.run_command("member", "approve", "--config", group.get_config_path(replica), proposal_id)
+    with Client(group.group_file) as observer:
+        while observer.refresh_epochs() == 0:
+            observer.submit_message(b"closes the epoch")
+    is_hostile = True
+    with pytest.raises(UnavailableError, match="retired keys"):
+        reader.wait_for_proven_results([0, 1])

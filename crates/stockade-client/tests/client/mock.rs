@@ -23,7 +23,7 @@ use tokio_stream::StreamExt;
 use tokio_util::io::InspectReader;
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, transport::Server};
 
-use crate::result_mock::{create_result_response, to_results_response};
+use crate::result_mock::{add_page_results, create_result_response, to_results_response};
 
 const SERVER_COUNT: usize = 5;
 
@@ -49,6 +49,10 @@ pub enum Behavior {
     AlterPayload,
     /// Proves an altered result with three copies of its own signature.
     RepeatResultSignature,
+    /// Sends a block as two sections of a page, the first with the true results and the second with forged ones.
+    SplitResultSections,
+    /// Forges results above the limit, which the client returns without a proof.
+    ForgeOversizedResults,
     /// Claims that the log is empty and that every message has expired.
     HideLog,
     /// Claims that the log is empty and that every message is unknown.
@@ -303,7 +307,12 @@ impl Log {
     }
 
     /// Returns at most two blocks.
-    fn read_page(&self, replica: usize, from_index: u64) -> proto::Page {
+    fn read_page(&self, replica: usize, from_index: u64, has_results: bool) -> proto::Page {
+        let page = self.read_messages(replica, from_index);
+        if has_results { add_page_results(self, replica, page) } else { page }
+    }
+
+    fn read_messages(&self, replica: usize, from_index: u64) -> proto::Page {
         let behavior = self.behaviors[replica];
         let log = if behavior == Behavior::ServeAbandonedLog { &self.abandoned_blocks } else { &self.blocks };
         if let Some(newest) = log.last().filter(|_| from_index > u64::MAX / 2) {
@@ -453,7 +462,8 @@ impl Stockade for MockReplica {
             let _turn = self.downlink.lock().await;
             tokio::time::sleep(slice).await;
         }
-        Ok(Response::new(self.log.lock().unwrap().read_page(self.index, request.get_ref().from_index)))
+        let proto::ReadRequest { from_index, results: has_results, .. } = *request.get_ref();
+        Ok(Response::new(self.log.lock().unwrap().read_page(self.index, from_index, has_results)))
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
@@ -465,8 +475,8 @@ impl Stockade for MockReplica {
         if let log = self.log.lock().unwrap()
             && log.behaviors[self.index] == Behavior::SinglePage
         {
-            let page = log.read_page(self.index, request.get_ref().from_index);
-            let page = if page.sections.is_empty() { log.read_page(self.index, u64::MAX) } else { page };
+            let page = log.read_messages(self.index, request.get_ref().from_index);
+            let page = if page.sections.is_empty() { log.read_messages(self.index, u64::MAX) } else { page };
             return Ok(Response::new(Box::pin(tokio_stream::once(Ok(page)))));
         }
         let (replica, mut next_index) = (self.clone(), request.get_ref().from_index);
@@ -478,7 +488,11 @@ impl Stockade for MockReplica {
                     let block_proof = encode(&log.blocks[page_index / 70].proof).into();
                     return Ok(proto::Page { block_proof, ..Default::default() });
                 }
-                let page = replica.log.lock().unwrap().read_page(replica.index, next_index);
+                let page = replica.log.lock().unwrap().read_page(
+                    replica.index,
+                    next_index,
+                    request.get_ref().results,
+                );
                 next_index += page.sections.iter().map(|section| section.messages.len() as u64).sum::<u64>();
                 Ok(page)
             });

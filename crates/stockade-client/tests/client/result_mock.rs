@@ -1,5 +1,7 @@
 //! The results of the mock replicas, each in a block of its own.
 
+use std::ops::Range;
+
 use stockade_client::proto;
 use stockade_types::{testing::TestGroup, *};
 
@@ -67,4 +69,64 @@ pub fn to_results_response(response: proto::ResultResponse) -> proto::ResultsRes
         ..Default::default()
     };
     proto::ResultsResponse { blocks: vec![block] }
+}
+
+/// The page starts with a whole block. A hostile replica uses the first epoch's keys: two for a forged proof, and a quorum
+/// for a true one.
+pub fn add_page_results(log: &Log, replica: usize, mut page: proto::Page) -> proto::Page {
+    let Some(section) = page.sections.drain(..).next() else { return page };
+    let summary = borsh::from_slice::<BlockProof>(&page.block_proof).unwrap().summaries[0];
+    let ids = Vec::from_iter(
+        log.list_messages()[summary.first_index as usize..]
+            .iter()
+            .take(section.messages.len())
+            .map(Message::get_id),
+    );
+    let genesis = TestGroup::new(4);
+    let keys = if log.behaviors[replica] == Behavior::Honest { &log.signers } else { &genesis };
+    let create_section = |leaves: Range<u32>, result: &[u8], signers: &[usize]| {
+        let result_leaves =
+            (summary.first_index..).zip(&ids).map(|(index, &id)| compute_result_leaf(index, id, result));
+        let tree = MerkleTree::from_leaves(result_leaves.collect());
+        let statement = ResultStatement::from_blocks(&[BlockResults::new(&summary, tree.get_root())]);
+        let sign = |&signer: &usize| {
+            (
+                ReplicaId::from_index(signer),
+                keys.keys[signer].sign_statement(keys.membership.signing_id, &statement),
+            )
+        };
+        let certificate = ResultCertificate {
+            epoch: keys.membership.epoch.number,
+            statement,
+            signatures: signers.iter().map(sign).collect(),
+        };
+        let proof =
+            BlockResultProof { summary, root: tree.get_root(), position: 0, path: Vec::new(), certificate };
+        let results = proto::BlockResults {
+            results: leaves.clone().map(|_| result.to_vec().into()).collect(),
+            block_result_proof: encode(&proof).into(),
+            siblings: proto::encode_digests(&tree.get_multiproof(leaves.clone())),
+            ..Default::default()
+        };
+        proto::PageSection {
+            height: summary.height,
+            messages: section.messages[leaves.start as usize..leaves.end as usize].to_vec(),
+            siblings: proto::encode_digests(&MerkleTree::from_leaves(ids.clone()).get_multiproof(leaves)),
+            results: Some(results),
+        }
+    };
+    let message_count = summary.message_count;
+    page.sections = match log.behaviors[replica] {
+        Behavior::SplitResultSections => {
+            vec![
+                create_section(0..1, b"true", &[0, 1, 2]),
+                create_section(1..message_count, b"forged", &[0, 3]),
+            ]
+        }
+        Behavior::ForgeOversizedResults => {
+            vec![create_section(0..message_count, &[0; MAX_RESULT_BYTES + 1], &[0, 3])]
+        }
+        _ => vec![create_section(0..message_count, b"true", &[0, 1, 2])],
+    };
+    page
 }

@@ -188,3 +188,26 @@ async fn service_calls_wait_for_submit_timeout_while_every_member_refuses_connec
     );
     assert!(started_at.elapsed() >= submit_timeout, "both calls fail before submit_timeout");
 }
+
+#[tokio::test(start_paused = true)]
+async fn retired_key_and_a_hostile_member_forge_no_result_of_a_page() {
+    for behavior in [Behavior::SplitResultSections, Behavior::ForgeOversizedResults] {
+        for is_subscription in [false, true] {
+            let group = MockGroup::start(&[]);
+            group.lock_log().behaviors.fill(behavior);
+            group.lock_log().append_block(2, &[]);
+            let client = group.create_client(ClientConfig::default());
+            group.lock_log().replace_last_member();
+            let read_page = async || match is_subscription {
+                true => client.subscribe(0).with_results().receive_messages().await,
+                false => client.read_messages_with_results(0, 0).await,
+            };
+            let page = tokio::time::timeout(Duration::from_secs(20), read_page()).await;
+            assert!(!matches!(page, Ok(Ok(_))), "{behavior:?}, is_subscription={is_subscription}: {page:?}");
+            group.lock_log().behaviors.fill(Behavior::Honest);
+            let results =
+                read_page().await.unwrap().into_iter().map(|message| message.result.unwrap().result);
+            assert_eq!(Vec::from_iter(results), ["true", "true"]);
+        }
+    }
+}

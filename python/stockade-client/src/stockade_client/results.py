@@ -83,7 +83,8 @@ class ResultReader:
     def _fetch_results(self, indexes: Sequence[int], needs_quorum: bool = False) -> tuple[list[ProvenResult], Answer]:
         query, group = ResultsQuery(self._verifier, indexes, needs_quorum), self._connections.group
         results = QueryRun(self._connections, self._checker, query, 0).collect_result()
-        proofs = list({result.height: result._tree.proof for result in results}.values())
+        # By identity: a hostile member can send several proofs of one height.
+        proofs = list({id(result._tree): result._tree.proof for result in results}.values())
         epoch, expires_at = group.get_newest_epoch(), time.monotonic() + READ_AHEAD_LIFETIME_S
         return results, Answer(proofs, epoch, expires_at, self._verifier.has_quorums(proofs))
 
