@@ -26,6 +26,7 @@ mod segment;
 mod serving;
 mod signatures;
 mod store;
+mod stored_roots;
 #[cfg(test)]
 mod tests;
 mod valid_roots;
@@ -34,7 +35,7 @@ pub use buffer::ResultBuffer;
 pub use copy::{ResultCopyReport, copy_proven_results, copy_results, count_damaged_blocks};
 pub use memory::get_max_proof_memory_bytes;
 pub use prover::{ProvenResults, ResultLog, ResultProver};
-pub use reconciler::{FinalHead, ReconcilerContext, ResultClaims, ResultReconciler};
+pub use reconciler::{Contradiction, FinalHead, ReconcilerContext, ResultClaims, ResultReconciler};
 pub use recorder::{MAX_UNSYNCED_BLOCKS, Recording, ResultRecorder};
 pub use serving::MAX_RESPONSE_BYTES;
 pub use signatures::SignerGoal;

@@ -34,7 +34,9 @@ pub fn get_max_proof_memory_bytes(member_count: usize) -> u64 {
         MAX_RESPONSE_BYTES as u64 + (statement_count + MAX_LISTED_WINDOWS * WINDOW_BLOCKS) * item_bytes;
     let root_bytes = MAX_CACHED_FILES as u64 * (SPAN_BLOCKS + statement_count) * item_bytes
         + member_count as u64 * report_bytes;
+    // The check for contradictions has one response per member, and its roots.
     prover_bytes
+        + member_count as u64 * member_bytes
         + certificate_bytes
         + root_bytes
         + (MAX_BACKGROUND_JOBS + MAX_DEMANDED_JOBS) as u64 * job_bytes

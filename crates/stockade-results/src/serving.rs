@@ -44,6 +44,9 @@ impl ResultProver {
             ResultRequest::Signature { first_height, last_height, known_root, .. } => {
                 encode(&self.sign_blocks(limit_heights(first_height, last_height), known_root)?)
             }
+            ResultRequest::StoredRoots { first_height, last_height, known_root, .. } => {
+                encode(&self.list_stored_roots(limit_heights(first_height, last_height), known_root)?)
+            }
             ResultRequest::Certificates { first_height, last_height, .. } => {
                 encode(&self.select_certificates(limit_heights(first_height, last_height))?)
             }

@@ -210,4 +210,6 @@ pub enum ResultRequest {
     /// Its kept statements of the whole windows up to the end of the first one's page, and its kept roots from
     /// `first_listed_height` on, in at most the last two windows.
     Roots { first_height: u64, last_height: u64, first_listed_height: u64, holder: ReplicaId },
+    /// The unsigned roots of its blocks, unless their statement has `known_root`, and the heights at which it has none.
+    StoredRoots { first_height: u64, last_height: u64, known_root: Digest, holder: ReplicaId },
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod artifacts;
+mod contradictions;
 mod counter;
 mod divergence;
 mod embedded;

@@ -5,6 +5,7 @@ use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::PathBuf};
 use serde_json::Value;
 use stockade_node::{MAX_RESULT_BYTES, NodeConfig};
 use stockade_replica::{Output, ServiceOutput};
+use stockade_types::ResultRequest;
 
 use crate::{
     counter::CounterGroup,
@@ -35,8 +36,19 @@ impl CounterGroup {
         retry_until_answered(|| self.group.get(replica, &format!("/v1/results/{index}"))).1["error"].clone()
     }
 
+    /// `pointer` selects a height in the stored findings.
     #[track_caller]
-    fn wait_for_error(&self, replica: usize, expected: &str) {
+    pub fn wait_for_finding(&self, replica: usize, pointer: &str) {
+        let path = self.group.configs[replica].data_directory.join("service-findings.json");
+        wait_until(&format!("replica {replica} has stored {pointer}"), || {
+            let findings: Option<Value> =
+                fs::read(&path).ok().map(|text| serde_json::from_slice(&text).unwrap());
+            findings.is_some_and(|findings| findings.pointer(pointer).is_some_and(Value::is_u64))
+        });
+    }
+
+    #[track_caller]
+    pub fn wait_for_error(&self, replica: usize, expected: &str) {
         wait_until(&format!("the service error of replica {replica} has {expected:?}"), || {
             let status = self.group.get_status(replica);
             status["service_state"] == "diverged"
@@ -45,8 +57,8 @@ impl CounterGroup {
     }
 }
 
-const MISMATCH: &str = "differ from the stored ones";
-const CONTRADICTION: &str = "f + 1 members had another state digest or other results";
+pub const MISMATCH: &str = "differ from the stored ones";
+pub const CONTRADICTION: &str = "f + 1 members had another state digest or other results";
 
 #[test]
 fn replay_under_another_rule_is_diverged_although_all_members_replay_alike() {
@@ -90,12 +102,7 @@ fn results_that_a_quorum_refutes_are_never_served_again_or_replaced() {
     let index = counters.save_with_result(0..3);
     counters.start_node(3);
     counters.wait_for_error(3, CONTRADICTION);
-    let findings_path = counters.group.configs[3].data_directory.join("service-findings.json");
-    wait_until("the refutation is stored", || {
-        let findings: Option<Value> =
-            fs::read(&findings_path).ok().map(|text| serde_json::from_slice(&text).unwrap());
-        findings.is_some_and(|findings| findings["refuted_height"].is_u64())
-    });
+    counters.wait_for_finding(3, "/refuted_height");
     // The state was never wrong, but that makes the results no better.
     counters.services[3].lock_state().offset = 0;
     counters.start_node(3);
@@ -112,19 +119,27 @@ fn results_that_a_quorum_refutes_are_never_served_again_or_replaced() {
 
 #[test]
 fn even_split_of_the_results_is_diverged_and_withdraws_none() {
-    let counters = CounterGroup::start(|_| {});
+    let mut counters = CounterGroup::start(|_| {});
     counters.save_with_result(0..4);
     counters.services[2..].iter().for_each(|service| service.lock_state().offset = 9);
-    let index = &counters.group.save_message(0, "add")["index"];
+    let saved = counters.group.save_message(0, "add");
     (0..4).for_each(|replica| counters.wait_for_error(replica, CONTRADICTION));
+    (0..4).for_each(|replica| counters.wait_for_finding(replica, "/contradiction/first_height"));
     // Until these two are reset, they are `f + 1` members that contradict the others.
     (2..4).for_each(|replica| counters.reset_service(replica, 0));
     (2..4).for_each(|replica| counters.wait_for_error(replica, MISMATCH));
     (0..2).for_each(|replica| counters.reset_service(replica, 0));
-    assert_eq!(
-        [0, 1, 2, 3].map(|replica| counters.group.wait_for_result(replica, index)),
-        ["2", "2", "11", "11"]
-    );
+    for replica in 0..4 {
+        assert_eq!(counters.group.get(replica, &format!("/v1/results/{}", saved["index"])).0, 503);
+        let files = counters.group.configs[replica].data_directory.join("results").read_dir().unwrap();
+        assert!(
+            files
+                .map(|file| file.unwrap().path())
+                .all(|path| !path.to_str().unwrap().ends_with(".withdrawn"))
+        );
+    }
+    (2..4).for_each(|replica| counters.withdraw_results(replica, saved["height"].as_u64().unwrap()));
+    (0..2).for_each(|replica| assert_eq!(counters.group.wait_for_result(replica, &saved["index"]), "2"));
 }
 
 #[test]
@@ -160,7 +175,14 @@ fn reset_after_an_even_split(
             if let Output::Service(ServiceOutput::Status(status)) = &mut output {
                 status.diverged_height = None;
             }
-            Some(output)
+            let has_roots = matches!(
+                output,
+                Output::Service(ServiceOutput::ResultResponse {
+                    request: ResultRequest::StoredRoots { .. },
+                    ..
+                })
+            );
+            (!has_roots).then_some(output)
         };
         let service = counters.services[replica].clone();
         counters.nodes[replica] = Some(counters.group.start_filtered_node(replica, service, hide_divergence));

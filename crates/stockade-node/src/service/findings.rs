@@ -10,6 +10,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use stockade_results::Contradiction;
 
 pub(super) const FINDINGS_FILE: &str = "service-findings.json";
 
@@ -20,6 +21,7 @@ pub(super) struct Findings {
     pub mismatch_height: Option<u64>,
     pub unconfirmed_height: Option<u64>,
     pub foreign_height: Option<u64>,
+    pub contradiction: Option<Contradiction>,
 }
 
 impl Findings {
@@ -38,6 +40,7 @@ impl Findings {
         let mut file = fs::File::create(&temporary_path)?;
         file.write_all(&serde_json::to_vec(self)?)?;
         file.sync_all()?;
-        fs::rename(temporary_path, path)
+        fs::rename(temporary_path, path)?;
+        fs::File::open(path.with_file_name("."))?.sync_all()
     }
 }

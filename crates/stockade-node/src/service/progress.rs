@@ -14,6 +14,7 @@ use std::{
 };
 
 use stockade_replica::{CatchUpStatus, Precedence, SnapshotSource};
+use stockade_results::Contradiction;
 use stockade_types::{DeliverySummary, HeightRanges, ReplicaId};
 
 use super::{
@@ -43,6 +44,8 @@ pub(super) struct Health {
     pub mismatch_height: Option<u64>,
     /// Beside `mismatch_height`: the stored results from this lower height on were neither compared nor signed by a quorum.
     pub unconfirmed_height: Option<u64>,
+    /// It concerns the stored results, so a reset of the service ends it only by withdrawing them.
+    pub contradiction: Option<Contradiction>,
     /// A quorum has passed these messages, and no source claims their results.
     pub unclaimed_indexes: HeightRanges,
     pub runtime_version: Option<String>,
@@ -57,7 +60,18 @@ impl Health {
     /// Returns a height at which `f + 1` members had another state than the one from which the service's state derives.
     pub fn get_disputed_height(&self) -> Option<u64> {
         let is_relevant = |height: &u64| Some(*height) != self.obsolete_snapshot_height;
-        self.catch_up.diverged_height.or(self.catch_up.disputed_snapshot_height.filter(is_relevant))
+        self.get_diverged_height().or(self.catch_up.disputed_snapshot_height.filter(is_relevant))
+    }
+
+    /// Returns a height at which `f + 1` members had another state digest or other results.
+    pub fn get_diverged_height(&self) -> Option<u64> {
+        self.catch_up.diverged_height.or(self.contradiction.map(|found| found.first_height))
+    }
+
+    /// Returns the lowest height from which the results may be those that a quorum has refuted.
+    pub fn get_refuted_height(&self) -> Option<u64> {
+        let contradicted_height = self.contradiction.and_then(|found| found.refuted_height);
+        self.catch_up.refuted_height.into_iter().chain(contradicted_height).min()
     }
 }
 
@@ -83,15 +97,24 @@ pub(super) struct Progress {
 impl Progress {
     pub fn new(config: &ServiceConfig, delivered_height: u64, findings: Findings) -> Self {
         let outage = Outage::new(ServiceState::Down, "the service has not reported its height yet".into());
-        let Findings { diverged_height, refuted_height, mismatch_height, unconfirmed_height, foreign_height } =
-            findings;
+        let Findings {
+            diverged_height,
+            refuted_height,
+            mismatch_height,
+            unconfirmed_height,
+            foreign_height,
+            contradiction,
+        } = findings;
         let catch_up = CatchUpStatus { diverged_height, refuted_height, ..CatchUpStatus::default() };
         Self {
             max_lag_blocks: config.max_lag_blocks.get(),
             max_lag_ms: config.max_lag_ms.get(),
             delivered_height: delivered_height.into(),
             // A service that reports a lower height has been reset.
-            applied_height: diverged_height.unwrap_or(0).into(),
+            applied_height: diverged_height
+                .or(contradiction.map(|found| found.first_height))
+                .unwrap_or(0)
+                .into(),
             is_stopped: AtomicBool::default(),
             is_paused: AtomicBool::default(),
             checkpoints: Mutex::default(),
@@ -101,6 +124,7 @@ impl Progress {
                 foreign_height,
                 mismatch_height,
                 unconfirmed_height,
+                contradiction,
                 catch_up,
                 ..Health::default()
             }),
@@ -129,9 +153,31 @@ impl Progress {
 
     pub fn get_findings(&self) -> Findings {
         let health = lock(&self.health);
-        let Health { mismatch_height, unconfirmed_height, foreign_height, .. } = *health;
+        let Health { mismatch_height, unconfirmed_height, foreign_height, contradiction, .. } = *health;
         let CatchUpStatus { diverged_height, refuted_height, .. } = health.catch_up;
-        Findings { diverged_height, refuted_height, mismatch_height, unconfirmed_height, foreign_height }
+        Findings {
+            diverged_height,
+            refuted_height,
+            mismatch_height,
+            unconfirmed_height,
+            foreign_height,
+            contradiction,
+        }
+    }
+
+    pub fn set_contradiction(&self, contradiction: Option<Contradiction>) {
+        let previous = std::mem::replace(&mut lock(&self.health).contradiction, contradiction);
+        if let (None, Some(Contradiction { first_height, .. })) = (previous, contradiction) {
+            tracing::error!(
+                height = first_height,
+                "f + 1 members have other results, so the service answers nothing"
+            );
+        }
+    }
+
+    /// Returns whether `f + 1` members contradict stored results at or below `height`.
+    pub fn has_contradiction_up_to(&self, height: u64) -> bool {
+        lock(&self.health).contradiction.is_some_and(|found| found.first_height <= height)
     }
 
     /// Returns whether the service's state is foreign, or `f + 1` members contradict it.
@@ -223,6 +269,14 @@ impl Progress {
             let message = format!(
                 "the service has diverged: at height {height}, f + 1 members had another state digest or other \
                  results{runtime} go back to the rules that wrote the group's results, and only then reset its state"
+            );
+            (ServiceState::Diverged, message)
+        } else if let Some(Contradiction { first_height: height, .. }) = health.contradiction {
+            let message = format!(
+                "the service has diverged: at height {height}, f + 1 members had another state digest or other results \
+                 than the stored ones; go back to the rules that wrote the group's results, and only then reset its \
+                 state. If the stored ones are right, it continues once those members have withdrawn theirs; see \
+                 `stockade replica withdraw-results --help`"
             );
             (ServiceState::Diverged, message)
         } else if health.applying_since.is_some_and(|since| since.elapsed() > APPLY_TIMEOUT) {

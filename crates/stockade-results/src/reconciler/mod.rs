@@ -13,6 +13,7 @@
 mod comparison;
 mod completeness;
 mod context;
+mod contradictions;
 mod job;
 mod signing;
 mod targets;
@@ -27,12 +28,14 @@ use stockade_types::{
 use self::{
     comparison::Comparison,
     completeness::Completeness,
+    contradictions::ContradictionCheck,
     job::{Job, Priority},
     targets::Targets,
 };
 use crate::{ResultProver, certificates::get_window, serving::MAX_RESPONSE_BYTES};
 pub use context::{FinalHead, ReconcilerContext, ResultClaims};
 use context::{MAX_RANGES, SCRUB_DELAY};
+pub use contradictions::Contradiction;
 
 pub(crate) const MAX_BACKGROUND_JOBS: usize = 4;
 pub(crate) const MAX_DEMANDED_JOBS: usize = 2;
@@ -73,6 +76,7 @@ pub struct ResultReconciler {
     keys: Option<(Digest, Vec<PublicKey>)>,
     completeness: Completeness,
     comparison: Comparison,
+    contradiction_check: ContradictionCheck,
     contradicted_height: Option<u64>,
 }
 
@@ -110,6 +114,7 @@ impl ResultReconciler {
             paused_until: Instant::default(),
             keys: None,
             completeness: Completeness::default(),
+            contradiction_check: ContradictionCheck::default(),
             contradicted_height: None,
         }
     }
@@ -120,6 +125,7 @@ impl ResultReconciler {
             .iter()
             .flat_map(|job| job.list_needs(claims))
             .chain(self.comparison.list_needs(claims))
+            .chain(self.contradiction_check.list_needs())
             .collect()
     }
 
@@ -144,9 +150,18 @@ impl ResultReconciler {
         self.contradicted_height.take()
     }
 
+    /// Only a member finds one. Its driver stores it, and passes it to [`Self::restore_contradiction`] after a restart.
+    pub fn get_contradiction(&self) -> Option<Contradiction> {
+        self.contradiction_check.contradiction
+    }
+
+    pub fn restore_contradiction(&mut self, contradiction: Option<Contradiction>) {
+        self.contradiction_check.contradiction = contradiction;
+    }
+
     /// Returns whether only a new claim can cause work.
     pub fn is_idle(&self, claims: &ResultClaims) -> bool {
-        claims.is_empty() && self.jobs.is_empty()
+        claims.is_empty() && self.jobs.is_empty() && self.get_contradiction().is_none()
     }
 
     /// Returns when the next window may be inspected, if one is waiting.
@@ -167,6 +182,7 @@ impl ResultReconciler {
     ) -> io::Result<()> {
         let body = if body.len() <= MAX_RESPONSE_BYTES { body } else { &[] };
         self.comparison.handle_response(context, peer, request, body);
+        self.contradiction_check.handle_response(peer, request, body);
         for job in &mut self.jobs {
             let unreadable_count = job.targets.iter_unreadable().count();
             job.handle_response(&self.prover, context, (peer, request), body)?;
@@ -212,6 +228,7 @@ impl ResultReconciler {
         }
         outcome = outcome.and(self.completeness.settle_ranges(&self.prover, context));
         outcome = outcome.and(self.comparison.advance_pass(&self.prover, context, self.queued_height));
+        outcome = outcome.and(self.contradiction_check.advance_round(&self.prover, context));
         if context.claims.is_empty() {
             return outcome;
         }
@@ -320,6 +337,9 @@ impl ResultReconciler {
             seeks_quorum,
         )
         .inspect_err(|_| self.failed_heights.insert_range(heights.clone()))?;
+        if !targets.blocks.is_empty() {
+            self.contradiction_check.add_heights(&self.prover, heights.clone());
+        }
         self.suspect_heights.remove_range(heights);
         let read_bytes = targets.read_bytes;
         let mut job = Job::new(&self.prover, targets, priority, start_height);

@@ -1,5 +1,6 @@
 //! Seven members whose reconcilers exchange requests on a virtual clock, beside members that lie.
 
+mod contradictions;
 mod roots;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

@@ -124,7 +124,9 @@ impl Replication for MockUpstream {
     ) -> Result<Response<proto::ReplicationResponse>, Status> {
         let [certificates, results] = self.result_responses.lock().unwrap().clone();
         let body = match borsh::from_slice(&request.get_ref().request).unwrap() {
-            ResultRequest::Signature { .. } | ResultRequest::Roots { .. } => vec![255; 100],
+            ResultRequest::Signature { .. }
+            | ResultRequest::Roots { .. }
+            | ResultRequest::StoredRoots { .. } => vec![255; 100],
             ResultRequest::Certificates { .. } => {
                 self.certificate_request_count.fetch_add(1, Ordering::Relaxed);
                 certificates

@@ -106,8 +106,9 @@ impl Applier {
         }
         let height = self.application.get_applied_height().map_err(describe_error)?;
         let findings = self.progress.get_findings();
-        self.result_history.is_repairing |=
-            height == 0 && findings.diverged_height.or(findings.mismatch_height).is_some();
+        self.result_history.is_repairing |= height == 0
+            && (findings.diverged_height.or(findings.mismatch_height).is_some()
+                || findings.contradiction.is_some());
         if height != self.recorder.get_height() {
             self.result_history.base_height = height;
         }
@@ -166,7 +167,7 @@ impl Applier {
         if height > 0 {
             return Ok(());
         }
-        let refuted_height = lock(&self.progress.health).catch_up.refuted_height;
+        let refuted_height = lock(&self.progress.health).get_refuted_height();
         if let Some(first_height) = refuted_height {
             let heights =
                 self.results.store.withdraw_results(first_height).map_err(blocks::describe_store_failure)?;

@@ -39,9 +39,8 @@ impl Applier {
     /// A diverged service's snapshot is not signed. Only a required snapshot can fail the call, and it needs no
     /// `timestamp_ms`.
     pub(super) fn create_due_snapshot(&self, height: u64, timestamp_ms: Option<u64>) -> Result<(), Outage> {
-        let is_allowed = |_: &_| {
-            !self.jobs.is_creating() && lock(&self.progress.health).catch_up.diverged_height.is_none()
-        };
+        let is_allowed =
+            |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).get_diverged_height().is_none();
         let checkpoint = self.progress.take_checkpoint(height);
         let is_required = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_required);
         let is_selected = checkpoint.is_some()

@@ -34,7 +34,9 @@ pub(super) struct FetchThread {
 
 impl FetchThread {
     pub fn new(results: Arc<Results>) -> Self {
-        let (reconciler, started_at) = (ResultReconciler::new(results.prover.clone()), time::Instant::now());
+        let (mut reconciler, started_at) =
+            (ResultReconciler::new(results.prover.clone()), time::Instant::now());
+        reconciler.restore_contradiction(lock(&results.progress.health).contradiction);
         Self {
             results,
             reconciler,
@@ -130,6 +132,7 @@ impl FetchThread {
         if let Some(height) = self.reconciler.take_contradicted_height() {
             results.report_contradiction(height);
         }
+        results.progress.set_contradiction(self.reconciler.get_contradiction());
         if !demands.is_empty() {
             results.arrivals.send_replace(());
         }

@@ -306,10 +306,15 @@ impl Results {
         self.fetch_queue.send_event(FetchEvent::Response { peer, request, body });
     }
 
-    /// Blocks on the disk. A replica whose service is disputed signs nothing.
+    /// Blocks on the disk. A replica whose service is disputed signs nothing, and passes on no proof of contradicted results.
     pub fn serve_request(&self, request: ResultRequest) -> Vec<u8> {
-        let is_refused = matches!(request, ResultRequest::Signature { .. } | ResultRequest::Roots { .. })
-            && self.progress.is_disputed();
+        let is_refused = match request {
+            ResultRequest::Signature { .. } | ResultRequest::Roots { .. } => self.progress.is_disputed(),
+            ResultRequest::Certificates { last_height, .. } => {
+                self.progress.has_contradiction_up_to(last_height)
+            }
+            _ => false,
+        };
         let body = (!is_refused).then(|| self.prover.serve_request(request).ok()).flatten();
         // The requester would repeat a request that gets no body.
         body.unwrap_or_else(|| vec![0])

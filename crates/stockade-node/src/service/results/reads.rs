@@ -115,8 +115,8 @@ impl Results {
         self.prover.get_signer().is_none() && height <= self.store.get_last_height()
     }
 
-    /// Stops a follower's service, whose results at `height` differ from those of `f + 1` members. A member's replica
-    /// finds that in the signatures that its peers broadcast.
+    /// Stops a follower's service, whose results at `height` differ from those of `f + 1` members. A member finds a
+    /// [`stockade_results::Contradiction`] instead.
     pub(super) fn report_contradiction(&self, height: u64) {
         let refuted_height = lock(&self.progress.health).catch_up.refuted_height;
         if self.prover.get_signer().is_none()

@@ -1,0 +1,64 @@
+//! A member's unsigned response to [`stockade_types::ResultRequest::StoredRoots`].
+//!
+//! Invariant: a height is absent only if the member has withdrawn its results, or holds its block and has passed it
+//! without results. A block that it has pruned or has yet to apply is neither listed nor absent.
+
+use std::{io, ops::RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{BlockResults, Digest, HeightRanges, ResultStatement};
+
+use crate::ResultProver;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum StoredRoots {
+    /// It is the body of a failed request too.
+    Unknown,
+    /// The statement of the member's blocks has the requested root.
+    Equal,
+    /// `blocks` are in ascending order of height.
+    Different { blocks: Vec<BlockResults>, absent_heights: HeightRanges },
+}
+
+impl StoredRoots {
+    /// Returns what the member has in place of the requester's block `own`.
+    pub fn find_block(&self, own: BlockResults) -> Option<BlockResults> {
+        match self {
+            Self::Unknown => None,
+            Self::Equal => Some(own),
+            Self::Different { blocks, .. } => {
+                blocks.binary_search_by_key(&own.height, |block| block.height).ok().map(|index| blocks[index])
+            }
+        }
+    }
+
+    pub fn is_absent(&self, height: u64) -> bool {
+        matches!(self, Self::Different { absent_heights, .. } if absent_heights.contains_height(height))
+    }
+}
+
+impl ResultProver {
+    /// `heights` lie in one window.
+    pub(crate) fn list_stored_roots(
+        &self,
+        heights: RangeInclusive<u64>,
+        known_root: Digest,
+    ) -> io::Result<StoredRoots> {
+        // In this order, the list has every block up to `passed_height` that has results.
+        let passed_height = self.store.get_durable_height();
+        let blocks = self.list_known_blocks(heights.clone(), self.get_valid_roots().as_ref())?;
+        if ResultStatement::from_blocks(&blocks).root == known_root {
+            return Ok(StoredRoots::Equal);
+        }
+        let passed_heights = self.store.get_pruned_height().max(1)..=passed_height;
+        let mut absent_heights = HeightRanges::default();
+        for height in heights {
+            let is_absent = self.store.is_withdrawn(height)
+                || (passed_heights.contains(&height)
+                    && blocks.binary_search_by_key(&height, |block| block.height).is_err()
+                    && self.log.read_summary(height)?.is_some());
+            absent_heights.extend(is_absent.then_some(height..=height));
+        }
+        Ok(StoredRoots::Different { blocks, absent_heights })
+    }
+}
