@@ -29,7 +29,7 @@ pub struct EchoTimes {
     leader: Option<ReplicaId>,
 }
 
-/// Returns whether the slices that `peer` claims to forward do not arrive. A member that the leader gives none claims none.
+/// Returns whether the slices that `peer` claims to have sent here do not arrive. A member that the leader gives none claims none.
 fn is_withholding_slices(peer: &Peer) -> bool {
     usize::from(peer.unfulfilled_claim_count) > crate::VOTES_PER_PHASE
 }

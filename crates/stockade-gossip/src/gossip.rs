@@ -79,7 +79,9 @@ struct Quotas {
     responses: TokenBucket,
     /// Indexed by [`CheckPurpose`].
     signature_checks: [TokenBucket; CheckPurpose::Relay as usize + 1],
+    /// The symbols that arrived from the member, and those of the leader that were sent to it.
     symbol_count: u64,
+    forwarded_count: u64,
 }
 
 impl Quotas {
@@ -90,6 +92,7 @@ impl Quotas {
                 TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST)
             }),
             symbol_count: 0,
+            forwarded_count: 0,
         }
     }
 }
@@ -123,7 +126,6 @@ pub struct Gossip<A> {
     forwarding_deadline: Instant,
     /// When this member last sent a prepare vote, unless the end of a slice has arrived since.
     prepared_at: Option<Instant>,
-    forwarded_count: u64,
     long_slices_until: Instant,
     transmits: VecDeque<Transmit>,
 }
@@ -147,7 +149,6 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             small_symbols: create_small_symbol_quota(&limits),
             forwarding_deadline: Instant::default(),
             prepared_at: None,
-            forwarded_count: 0,
             long_slices_until: Instant::default(),
             transmits: VecDeque::new(),
         }
@@ -359,8 +360,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         self.links.get_available(peer, CreditKind::BatchBytes) >= Some(get_charge(encoding))
     }
 
-    /// Omits the symbols for which the peer has granted no credit.
-    fn send_symbols(&mut self, peer: ReplicaId, symbols: &[Symbol]) {
+    /// Omits the symbols for which the peer has granted no credit. Returns how many it has sent.
+    fn send_symbols(&mut self, peer: ReplicaId, symbols: &[Symbol]) -> u64 {
+        let mut sent_count = 0;
         for symbol in symbols.iter().take_while(|symbol| {
             self.links.try_spend(peer, CreditKind::SymbolBytes, get_charge(&symbol.frame), 0)
         }) {
@@ -370,7 +372,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
                 Channel::Batch
             };
             self.transmits.push_back(Transmit { peer, channel, frame: symbol.frame.clone() });
+            sent_count += 1;
         }
+        sent_count
     }
 
     /// Codes the concatenation of `parts` for the other members. `None` if it is empty or longer than [`MAX_BODY_BYTES`].
@@ -437,9 +441,8 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
                 && (symbol.frame.len() >= MIN_LARGE_DATAGRAM_BYTES
                     || self.small_symbols.try_consume(received_at, 1))
         });
-        self.forwarded_count += symbols.len() as u64;
         for peer in (self.members - self.lagging).without(self.id).without(self.leader).iter() {
-            self.send_symbols(peer, &symbols);
+            self.quotas[peer.to_index()].forwarded_count += self.send_symbols(peer, &symbols);
         }
     }
 
@@ -525,8 +528,14 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         self.fetcher.get_counters(peer)
     }
 
-    /// Returns the number of symbols that `member` has sent here, or that this member has forwarded.
+    /// Returns the number of symbols that `member` has sent here.
     pub fn get_symbol_count(&self, member: ReplicaId) -> u64 {
-        if member == self.id { self.forwarded_count } else { self.quotas[member.to_index()].symbol_count }
+        self.quotas[member.to_index()].symbol_count
+    }
+
+    /// Returns the number of symbols that were forwarded to `peer`, which holds this member to it. The leader decides how
+    /// many symbols are omitted for lack of credit, so those do not count.
+    pub fn get_forwarded_count(&self, peer: ReplicaId) -> u64 {
+        self.quotas[peer.to_index()].forwarded_count
     }
 }

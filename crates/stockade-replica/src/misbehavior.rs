@@ -28,7 +28,7 @@ struct Observations {
     unvoted_block_count: u64,
     /// Its stall excess at the last report.
     stall_baseline: u64,
-    /// The symbols that it claims to have forwarded, and that value and the received ones at the last watch.
+    /// The symbols that it claims to have forwarded here, and that value and the received ones at the last watch.
     forwarded_count: u16,
     watched_counts: (u16, u64),
     skipped_interval_count: u32,

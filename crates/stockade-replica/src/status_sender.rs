@@ -35,7 +35,6 @@ struct Link {
 /// What a status says besides the votes and batch statements.
 pub(crate) struct StatusContent {
     pub position: PeerState,
-    pub forwarded_count: u16,
     /// An echo grants a read lease.
     pub may_echo: bool,
     pub is_leader: bool,
@@ -212,7 +211,7 @@ impl StatusSender {
                     .received
                     .filter(|_| content.may_echo && context.peers[peer].has_status_within(now, ECHO_TIMEOUT))
                     .map(|(_, offset_ms)| to_stamp(now).wrapping_add(offset_ms)),
-                forwarded_count: content.forwarded_count,
+                forwarded_count: gossip.get_forwarded_count(peer) as u16,
                 acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),
                 votes: self.votes.iter().flatten().filter(is_due).map(|(_, vote)| *vote).collect(),
                 batch,

@@ -209,7 +209,7 @@ fn count_forwarded_symbols(body_bytes: usize, interval_ms: usize) -> (u64, u64) 
     }
     assert_eq!(
         other.get_symbol_count(PEER),
-        relay.get_symbol_count(PEER),
+        relay.get_forwarded_count(other_id),
         "the relay misstates forwarded_count"
     );
     (relay.get_symbol_count(SOURCE), other.get_symbol_count(PEER))

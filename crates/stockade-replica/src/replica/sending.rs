@@ -151,7 +151,6 @@ impl Replica {
         }
         let content = StatusContent {
             position,
-            forwarded_count: self.gossip.get_symbol_count(group.id) as u16,
             may_echo: !has_signed_pending_recovery(orderer.get_signing_state(), &group.known_epochs),
             is_leader: is_live && self.get_leader() == group.id,
             block_interval: orderer

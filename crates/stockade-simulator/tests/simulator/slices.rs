@@ -135,6 +135,26 @@ fn reports_no_member_that_restarts_once_per_watch_interval() -> TestResult {
     Ok(())
 }
 
+/// The leader also gives hosts 5 and 6 slices of bodies that do not exist, for which the other relays grant no credit.
+#[test]
+fn reports_no_member_that_the_leader_gives_surplus_slices() -> TestResult {
+    let surplus =
+        stockade_gossip::CodedBody::encode(to_replica(0), MEMBER_COUNT - 1, vec![0; 100_000]).unwrap();
+    let slice = surplus.symbols[..surplus.symbols[0].layout.slice_length].to_vec();
+    let add_surplus = create_editor(move |context, peer, frame| {
+        let is_victim = context.identity.replica == to_replica(0) && peer >= to_replica(5);
+        let symbols = slice.iter().filter(|_| is_victim && get_proposal(&frame).is_some());
+        let symbols = Vec::from_iter(symbols.cloned().map(Frame::Symbol));
+        [frame].into_iter().chain(symbols).collect()
+    });
+    let mut simulation = start_steady_group(create_config(Some(add_surplus), [0, 1]))?;
+    run_load(&mut simulation, &[3], 100, 600)?;
+    assert!(simulation.get_throttled().is_empty(), "the leader exceeded its credit");
+    assert_eq!(get_highest_view(&simulation), 0);
+    assert_eq!(get_reported_members(&simulation, [0, 1], Reason::PartialAdverts), MemberSet::EMPTY);
+    Ok(())
+}
+
 /// The leader gives host 6 its proposals but no slice, so that host 6 votes and forwards nothing.
 #[test]
 fn reports_no_member_that_the_leader_gives_no_slice() -> TestResult {
