@@ -131,9 +131,9 @@ fn saves_every_admitted_message_while_a_parameter_is_lowered() -> TestResult {
     Ok(())
 }
 
-/// Host 1 holds pooled entries, and is paused with admitted messages while hostile lanes fill the pool.
-#[test]
-fn reports_admitted_messages_that_delivery_skips() -> TestResult {
+/// Host 1 holds pooled entries, and is paused with admitted messages while hostile lanes fill the pool. Returns how many
+/// of those were admitted, saved and reported as dropped.
+fn fill_pool_beside_admitted_messages() -> Result<[u64; 3], Violation> {
     let mut simulation = start_group_with_table(7, 1_400)?;
     mute_lanes(&mut simulation, 5);
     offer_load(&mut simulation, 1..2, 60, 1)?;
@@ -146,9 +146,22 @@ fn reports_admitted_messages_that_delivery_skips() -> TestResult {
     simulation.apply_fault(Fault::Resume(1))?;
     simulation.run_for(Duration::from_secs(2))?;
     assert!(admitted_count > 0);
-    assert_eq!(count_saved_messages(&mut simulation)?, first_count);
-    assert_eq!(simulation.get_dropped_count() as u64, admitted_count);
+    let saved_count = count_saved_messages(&mut simulation)? - first_count;
+    Ok([admitted_count, saved_count, simulation.get_dropped_count() as u64])
+}
+
+#[test]
+fn reports_admitted_messages_that_delivery_skips() -> TestResult {
+    let [admitted_count, saved_count, dropped_count] = fill_pool_beside_admitted_messages()?;
+    assert_eq!((saved_count, dropped_count), (0, admitted_count));
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "admitted messages were not saved")]
+fn saves_admitted_messages_while_hostile_lanes_fill_the_pool() {
+    let [admitted_count, saved_count, _] = fill_pool_beside_admitted_messages().unwrap();
+    assert_eq!(saved_count, admitted_count, "admitted messages were not saved");
 }
 
 fn is_table_full(simulation: &Simulation, host: HostId) -> bool {
