@@ -75,6 +75,18 @@ impl LaneBuffer {
         head
     }
 
+    /// Stores a batch above the chain, in place of any other with its sequence.
+    fn insert_batch(&mut self, batch: Arc<Batch>, base: LaneTip) {
+        if batch.header.sequence <= self.advance_base(base).sequence {
+            return;
+        }
+        self.charged_bytes += batch.charge_bytes;
+        self.memory_bytes += get_memory_bytes(&batch);
+        if let Some(replaced) = self.batches.insert(batch.header.sequence, batch) {
+            self.release_batch(&replaced);
+        }
+    }
+
     fn release_batch(&mut self, batch: &Batch) {
         self.charged_bytes -= batch.charge_bytes;
         self.memory_bytes -= get_memory_bytes(batch);
@@ -200,7 +212,10 @@ impl LaneCollector {
             if buffer.batches.is_empty() || buffer.waiting_since.is_none_or(|(_, tip)| tip != base) {
                 buffer.waiting_since = Some((self.arrival_count, base));
             }
-            self.insert_batch(Arc::new(batch), base, window_bytes);
+            buffer.insert_batch(Arc::new(batch), base);
+            while buffer.charged_bytes > window_bytes {
+                buffer.drop_highest_batch();
+            }
             self.evict_batches(Self::get_max_bytes(membership), get_base);
         } else if decoded.is_some() {
             buffer.unchained_bytes += encoding.len() as u64;
@@ -229,20 +244,9 @@ impl LaneCollector {
         }
     }
 
-    /// Stores a batch above the lane's chain, in place of any other with its sequence.
-    pub fn insert_batch(&mut self, batch: Arc<Batch>, base: LaneTip, window_bytes: u64) {
-        let buffer = self.lanes.entry(batch.header.lane).or_default();
-        if batch.header.sequence <= buffer.advance_base(base).sequence {
-            return;
-        }
-        buffer.charged_bytes += batch.charge_bytes;
-        buffer.memory_bytes += get_memory_bytes(&batch);
-        if let Some(replaced) = buffer.batches.insert(batch.header.sequence, batch) {
-            buffer.release_batch(&replaced);
-        }
-        while buffer.charged_bytes > window_bytes {
-            buffer.drop_highest_batch();
-        }
+    /// Stores an own batch. Nobody would send it again, so it is kept even beyond a window that was lowered.
+    pub fn insert_batch(&mut self, batch: Arc<Batch>, base: LaneTip) {
+        self.lanes.entry(batch.header.lane).or_default().insert_batch(batch, base);
     }
 
     /// Returns the sequence up to which the lane has no gap, which acknowledges those batches to their owner.

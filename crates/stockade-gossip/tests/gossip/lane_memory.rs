@@ -77,7 +77,7 @@ fn oldest_large_messages_complete_and_own_batches_stay_when_all_lanes_are_full()
     (0..WINDOW_BATCH_COUNT).fold(own_base, |parent, _| {
         let batch = seal_child(&group, parent);
         let tip = batch.to_tip();
-        collector.insert_batch(batch.into(), own_base, group.membership.epoch.parameters.lane_window_bytes);
+        collector.insert_batch(batch.into(), own_base);
         tip
     });
     let lanes: Vec<_> = (1..13).flat_map(|index| [get_lane(index, false), get_lane(index, true)]).collect();

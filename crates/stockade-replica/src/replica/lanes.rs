@@ -95,12 +95,8 @@ impl Replica {
     /// A proposal can leave without a sync, so `batch` must be one that the outbox has released.
     pub(super) fn collect_own_batch(&mut self, batch: Arc<stockade_types::Batch>) {
         if self.get_leader() == self.group.id {
-            let lane = batch.header.lane;
-            self.collector.insert_batch(
-                batch,
-                self.orderer.get_proposed_tip(lane),
-                self.group.membership.epoch.parameters.get_window_bytes(lane),
-            );
+            let base = self.orderer.get_proposed_tip(batch.header.lane);
+            self.collector.insert_batch(batch, base);
         }
     }
 

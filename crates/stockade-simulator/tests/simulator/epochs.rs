@@ -4,12 +4,12 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use stockade_consensus::Phase;
 use stockade_replica::{
-    CatchUpRequest,
+    Admission, CatchUpRequest,
     wire::{Artifact, Control, Frame},
 };
 use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::LeaderBlock};
 use stockade_types::{
-    BlockHeader, BlockProof, BlockRef, Digest, Epoch, EpochChainError, EpochProof, FORMAT_VERSION,
+    BlockHeader, BlockProof, BlockRef, Change, Digest, Epoch, EpochChainError, EpochProof, FORMAT_VERSION,
     HistoryRequest, Parameters, encode, testing::TestGroup,
 };
 
@@ -195,6 +195,30 @@ fn fetches_blocks_from_before_operators_lowered_the_lane_window() -> TestResult 
     change_membership(&mut simulation, MembershipChange::SetParameters(parameters))?;
     change_membership(&mut simulation, MembershipChange::Replace(to_replica(3)))?;
     simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn new_leader_orders_its_own_backlog_beyond_a_lowered_window() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.parameters = Parameters::for_new_group();
+    let parameters = Parameters { lane_window_bytes: 512 << 10, ..config.parameters.clone() };
+    let mut simulation = start_steady_group(config)?;
+    submit_approvals(
+        &mut simulation,
+        Change::SetLeaderOrder { leader_order: [0, 3].map(to_replica).to_vec() },
+    )?;
+    wait_for_honest_members(&mut simulation, |status| status.epoch == 1 && status.is_ready)?;
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        sender != 3 || !matches!(frame, Frame::Batch(_) | Frame::OverdueBatch(_))
+    });
+    for _ in 0..25 {
+        assert_eq!(offer_payload(&mut simulation, 3, 30_000), Admission::Admitted);
+    }
+    submit_approvals(&mut simulation, Change::SetParameters { parameters })?;
+    wait_for_honest_members(&mut simulation, |status| status.epoch == 2)?;
+    assert_eq!(simulation.get_status(3).unwrap().message_count, 0);
+    simulation.apply_fault(Fault::Crash(0))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(3).unwrap().message_count == 25)
 }
 
 fn is_epoch_proof_request(frame: &Frame) -> bool {
