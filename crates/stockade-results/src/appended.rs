@@ -28,6 +28,15 @@ use crate::{
 /// Nearly all reads and signatures are of the newest blocks, and would each search the slots.
 const MAX_RECENT_ENTRIES: usize = if cfg!(test) { 4 } else { 256 };
 
+/// A lower and an upper bound of the indexes that have a stored result.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredIndexes {
+    /// Each of these has one.
+    pub listed: HeightRanges,
+    /// These include every other one, and may include gaps.
+    pub unlisted: HeightRanges,
+}
+
 #[derive(Clone, Copy)]
 struct SegmentSize {
     size_bytes: u64,
@@ -212,27 +221,44 @@ impl AppendedSegments {
         Ok(blocks)
     }
 
-    /// Returns the indexes of the newest `max_run_count` runs without a gap, except those at `withdrawn` heights.
-    pub fn list_indexes(&self, max_run_count: usize, withdrawn: &HeightRanges) -> io::Result<HeightRanges> {
-        let (mut height, first_height) = (self.get_last_height(), self.get_first_height().unwrap_or(0));
+    /// Lists the newest `max_run_count` runs without a gap, except the results at `withdrawn` heights.
+    pub fn list_indexes(&self, max_run_count: usize, withdrawn: &HeightRanges) -> io::Result<StoredIndexes> {
+        let (mut height, mut indexes) = (self.get_last_height(), StoredIndexes::default());
+        let Some(first_height) = self.get_first_height() else { return Ok(indexes) };
         let find_entry = |height| self.find_last_entry(height);
-        let mut indexes = HeightRanges::default();
         for _ in 0..max_run_count {
             let Some(entry) = find_entry(height)? else { break };
-            indexes.insert_range(entry.run_start.index..=entry.chain.end_index.saturating_sub(1));
+            indexes.listed.insert_range(entry.run_start.index..=entry.chain.end_index.saturating_sub(1));
             height = entry.run_start.height.saturating_sub(1);
         }
         let find_end_index =
-            |height| find_entry(height).map(|entry| entry.map_or(0, |entry| entry.chain.end_index));
-        // A run can start in a pruned segment.
-        let pruned = 0..find_entry(first_height)?.map_or(0, |entry| entry.get_first_index());
-        let mut excluded = vec![pruned];
-        for heights in withdrawn.iter_ranges() {
-            excluded
-                .push(find_end_index(heights.start().saturating_sub(1))?..find_end_index(*heights.end())?);
+            |height| find_entry(height).map(|entry| entry.map(|entry| entry.chain.end_index));
+        // The limit or a damaged entry has ended the search above the oldest entry.
+        if height >= first_height {
+            let end_index = find_end_index(height)?.or(indexes.listed.get_first_height()).unwrap_or(u64::MAX);
+            indexes.unlisted.extend(end_index.checked_sub(1).map(|last_index| 0..=last_index));
         }
-        for range in excluded.into_iter().filter(|range| !range.is_empty()) {
-            indexes.remove_range(range.start..=range.end - 1);
+        for heights in withdrawn.iter_ranges() {
+            let below_height = heights.start().saturating_sub(1);
+            let first_index = find_end_index(below_height)?;
+            let Some(last_index) = find_end_index(*heights.end())?.and_then(|index| index.checked_sub(1))
+            else {
+                continue;
+            };
+            let excluded = HeightRanges::from(first_index.unwrap_or(0)..=last_index);
+            // A damaged entry hides where the withdrawn results start.
+            indexes.unlisted = match first_index.is_none() && below_height >= first_height {
+                true => indexes.unlisted.compute_union(&indexes.listed.compute_intersection(&excluded)),
+                false => indexes.unlisted.compute_difference(&excluded),
+            };
+            indexes.listed = indexes.listed.compute_difference(&excluded);
+        }
+        // A run can start in a pruned segment.
+        if let Some(last_index) =
+            find_entry(first_height)?.and_then(|entry| entry.get_first_index().checked_sub(1))
+        {
+            indexes.listed.remove_range(0..=last_index);
+            indexes.unlisted.remove_range(0..=last_index);
         }
         Ok(indexes)
     }

@@ -31,6 +31,7 @@ mod stored_roots;
 mod tests;
 mod valid_roots;
 
+pub use appended::StoredIndexes;
 pub use buffer::ResultBuffer;
 pub use copy::{ResultCopyReport, copy_proven_results, copy_results, count_damaged_blocks};
 pub use memory::get_max_proof_memory_bytes;

@@ -19,7 +19,7 @@ use stockade_types::{DeliverySummary, HeightRanges, is_bug_planted};
 
 use crate::{
     RESULT_DIRECTORY,
-    appended::AppendedSegments,
+    appended::{AppendedSegments, StoredIndexes},
     certificates::{CertificateStore, CertifiedBlocks},
     entry::Entry,
     files,
@@ -146,15 +146,21 @@ impl ResultStore {
         self.appended.sync_results()
     }
 
-    /// Returns the indexes whose results are stored and not withdrawn. Of the appended ones, it has the newest
-    /// `max_run_count` runs without a gap. It costs one lookup per run, so it finds no damage within a run.
+    /// Returns [`StoredIndexes::listed`] of [`Self::describe_stored_indexes`].
     pub fn list_stored_indexes(&self, max_run_count: usize) -> io::Result<HeightRanges> {
+        Ok(self.describe_stored_indexes(max_run_count)?.listed)
+    }
+
+    /// Returns the indexes whose results are stored and not withdrawn. Of the appended ones, it lists the newest
+    /// `max_run_count` runs without a gap. It costs one lookup per run, so it finds no damage within a run.
+    pub fn describe_stored_indexes(&self, max_run_count: usize) -> io::Result<StoredIndexes> {
         let (withdrawn, mut inserted) = (self.withdrawn.lock().clone(), self.inserted.list_indexes());
         for heights in withdrawn.iter_ranges() {
             let blocks = self.inserted.list_blocks(heights, false)?;
             blocks.iter().for_each(|block| inserted.remove_range(block.entry.get_indexes()));
         }
-        Ok(self.appended.list_indexes(max_run_count, &withdrawn)?.compute_union(&inserted))
+        let StoredIndexes { listed, unlisted } = self.appended.list_indexes(max_run_count, &withdrawn)?;
+        Ok(StoredIndexes { listed: listed.compute_union(&inserted), unlisted })
     }
 
     /// Returns the entries at `heights`, of any history. Inserted ones come first, since they replace damaged ones.

@@ -428,6 +428,33 @@ fn stored_indexes_exclude_gaps_withdrawn_blocks_and_pruned_segments() {
 }
 
 #[test]
+fn unlisted_indexes_include_the_results_below_the_run_limit_and_below_a_damaged_entry() {
+    let mut replica = Replica::new();
+    for height in 1..=20 {
+        replica.extend_log(0, 2);
+        if height % 2 == 0 {
+            replica.apply_block(height, 0);
+        }
+    }
+    replica.store.sync_results().unwrap();
+    let describe_indexes = |replica: &Replica, max_run_count| {
+        let StoredIndexes { listed, unlisted } =
+            replica.store.describe_stored_indexes(max_run_count).unwrap();
+        [listed, unlisted].map(|indexes| Vec::from_iter(indexes.iter_ranges()))
+    };
+    assert_eq!(describe_indexes(&replica, 2), [vec![34..=35, 38..=39], vec![2..=31]]);
+    assert_eq!(describe_indexes(&replica, 10)[1], []);
+
+    let stored = replica.store.find_entry(&replica.get_block(2)).unwrap().unwrap();
+    assert_eq!(stored.segment.first_height, 2);
+    edit_file(&replica.list_segment_paths()[0], |content| content[2 * SLOT_BYTES..3 * SLOT_BYTES].fill(1));
+    replica.reopen_store();
+    let StoredIndexes { listed, unlisted } = replica.store.describe_stored_indexes(10).unwrap();
+    let claimed_indexes = listed.compute_union(&unlisted);
+    assert!([2, 6, 14].into_iter().all(|index| claimed_indexes.contains_height(index)), "{claimed_indexes}");
+}
+
+#[test]
 fn pruning_frees_the_counted_space() {
     let replica = Replica::with_results(100);
     let used_bytes = replica.store.get_used_bytes();
