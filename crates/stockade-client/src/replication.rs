@@ -26,12 +26,12 @@ pub struct LogEnd {
 pub struct Inventory {
     /// The blocks without known damage.
     pub intact_heights: HeightRanges,
-    /// The messages with results. A range that ends at `u64::MAX` includes future ones.
+    /// Includes the messages with results. A range that ends at `u64::MAX` includes future ones.
     pub result_indexes: HeightRanges,
-    /// The messages for which the service gave no result, or all if the source is a member without a service.
-    pub resultless_indexes: HeightRanges,
-    /// The service has passed the messages below this index. 0 if that is unknown.
-    pub passed_end_index: u64,
+    /// Each of these messages has a stored result. Older ones may be omitted.
+    pub stored_result_indexes: HeightRanges,
+    /// Whether the source prunes no results.
+    pub keeps_all_results: bool,
     /// A Borsh list of `SnapshotOffer`.
     pub snapshot_offers: Bytes,
 }
@@ -91,8 +91,12 @@ impl Client {
         Ok(Inventory {
             intact_heights: decode_ranges(&response.intact_heights)?,
             result_indexes: decode_ranges(&response.result_indexes)?,
-            resultless_indexes: decode_ranges(&response.resultless_indexes)?,
-            passed_end_index: response.passed_end_index,
+            // A source of an earlier release omits the field.
+            stored_result_indexes: match &response.stored_result_indexes[..] {
+                [] => HeightRanges::default(),
+                encoding => decode_ranges(encoding)?,
+            },
+            keeps_all_results: response.keeps_all_results,
             snapshot_offers: response.snapshot_offers,
         })
     }

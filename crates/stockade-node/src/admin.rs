@@ -50,6 +50,10 @@ pub enum AdminRequest {
     /// The reply is a [`HeldHistory`].
     #[serde(rename = "v1/get_history")]
     GetHistory,
+    /// The reply is a list of [`crate::BlockHolding`]: the blocks with messages from the one that delivers `first_index` to
+    /// the end of its window. It is empty if that block is pruned.
+    #[serde(rename = "v1/list_results")]
+    ListResults { first_index: u64 },
 }
 
 /// Calls `use_path` with a short alias of `path`, since a socket address holds only 107 bytes.
@@ -150,6 +154,15 @@ async fn handle_call(
             reader,
             *retention_s,
         ))?),
+        Ok(AdminRequest::ListResults { first_index }) => {
+            let gateway = node.get_node_status().service.gateway.clone();
+            let list_blocks =
+                move || gateway.ok_or("the replica has no service")?.list_block_holdings(first_index);
+            match tokio::task::spawn_blocking(list_blocks).await? {
+                Ok(blocks) => Ok(serde_json::to_value(blocks)?),
+                Err(message) => Err(message),
+            }
+        }
         Ok(request) => {
             if request != AdminRequest::GetDrainReport {
                 notifier.send_notification(Notification::Drain(request == AdminRequest::Drain));

@@ -2,8 +2,11 @@
 //!
 //! Invariant: the spare votes rely only on members whose votes arrive here, and on the links that those state.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use stockade_replica::{PeerStatus, ReplicaStatus, VoteGraph};
+use stockade_results::ResultHolding;
 use stockade_storage::Reader;
 use stockade_types::{HeightRanges, MemberSet, ReplicaId};
 
@@ -42,6 +45,14 @@ impl HeldHistory {
     }
 }
 
+/// What a replica has of the results of one block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockHolding {
+    pub height: u64,
+    pub indexes: Range<u64>,
+    pub holding: ResultHolding,
+}
+
 /// The reply to every request about a drain. It shows the effect of a request only once the event loop has taken it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DrainReport {
@@ -64,8 +75,8 @@ pub struct DrainReport {
     pub missing_voters: VoteGraph,
     /// The other members that are draining.
     pub draining_members: Vec<ReplicaId>,
-    /// The linked members that claim to store this replica's oldest block and every later one that another member has
-    /// pruned. Empty if this replica has `retention_s`.
+    /// The linked members that claim to store this replica's results, its oldest block and every later one that another
+    /// member has pruned. Empty if this replica has `retention_s`.
     pub archive_members: Vec<ReplicaId>,
     /// Whether this replica has no `retention_s`, and `archive_members` is empty. `drain` also sets it if it counts none of them.
     pub is_only_archive: bool,

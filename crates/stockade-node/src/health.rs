@@ -106,6 +106,6 @@ pub(crate) struct FollowerStatus {
     pub confirmation_error: Option<String>,
     /// The retained heights below the head that are not stored.
     pub missing_ranges: HeightRanges,
-    /// The retained messages whose results the sources claim, and that are overdue.
+    /// The retained messages whose results are overdue, also if the sources have pruned them since.
     pub missing_result_ranges: HeightRanges,
 }

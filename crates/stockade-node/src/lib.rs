@@ -87,7 +87,7 @@ mod status_log;
 pub use admin::{AdminRequest, call_admin_socket};
 pub use api::{ApiConfig, ClientLoad, ClientPolicy, HeaviestClients, ServeError, TlsConfig};
 pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
-pub use drain_report::{DrainReport, HeldHistory};
+pub use drain_report::{BlockHolding, DrainReport, HeldHistory};
 pub use error::{ABANDONED_FILE, NodeError};
 pub use event::{Event, EventKind};
 pub use event_loop_load::EventLoopLoad;

@@ -44,6 +44,7 @@ mod verification;
 
 pub use apply::{ApplyOutcome, apply_plan};
 pub use backup::{Backup, create_backup};
+pub use document::replace_file;
 pub use error::UnverifiedPart;
 pub use error::{BackupPart, RecoveryError};
 pub use executor::LogExecutor;

@@ -17,7 +17,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use stockade_types::HeightRanges;
+use stockade_types::{HeightRanges, is_bug_planted};
 
 use crate::{
     entry::{Entry, SLOT_BYTES},
@@ -35,6 +35,16 @@ pub struct StoredIndexes {
     pub listed: HeightRanges,
     /// These include every other one, and may include gaps.
     pub unlisted: HeightRanges,
+}
+
+impl StoredIndexes {
+    /// Returns what a replica claims, so that its peers ask it for each result that it has.
+    pub fn compute_superset(&self) -> HeightRanges {
+        match is_bug_planted("claim_omits_older_results") {
+            true => self.listed.clone(),
+            false => self.listed.compute_union(&self.unlisted),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -4,6 +4,7 @@
 //! Memory: the slots while they are counted, and otherwise [`MAX_ROWS_PER_READ`] rows and [`VISITED_BYTES_PER_READ`].
 
 use std::{
+    cell::Cell,
     fs::File,
     io,
     ops::Range,
@@ -27,6 +28,18 @@ pub const SLOT_COUNT: u32 = if cfg!(test) { 16 } else { 8_192 };
 pub const FIRST_BODY_OFFSET: u64 = SLOT_COUNT as u64 * SLOT_BYTES as u64;
 const MAX_ROWS_PER_READ: u32 = if cfg!(test) { 2 } else { 1 << 12 };
 const VISITED_BYTES_PER_READ: usize = 1 << 20;
+
+thread_local! {
+    static FAILED_SLOT_READ_COUNT: Cell<u64> = Cell::default();
+}
+
+/// Fails if `read` could not read a slot. Other callers take such a slot for a damaged one, so that it gets repaired.
+pub fn require_readable_slots<T>(read: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let failure_count = FAILED_SLOT_READ_COUNT.get();
+    let value = read()?;
+    let is_complete = FAILED_SLOT_READ_COUNT.get() == failure_count;
+    is_complete.then_some(value).ok_or_else(|| io::Error::other("a slot of a result segment is unreadable"))
+}
 
 pub struct Segment {
     pub first_height: u64,
@@ -89,6 +102,7 @@ impl Segment {
         if self.file.read_exact_at(&mut content, get_slot_offset(slots.start)).is_err() {
             for (slot, bytes) in slots.zip(content.chunks_mut(SLOT_BYTES)) {
                 if self.file.read_at(bytes, get_slot_offset(slot)).is_err() {
+                    FAILED_SLOT_READ_COUNT.with(|count| count.set(count.get() + 1));
                     bytes.fill(0xFF);
                 }
             }

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{BlockResults, Digest, ResultRequest, ResultStatement, Signature, encode};
 
 use crate::{
-    ResultProver,
+    LogPosition, ResultProver,
     certificates::{CertifiedBlocks, get_window},
     root_report::RootQuery,
     segment::count_charged_bytes,
@@ -19,6 +19,9 @@ use crate::{
 pub(crate) const FULL_RESPONSE_BYTES: usize = if cfg!(test) { 1 << 10 } else { 512 << 10 };
 /// No correct member sends a larger response.
 pub const MAX_RESPONSE_BYTES: usize = FULL_RESPONSE_BYTES + (128 << 10);
+
+/// Stands for any response that the holder refuses or cannot read. It is valid for no request, so it denies nothing.
+pub const FAILED_RESPONSE: [u8; 1] = [u8::MAX];
 
 /// The response to [`ResultRequest::Signature`] is an `Option` of this.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -37,7 +40,7 @@ pub(crate) struct BlockChunk {
 
 impl ResultProver {
     /// Returns the body of the response.
-    pub fn serve_request(&self, request: ResultRequest) -> io::Result<Vec<u8>> {
+    pub fn serve_request(&self, request: ResultRequest, position: LogPosition) -> io::Result<Vec<u8>> {
         let limit_heights =
             |first_height, last_height: u64| first_height..=last_height.min(*get_window(first_height).end());
         Ok(match request {
@@ -52,6 +55,9 @@ impl ResultProver {
             }
             ResultRequest::Results { first_height, last_height, first_position } => {
                 encode(&self.read_chunks(limit_heights(first_height, last_height), first_position)?)
+            }
+            ResultRequest::Holdings { first_height, last_height, .. } => {
+                encode(&self.list_holdings(limit_heights(first_height, last_height), position)?)
             }
             ResultRequest::Roots { first_height, last_height, first_listed_height, .. } => {
                 encode(&self.report_roots(&RootQuery::new(first_height, last_height, first_listed_height))?)

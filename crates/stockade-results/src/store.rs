@@ -68,6 +68,8 @@ pub struct ResultStore {
     pub(crate) entry_lock: Mutex<()>,
     /// Held while inserted segments, certificates or roots change.
     pub(crate) insertion_lock: Mutex<()>,
+    /// Held while a slot of the resultless blocks is read or written.
+    pub(crate) resultless_lock: Mutex<()>,
 }
 
 impl ResultStore {
@@ -83,6 +85,7 @@ impl ResultStore {
             pruned_height: AtomicU64::default(),
             entry_lock: Mutex::default(),
             insertion_lock: Mutex::default(),
+            resultless_lock: Mutex::default(),
             data_directory: data_directory.to_owned(),
             directory,
         })

@@ -107,6 +107,18 @@ impl Default for Inventory {
 }
 
 impl Inventory {
+    /// Returns the claim without the index that stands for kept roots.
+    pub(crate) fn list_result_indexes(&self) -> HeightRanges {
+        self.result_indexes.compute_difference(&(u64::MAX..=u64::MAX).into())
+    }
+
+    /// Returns whether a correct sender has the results at `indexes`. A claim that may include merged gaps shows nothing.
+    pub(crate) fn has_results(&self, indexes: &HeightRanges) -> bool {
+        indexes.is_empty()
+            || (self.result_indexes.count_ranges() < MAX_STATED_RANGES
+                && indexes.compute_difference(&self.result_indexes).is_empty())
+    }
+
     fn is_within_limits(&self) -> bool {
         [&self.held_ranges, &self.damaged_ranges, &self.unconfirmed_ranges, &self.result_indexes]
             .iter()

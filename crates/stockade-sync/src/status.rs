@@ -22,7 +22,7 @@ pub enum CatchUpBlocker {
     #[error("the replica is fetching the retained blocks below height {0}")]
     Backfill(u64),
     #[error(
-        "the learner lacks blocks and has no link with replica {0}, which its promotion removes and which may be the only \
+        "the learner lacks blocks or results and has no link with replica {0}, which its promotion removes and which may be the only \
          archive; start replica {0}, or if its disk is lost or it cannot catch up, restart the learner with \
          snapshots.lost_members = [{0}]"
     )]
@@ -37,9 +37,15 @@ pub enum CatchUpBlocker {
     Repair(u64),
     #[error(
         "the learner waits for its service and for the results up to height {0}, since its promotion may remove their \
-         only other copy"
+         only other copy. If a departing member cannot supply one, for example because the keys of its proof are retired, \
+         keep that member's disk, and restart the learner with its id in snapshots.lost_members"
     )]
     Results(u64),
+    #[error(
+        "the learner has no service, so it cannot fetch the results of replica {0}, which its promotion removes; give it \
+         the service, or if other archives have those results, restart it with snapshots.lost_members = [{0}]"
+    )]
+    NoService(ReplicaId),
     #[error(
         "replica {member}, which the learner's promotion removes, offers the block at height {height}, but the learner \
          cannot verify it; its certificate may rest on retired keys. Stop the learner and run `stockade backup restore` \

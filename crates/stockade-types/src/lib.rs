@@ -128,8 +128,8 @@ pub use result_chain::{
     RESULT_WINDOW_BLOCKS, ResultChain, ResultHeads, compute_result_leaf, get_window_start,
 };
 pub use result_proof::{
-    BlockResultProof, BlockResults, MAX_RESULT_BYTES, ResultCertificate, ResultProof, ResultProofError,
-    ResultRequest, ResultStatement,
+    BlockResultProof, BlockResults, MAX_RESULT_BYTES, ResultCertificate, ResultPeers, ResultProof,
+    ResultProofError, ResultRequest, ResultStatement,
 };
 pub use time::{Instant, Now, READ_LEASE_DURATION};
 pub use tip_signatures::{TipCommitment, TipSignatures};

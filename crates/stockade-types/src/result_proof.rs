@@ -212,4 +212,19 @@ pub enum ResultRequest {
     Roots { first_height: u64, last_height: u64, first_listed_height: u64, holder: ReplicaId },
     /// The unsigned roots of its blocks, unless their statement has `known_root`, and the heights at which it has none.
     StoredRoots { first_height: u64, last_height: u64, known_root: Digest, holder: ReplicaId },
+    /// What it has of the results of each block.
+    Holdings { first_height: u64, last_height: u64, holder: ReplicaId },
+}
+
+/// The replicas that a member, learner or follower can ask for results.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ResultPeers {
+    /// Those that can answer now, also if they claim no results.
+    pub linked: MemberSet,
+    /// Those that delete old results.
+    pub pruning: MemberSet,
+    /// The ids that a follower has given to its configured upstreams.
+    pub upstreams: MemberSet,
+    /// The members that the promotion of this learner removes, and for whose results it waits.
+    pub departing: MemberSet,
 }

@@ -2,7 +2,9 @@
 //!
 //! Invariant: a block has another copy only at a member that has answered, is not draining, states that the block is
 //! intact, and keeps it permanently if the replica does. A member's statement is not verified.
-//! A result needs `f + 1` such copies, since it has no proof, and no member fetches it from another.
+//! A result needs `f + 1` such copies, which can sign it whatever becomes of its stored proofs.
+
+use std::collections::BTreeMap;
 
 use stockade_client::Client;
 use stockade_node::HeldHistory;
@@ -63,11 +65,15 @@ pub fn list_sole_ranges<'a>(
     })
 }
 
-/// Returns the indexes for which `other` counts as a copy of the results of `member`.
-fn list_covered_indexes(other: &HeldHistory, member: &HeldHistory) -> HeightRanges {
+/// Returns whether the results that `other` has are copies of those of `member`.
+pub fn is_result_holder(other: &HeldHistory, member: &HeldHistory) -> bool {
     // A replica whose service has diverged serves no results.
-    let is_counted = other.is_ready && is_lasting_holder(other, member);
-    let Some(results) = other.held_results.as_ref().filter(|_| is_counted) else {
+    other.is_ready && is_lasting_holder(other, member)
+}
+
+/// Returns the indexes for which `other` counts as a copy of the results of `member`.
+pub fn list_covered_indexes(other: &HeldHistory, member: &HeldHistory) -> HeightRanges {
+    let Some(results) = other.held_results.as_ref().filter(|_| is_result_holder(other, member)) else {
         return HeightRanges::default();
     };
     let mut indexes = results.index_ranges.clone();
@@ -78,17 +84,21 @@ fn list_covered_indexes(other: &HeldHistory, member: &HeldHistory) -> HeightRang
     indexes
 }
 
-/// Returns the indexes of the unexpired results of `member` that fewer than `min_copy_count` of `others` have.
-pub fn list_needed_results(
+/// Returns the indexes of the unexpired results of `member` that fewer than `min_copy_count` of `others` list. They
+/// include the gaps in its unlisted ranges.
+pub fn list_needed_results<'a>(
     member: &HeldHistory,
-    others: &[HeldHistory],
+    others: impl IntoIterator<Item = &'a HeldHistory>,
     min_copy_count: usize,
 ) -> HeightRanges {
     let Some(results) = &member.held_results else { return HeightRanges::default() };
-    let unexpired = results.index_ranges.compute_intersection(&(results.expired_end_index..=u64::MAX).into());
+    let unexpired = results
+        .index_ranges
+        .compute_union(&results.unlisted_ranges)
+        .compute_intersection(&(results.expired_end_index..=u64::MAX).into());
     // Element `k` has the indexes with at most `k` copies so far.
     let mut indexes_by_copy_count = vec![unexpired; min_copy_count];
-    for covered in others.iter().map(|other| list_covered_indexes(other, member)) {
+    for covered in others.into_iter().map(|other| list_covered_indexes(other, member)) {
         let mut with_fewer_copies = HeightRanges::default();
         for indexes in &mut indexes_by_copy_count {
             let remaining = indexes.compute_difference(&covered).compute_union(&with_fewer_copies);
@@ -104,13 +114,19 @@ pub fn get_min_result_copies(client: &Client) -> usize {
 }
 
 /// Asks `replicas` for their histories, and stops once those leave no sole range and no needed result at any of `members`.
-pub async fn fetch_copies(client: &Client, replicas: MemberSet, members: &[HeldHistory]) -> Vec<HeldHistory> {
-    let mut fetches: JoinSet<_> =
-        replicas.iter().map(|replica| fetch_history(client.clone(), replica)).collect();
-    let mut copies = Vec::new();
-    let is_needed = |member, copies: &[HeldHistory]| {
-        !list_sole_ranges(member, copies).is_empty()
-            || !list_needed_results(member, copies, get_min_result_copies(client)).is_empty()
+pub async fn fetch_copies(
+    client: &Client,
+    replicas: MemberSet,
+    members: &[HeldHistory],
+) -> BTreeMap<ReplicaId, HeldHistory> {
+    let start_fetch = |replica| {
+        let fetch = fetch_history(client.clone(), replica);
+        async move { Some((replica, fetch.await?)) }
+    };
+    let (mut fetches, mut copies) = (JoinSet::from_iter(replicas.iter().map(start_fetch)), BTreeMap::new());
+    let is_needed = |member, copies: &BTreeMap<_, _>| {
+        !list_sole_ranges(member, copies.values()).is_empty()
+            || !list_needed_results(member, copies.values(), get_min_result_copies(client)).is_empty()
     };
     while members.iter().any(|member| is_needed(member, &copies))
         && let Some(answer) = fetches.join_next().await

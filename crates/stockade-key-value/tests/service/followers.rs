@@ -62,6 +62,17 @@ fn service_of_a_late_follower_restores_a_snapshot_and_restores_another_after_a_r
 }
 
 #[test]
+fn follower_whose_service_gives_no_results_serves_those_of_the_members() {
+    let (counters, service) = (CounterGroup::start(|_| {}), Arc::<Counter>::default());
+    service.lock_state().omits_results = true;
+    let _follower = counters.group.start_follower(service.clone());
+    wait_until("the follower is ready", || counters.group.get(FOLLOWER, "/readyz").0 == 200);
+    let index = counters.save_with_result(0..4);
+    wait_until("the service has the message", || service.lock_state().total == 1);
+    assert_eq!(counters.group.read_proven_result(&index), "1");
+}
+
+#[test]
 fn follower_serves_no_result_of_its_own_diverged_service() {
     let counters = CounterGroup::start(|_| {});
     let (group, service) = (&counters.group, Arc::<Counter>::default());

@@ -317,7 +317,6 @@ fn result_that_other_members_have_yet_to_recompute_is_unavailable() {
 }
 
 #[test]
-#[should_panic(expected = "the read preceded the recomputation")]
 fn first_result_that_other_members_have_yet_to_recompute_is_unavailable() {
     let counters = CounterGroup::start(|_| {});
     (0..4).for_each(|replica| _ = counters.wait_for_state(replica, "current"));

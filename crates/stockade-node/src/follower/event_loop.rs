@@ -13,12 +13,11 @@ use stockade_client::LogEnd;
 use stockade_replica::{Follower, Output, Protocol, ResultGroup, ServiceOutput, StartError};
 use stockade_results::ResultClaims;
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
-use stockade_types::{HeightRanges, ReceiptError};
+use stockade_types::{HeightRanges, ReceiptError, ResultPeers};
 use tokio::{sync::watch, time::Instant};
 
 use super::{
     FollowerStatus,
-    missing_results::MissingResults,
     upstream::{Inputs, LogInput, Report, Upstream},
 };
 use crate::{
@@ -41,7 +40,7 @@ pub struct EventLoop {
     status: FollowerStatus,
     health: Health,
     result_claims: ResultClaims,
-    missing_results: MissingResults,
+    result_peers: ResultPeers,
     is_space_low: bool,
     delivered_at: Timestamp,
     status_deadline: Instant,
@@ -77,7 +76,7 @@ impl EventLoop {
             status: FollowerStatus::default(),
             health: Health::default(),
             result_claims: ResultClaims::new(),
-            missing_results: MissingResults::default(),
+            result_peers: ResultPeers::default(),
             is_space_low: false,
             delivered_at: Timestamp::now(),
             status_deadline: Instant::now(),
@@ -209,14 +208,11 @@ impl EventLoop {
                 })
                 .into());
             }
-            Report::ResultClaims(claims) => {
-                self.missing_results.set_claims(self.upstream.client.get_epochs().get_newest(), &claims);
-                self.result_claims = claims;
+            Report::ResultClaims(claims, peers) => {
+                (self.result_claims, self.result_peers) = (claims, peers);
                 self.publish_result_group();
             }
-            Report::AbsentResults(absent) => {
-                self.service.set_absent_results(absent.resultless_indexes, absent.passed_indexes)
-            }
+            Report::StatedResults(stated) => self.service.record_stated_results(stated),
             // Without a confirmation, the reconciler may not know which keys are retired.
             Report::ResultResponse { .. } if !self.upstream.is_confirmed() => {}
             Report::ResultResponse { holder, request, body } => self
@@ -232,9 +228,10 @@ impl EventLoop {
             signing_id: known_epochs.get_newest().signing_id,
             known_epochs,
             claims,
+            peers: self.result_peers,
             has_quorum_claims: true,
         };
-        self.service.execute_output(ServiceOutput::ResultGroup(group), &self.writer);
+        self.service.execute_output(ServiceOutput::ResultGroup(group.into()), &self.writer);
     }
 
     fn execute_outputs(&mut self) {
@@ -266,14 +263,7 @@ impl EventLoop {
         self.status.missing_ranges = retained_heights.compute_difference(&reader.get_held_ranges());
         service.missing_retained_block_count = self.status.missing_ranges.count_heights();
         if let Some(held) = &service.held_results {
-            let first_index = reader.get_lowest_index().max(held.expired_end_index);
-            let retained_indexes =
-                reader.get_message_count().checked_sub(1).map(|last_index| first_index..=last_index);
-            self.status.missing_result_ranges = self.missing_results.update_overdue_indexes(
-                now.instant,
-                &retained_indexes.into_iter().collect(),
-                &held.index_ranges,
-            );
+            self.status.missing_result_ranges.clone_from(&held.missing_ranges);
         }
         let damaged_heights = reader.get_damaged_ranges().compute_intersection(&retained_heights);
         replace_if_changed(

@@ -14,7 +14,7 @@ impl FollowerStatus {
             .then(|| format!("{} stored blocks are damaged", node_status.damaged_block_count));
         let indexes = &self.missing_result_ranges;
         let results = (!indexes.is_empty())
-            .then(|| format!("the results at indexes {indexes} are missing, although sources claim them"));
+            .then(|| format!("the results at indexes {indexes} exist, and no source has supplied them"));
         gap.into_iter().chain(damage).chain(results).collect()
     }
 

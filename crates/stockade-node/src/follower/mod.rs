@@ -12,7 +12,6 @@
 //!
 //! Invariant: the tasks pass on only verified data, and only the members' answers support a lease or a negative answer.
 
-mod absent_results;
 mod backfill;
 mod backfill_plan;
 mod config;
@@ -22,7 +21,6 @@ mod gap_summaries;
 mod head;
 mod health;
 mod inventories;
-mod missing_results;
 mod pruning_race;
 mod results;
 mod snapshots;

@@ -13,15 +13,17 @@ use std::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
 use stockade_results::ResultClaims;
-use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId, ResultRequest};
+use stockade_types::{
+    HeightRanges, MAX_MEMBERS, MemberSet, Membership, ReplicaId, ResultPeers, ResultRequest,
+};
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::{
-    absent_results::{AbsentResults, MAX_CLAIMED_RANGES},
-    upstream::{Report, Upstream},
-};
+use super::upstream::{Report, Upstream};
+use crate::service::StatedResults;
 
 const CLAIM_INTERVAL: Duration = Duration::from_secs(2);
+/// Per source.
+const MAX_CLAIMED_RANGES: usize = 1_024;
 
 /// Returns the source behind each holder id.
 fn list_holders(upstream: &Upstream) -> BTreeMap<ReplicaId, ReplicaId> {
@@ -37,41 +39,59 @@ pub async fn exchange_results(upstream: Arc<Upstream>) {
     tokio::join!(poll_claims(&upstream), send_requests(&upstream));
 }
 
+/// Returns the indexes that `f + 1` members, and that any upstream, state to have stored.
+fn combine_statements(
+    membership: &Membership,
+    stored_indexes: &BTreeMap<ReplicaId, HeightRanges>,
+) -> StatedResults {
+    let list_ranges = |is_member: bool| {
+        let selected = stored_indexes
+            .iter()
+            .filter(move |(holder, _)| membership.members.contains(**holder) == is_member);
+        selected.flat_map(|(_, indexes)| indexes.iter_ranges())
+    };
+    StatedResults {
+        member_indexes: HeightRanges::from_overlaps(list_ranges(true), membership.thresholds.one_honest),
+        upstream_indexes: list_ranges(false).collect(),
+    }
+}
+
 /// A source that does not answer loses its claim, so that no round of signatures waits for it.
 async fn poll_claims(upstream: &Upstream) {
-    let (mut claims, mut statements, mut reported) =
-        (ResultClaims::new(), BTreeMap::new(), AbsentResults::default());
+    let (mut claims, mut peers, mut stored_indexes) =
+        (ResultClaims::new(), ResultPeers::default(), BTreeMap::new());
     loop {
         upstream.wait_for_confirmation().await;
         let (pause, holders) = (tokio::time::sleep(CLAIM_INTERVAL), list_holders(upstream));
-        claims.retain(|holder, _| holders.contains_key(holder));
+        let membership = upstream.client.get_epochs().get_newest().clone();
+        let holder_ids: MemberSet = holders.keys().copied().collect();
+        claims.retain(|&holder, _| holder_ids.contains(holder));
+        stored_indexes.retain(|&holder, _| holder_ids.contains(holder));
+        (peers.linked, peers.upstreams) = (peers.linked & holder_ids, holder_ids - membership.members);
+        upstream.send_report(Report::ResultClaims(claims.clone(), peers)).await;
         let fetch_claim = async |(holder, source)| (holder, upstream.client.get_inventory(source).await);
         let mut calls = FuturesUnordered::from_iter(holders.into_iter().map(fetch_claim));
         while let Some((holder, inventory)) = calls.next().await {
-            statements
-                .insert(holder, inventory.as_ref().map(AbsentResults::from_inventory).unwrap_or_default());
-            let claim = inventory
-                .ok()
-                .map(|inventory| inventory.result_indexes)
-                .filter(|indexes| !indexes.is_empty());
-            let previous = claims.remove(&holder);
-            claims.extend(claim.map(|mut indexes| {
-                indexes.merge_smallest_gaps(MAX_CLAIMED_RANGES);
-                (holder, indexes)
-            }));
-            if claims.get(&holder) != previous.as_ref() {
-                upstream.send_report(Report::ResultClaims(claims.clone())).await;
+            let (previous_claim, previous_peers) = (claims.remove(&holder), peers);
+            (peers.linked, peers.pruning) = (peers.linked.without(holder), peers.pruning.without(holder));
+            stored_indexes.remove(&holder);
+            if let Ok(mut inventory) = inventory {
+                peers.linked.insert(holder);
+                if !inventory.keeps_all_results {
+                    peers.pruning.insert(holder);
+                }
+                let stored = inventory.stored_result_indexes.iter_ranges().take(MAX_CLAIMED_RANGES);
+                stored_indexes.insert(holder, stored.collect());
+                inventory.result_indexes.merge_smallest_gaps(MAX_CLAIMED_RANGES);
+                claims.extend(
+                    (!inventory.result_indexes.is_empty()).then_some((holder, inventory.result_indexes)),
+                );
             }
-            let absent = AbsentResults::from_statements(
-                upstream.client.get_epochs().get_newest(),
-                &claims,
-                &statements,
-            );
-            if absent != reported {
-                reported.clone_from(&absent);
-                upstream.send_report(Report::AbsentResults(absent)).await;
+            if claims.get(&holder) != previous_claim.as_ref() || peers != previous_peers {
+                upstream.send_report(Report::ResultClaims(claims.clone(), peers)).await;
             }
         }
+        upstream.send_report(Report::StatedResults(combine_statements(&membership, &stored_indexes))).await;
         pause.await;
     }
 }
@@ -123,21 +143,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_quorum_of_members_without_a_contrary_claim_denies_a_result() {
-        let to_statement = |(holder, resultless_end, passed_end): (usize, u64, u64)| {
-            let (resultless_indexes, passed_indexes) = ((0..=resultless_end).into(), (0..=passed_end).into());
-            (ReplicaId::from_index(holder), AbsentResults { resultless_indexes, passed_indexes })
-        };
-        let statements =
-            [(0, u64::MAX, u64::MAX), (1, 20, 30), (2, 10, 40), (MAX_MEMBERS - 1, u64::MAX, u64::MAX)];
-        let claims = [(ReplicaId::from_index(3), (0..=4).into())].into();
+    fn f_members_cannot_state_that_a_result_exists() {
+        let statements = [(0, 0..=u64::MAX), (1, 30..=59), (MAX_MEMBERS - 1, 10..=19)];
+        let statements = statements.map(|(holder, indexes)| (ReplicaId::from_index(holder), indexes.into()));
         assert_eq!(
-            AbsentResults::from_statements(
-                &TestGroup::new(4).membership,
-                &claims,
-                &statements.map(to_statement).into()
-            ),
-            AbsentResults { resultless_indexes: (5..=10).into(), passed_indexes: (5..=30).into() }
+            combine_statements(&TestGroup::new(4).membership, &statements.into()),
+            StatedResults { member_indexes: (30..=59).into(), upstream_indexes: (10..=19).into() }
         );
     }
 }

@@ -11,14 +11,16 @@ use stockade_consensus::LedgerState;
 use stockade_results::ResultClaims;
 use stockade_storage::Reader;
 use stockade_types::{
-    Checkpoint, HeightRanges, HistoryItem, Instant, MemberSet, READ_LEASE_DURATION, ReplicaId, ResultRequest,
+    Checkpoint, HeightRanges, HistoryItem, Instant, MemberSet, READ_LEASE_DURATION, ReplicaId, ResultPeers,
+    ResultRequest,
 };
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
-use super::{FollowerConfig, absent_results::AbsentResults};
+use super::FollowerConfig;
 use crate::{
     driver::Clock,
     notifier::Notifier,
+    service::StatedResults,
     service::{ServiceHost, SnapshotStore},
 };
 
@@ -53,8 +55,8 @@ pub enum Report {
     Conflict {
         height: u64,
     },
-    ResultClaims(ResultClaims),
-    AbsentResults(AbsentResults),
+    ResultClaims(ResultClaims, ResultPeers),
+    StatedResults(StatedResults),
     ResultResponse {
         holder: ReplicaId,
         request: ResultRequest,

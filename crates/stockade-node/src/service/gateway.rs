@@ -5,7 +5,7 @@
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use stockade_types::{HeightRanges, ResultRequest};
+use stockade_types::ResultRequest;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -88,8 +88,9 @@ impl ServiceGateway {
         self.results.serve_request(request)
     }
 
-    pub fn list_resultless_indexes(&self) -> HeightRanges {
-        self.results.list_resultless_indexes()
+    /// See [`Results::list_block_holdings`].
+    pub fn list_block_holdings(&self, index: u64) -> Result<Vec<crate::BlockHolding>, String> {
+        self.results.list_block_holdings(index).map_err(|error| error.to_string())
     }
 
     /// Blocks on the disk. Returns `None` if the results or their requested proof are lacking.
@@ -152,13 +153,9 @@ impl ServiceGateway {
                     let read = Box::new(move || results.read_results(&query, applied_height));
                     match (state.insert(run_read(read).await?), demand.has_finished_attempt) {
                         (ResultState::Answered(section), _) => return Ok(section.clone()?),
-                        (ResultState::Lacking(height, error), true)
-                            if !matches!(error, ServiceCallError::ResultMissing { .. })
-                                || !self.results.awaits_members(*height, index) =>
-                        {
-                            return Err(error.clone().into());
-                        }
-                        (ResultState::Lacking(height, _), _) => {
+                        (ResultState::Damaged(_, error), true) => return Err(error.clone().into()),
+                        (ResultState::Lacking(height) | ResultState::Damaged(height, _), _) => {
+                            self.check_denial(&demand, *height, index)?;
                             self.demand_block(&mut demand, *height, Duration::ZERO)
                         }
                         (ResultState::Unproven(section), true)
@@ -169,6 +166,7 @@ impl ServiceGateway {
                             return Ok(section.clone());
                         }
                         (ResultState::Unproven(section), _) => {
+                            self.check_denial(&demand, section.height, index)?;
                             let is_new =
                                 section.height + MAX_NEW_BLOCKS > self.progress.get_delivered_height();
                             let delay = if is_new && section.proven.is_none() {
@@ -191,12 +189,16 @@ impl ServiceGateway {
         };
         let outcome = tokio::time::timeout(CALL_TIMEOUT, wait).await;
         outcome.map_err(|_| match state {
-            Some(ResultState::Unproven(_) | ResultState::Lacking(..)) => ServiceCallError::Unavailable(format!(
-                "f + 1 members have not signed or supplied the result at index {index} within {CALL_TIMEOUT:?}; their \
-                 services may be down or behind"
+            Some(ResultState::Unproven(_) | ResultState::Lacking(_) | ResultState::Damaged(..)) => ServiceCallError::Unavailable(format!(
+                "f + 1 members have not signed or supplied the result at index {index} within {CALL_TIMEOUT:?}; a \
+                 member that may have it is down, or the services are down or behind"
             )),
             _ => self.create_timeout_error(format!("applied the message at index {index}")),
         })?
+    }
+
+    fn check_denial(&self, demand: &DemandProgress, height: u64, index: u64) -> Result<(), ServiceCallError> {
+        self.results.find_denial(height, index).filter(|_| demand.has_finished_attempt).map_or(Ok(()), Err)
     }
 
     /// Asks the peers about `height` if that is due: `first_delay` after the first call, and then at intervals.

@@ -7,10 +7,10 @@ use stockade_replica::{
     CatchUpBlocker, CatchUpStatus, Input, Precedence, Protocol, ServiceInput, ServiceOutput,
     SnapshotManifest, StorageInput, StoredHistory,
 };
+use stockade_results::serve_request_without_service;
 use stockade_storage::{Reader, Writer};
 use stockade_types::{
-    BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HeightRanges, HistoryReader, Now,
-    ResultRequest, SecretKey,
+    BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now, ResultRequest, SecretKey,
 };
 
 use super::{
@@ -19,7 +19,7 @@ use super::{
     lock,
     notification::ServiceNotification,
     result_mirror::ResultMirror,
-    results::Results,
+    results::{Results, StatedResults},
     snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
 };
 use crate::{DriverHandle, NodeConfig, notifier::Notifier};
@@ -49,7 +49,10 @@ impl HistoryReader for ServedHistory {
     }
 
     fn read_result_response(&self, request: ResultRequest) -> Option<Vec<u8>> {
-        self.2.as_ref().map(|results| results.serve_request(request))
+        match &self.2 {
+            Some(results) => Some(results.serve_request(request)),
+            None => serve_request_without_service(request),
+        }
     }
 }
 
@@ -140,14 +143,9 @@ impl ServiceHost {
         self.attachment.as_ref().map(|attachment| &attachment.results).or(mirrored)
     }
 
-    /// For a follower. Its own service decides itself which messages have no results.
-    pub fn set_absent_results(&self, resultless_indexes: HeightRanges, unclaimed_indexes: HeightRanges) {
-        if let Some(mirror) = &self.mirror {
-            mirror.results.set_resultless_indexes(resultless_indexes);
-        }
-        if let Some(results) = self.get_results() {
-            results.set_unclaimed_indexes(unclaimed_indexes);
-        }
+    /// For a follower.
+    pub fn record_stated_results(&self, stated: StatedResults) {
+        self.get_results().inspect(|results| results.record_stated_results(stated, self.has_service()));
     }
 
     pub fn get_snapshot_store(&self) -> Arc<SnapshotStore> {
@@ -298,7 +296,7 @@ impl ServiceHost {
                 attachment.handle.record_change(ArtifactEvent { slot, body });
             }
             (ServiceOutput::ResultGroup(group), _) => {
-                _ = self.get_results().map(|results| results.set_group(group))
+                _ = self.get_results().map(|results| results.set_group(*group))
             }
             (ServiceOutput::ResultSignatures { peer, signatures }, Some(attachment)) => {
                 attachment.results.add_signatures(peer, signatures)

@@ -38,7 +38,7 @@ pub(crate) use gateway::{ResultRead, ServiceGateway};
 pub use handle::{ArtifactEvent, ArtifactSubscription, ServiceHandle};
 pub(crate) use host::ServiceHost;
 pub(crate) use notification::ServiceNotification;
-pub(crate) use results::exclude_claimed_indexes;
+pub(crate) use results::StatedResults;
 pub(crate) use results::{ResultQuery, ResultSection};
 pub(crate) use snapshots::{SNAPSHOT_DIRECTORY, SnapshotStore};
 pub use state::{HeldResults, ServiceState};

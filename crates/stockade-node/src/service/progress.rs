@@ -15,7 +15,7 @@ use std::{
 
 use stockade_replica::{CatchUpStatus, Precedence, SnapshotSource};
 use stockade_results::Contradiction;
-use stockade_types::{DeliverySummary, HeightRanges, ReplicaId};
+use stockade_types::{DeliverySummary, ReplicaId};
 
 use super::{
     ServiceConfig, ServiceState, backlog::Backlog, findings::Findings, lock, query_queue::QueryQueue,
@@ -46,8 +46,6 @@ pub(super) struct Health {
     pub unconfirmed_height: Option<u64>,
     /// It concerns the stored results, so a reset of the service ends it only by withdrawing them.
     pub contradiction: Option<Contradiction>,
-    /// A quorum has passed these messages, and no source claims their results.
-    pub unclaimed_indexes: HeightRanges,
     pub runtime_version: Option<String>,
     /// In ascending order; at most `MAX_SUPPORTED_VERSIONS`.
     pub supported_versions: Vec<u64>,

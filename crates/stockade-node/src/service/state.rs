@@ -72,6 +72,12 @@ impl Outage {
 pub struct HeldResults {
     /// The indexes of the held messages that have a stored result.
     pub index_ranges: HeightRanges,
+    /// These include each such index that `index_ranges` omits, and may include gaps.
+    #[serde(default)]
+    pub unlisted_ranges: HeightRanges,
+    /// At a follower: the overdue results that are known to exist, and that it lacks.
+    #[serde(skip)]
+    pub missing_ranges: HeightRanges,
     /// The messages below this index are older than `retention_s`.
     pub expired_end_index: u64,
     /// The service has yet to apply the messages from this index. `None` until its first block after a start or a restore.

@@ -34,7 +34,8 @@ impl Completeness {
         let is_progressing = context.now - *self.progress_at.get_or_insert(context.now) < PROGRESS_TIMEOUT;
         let min_holder_count =
             if is_progressing { 1 } else { prover.get_epochs().get_newest().thresholds.one_honest };
-        let stored_indexes = prover.store.list_stored_indexes(MAX_RANGES)?;
+        // Each start would otherwise wait for a job per window of a service that gives results for some blocks only.
+        let stored_indexes = prover.store.describe_stored_indexes(MAX_RANGES)?.compute_superset();
         self.settled_heights.extend(prover.store.list_withdrawn_heights().iter_ranges());
         for heights in context.awaited_heights.iter_ranges() {
             let ends = [*heights.start(), *heights.end()];

@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use stockade_types::{HeightRanges, Instant, ReplicaId, is_bug_planted};
+use stockade_types::{HeightRanges, Instant, ReplicaId, ResultPeers, is_bug_planted};
 
-use crate::ResultProver;
+use crate::{LogPosition, ResultProver};
 
 pub(super) const MAX_RANGES: usize = 1_024;
 
 /// Before each pass.
 pub(super) const SCRUB_DELAY: Duration = Duration::from_secs(600);
 
-/// The indexes whose results each linked member claims. A member that has only kept roots claims `u64::MAX`.
+/// Includes the indexes whose results each linked member has. A member that has only kept roots claims `u64::MAX`.
 pub type ResultClaims = BTreeMap<ReplicaId, HeightRanges>;
 
 /// The newest final block of the replica's log.
@@ -36,6 +36,7 @@ pub struct ReconcilerContext<'a> {
     /// The held heights that readiness waits for, until [`super::ResultReconciler::take_settled_heights`] has returned them.
     pub awaited_heights: &'a HeightRanges,
     pub claims: &'a ResultClaims,
+    pub peers: ResultPeers,
     /// Whether `claims` rests on the statements of a quorum.
     pub has_quorum_claims: bool,
     /// No results are fetched then.
@@ -44,6 +45,15 @@ pub struct ReconcilerContext<'a> {
 }
 
 impl ReconcilerContext<'_> {
+    /// Returns whether any window can need a background job.
+    pub(super) fn has_peers_to_ask(&self) -> bool {
+        !self.claims.is_empty() || (!self.peers.departing.is_empty() && self.has_quorum_claims)
+    }
+
+    pub(super) fn get_position(&self) -> LogPosition<'_> {
+        LogPosition { held_heights: self.held_heights, applied_height: self.applied_height }
+    }
+
     /// Returns whether `f + 1` signatures of `epoch` that had arrived by `received_at` include that of a correct member,
     /// because the log shows that the epoch had not closed then. Fewer than a quorum's signatures count only after that.
     ///

@@ -1,4 +1,4 @@
-//! Completes one window: it asks for signatures, then for stored certificates, and then for results.
+//! Completes one window: it asks for signatures, then for stored certificates, for results, and then who has the rest.
 //!
 //! Invariant: every phase ends, whatever the peers do.
 //! Rationale: fresh signatures come first, because they have current keys and cost one small response per member.
@@ -7,10 +7,11 @@
 
 use std::{io, ops::RangeInclusive, time::Duration};
 
-use stockade_types::{Instant, MemberSet, ReplicaId, ResultRequest};
+use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest};
 
 use super::{
     ReconcilerContext, ResultClaims,
+    inquiry::Inquiry,
     signing::SigningRound,
     targets::{Targets, find_holders},
     transfer::Transfer,
@@ -24,13 +25,20 @@ use crate::{
 const SPARE_SIGNATURE_DELAY: Duration = Duration::from_secs(1);
 /// Members with different gaps need a round per halving. A later job continues after this many.
 const MAX_SIGNING_ROUNDS: usize = 32;
+/// For each response with results.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 const ALL_HEIGHTS: RangeInclusive<u64> = 0..=u64::MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Priority {
     /// A client waits.
     Demanded,
-    Background,
+    /// The first inspection of the highest new heights.
+    Head,
+    /// The first inspection of any other heights.
+    Backlog,
+    /// A later inspection.
+    Retry,
 }
 
 impl Priority {
@@ -51,6 +59,7 @@ enum Phase {
         started_at: Instant,
     },
     Transfer(Transfer),
+    Inquiry(Inquiry),
 }
 
 pub(super) struct Job {
@@ -65,6 +74,10 @@ pub(super) struct Job {
     round_count: usize,
     /// The holders that have answered the request for certificates.
     asked_holders: MemberSet,
+    /// See [`Transfer::failed_holders`]. `None` until the transfer has ended.
+    failed_holders: Option<MemberSet>,
+    /// The peers that have not answered a round of signatures in time.
+    late_peers: MemberSet,
 }
 
 impl Job {
@@ -86,21 +99,38 @@ impl Job {
             signing_ranges,
             round_count: 0,
             asked_holders: MemberSet::EMPTY,
+            failed_holders: None,
+            late_peers: MemberSet::EMPTY,
         }
     }
 
     /// Returns whether each result that the ended job has not obtained is claimed by at most `f` peers beyond those that
     /// failed to prove or to supply it. Otherwise a correct holder was only late.
     pub fn is_conclusive(&self, prover: &ResultProver, context: &ReconcilerContext) -> bool {
-        let Phase::Transfer(transfer) = &self.phase else { return false };
+        let Some(failed_holders) = self.failed_holders else { return false };
         let required = prover.get_epochs().get_newest().thresholds.one_honest;
         context.has_quorum_claims
+            && self.targets.had_quorum_claims
             && !context.is_space_low
             && self.targets.iter_unreadable().all(|target| {
-                let failed =
-                    if target.certified.is_some() { transfer.failed_holders } else { self.asked_holders };
+                let failed = if target.certified.is_some() { failed_holders } else { self.asked_holders };
                 (find_holders(context.claims, &target.summary, &target.summary) - failed).len() < required
             })
+    }
+
+    /// Returns what the peers have stated about the results that the job has not obtained, if it has asked them.
+    pub fn get_inquiry(&self) -> Option<&Inquiry> {
+        if let Phase::Inquiry(inquiry) = &self.phase { Some(inquiry) } else { None }
+    }
+
+    /// Returns the lacking heights about which a client, a promotion or the end of the retries needs the peers' answers.
+    fn list_inquired_heights(&self, context: &ReconcilerContext) -> HeightRanges {
+        let lacking_heights = self.targets.list_lacking_heights();
+        let is_retried = self.priority == Priority::Retry && self.targets.iter_unreadable().next().is_some();
+        let is_demanded =
+            self.priority == Priority::Demanded && lacking_heights.contains_height(self.start_height);
+        let awaits_release = self.priority != Priority::Demanded && !context.peers.departing.is_empty();
+        if is_demanded || is_retried || awaits_release { lacking_heights } else { HeightRanges::default() }
     }
 
     pub fn list_needs(&self, claims: &ResultClaims) -> Vec<(ResultRequest, MemberSet)> {
@@ -118,6 +148,7 @@ impl Job {
                 })
             }
             Phase::Transfer(transfer) => transfer.get_need(&self.targets, claims).into_iter().collect(),
+            Phase::Inquiry(inquiry) => ask_each(inquiry.awaited, &|holder| inquiry.get_request(holder)),
         }
     }
 
@@ -157,9 +188,10 @@ impl Job {
                 }
             }
             Phase::Transfer(transfer) => {
-                self.deadline = context.now + Priority::Background.get_timeout();
+                self.deadline = context.now + TRANSFER_TIMEOUT;
                 transfer.handle_response(prover, targets, peer, body)?;
             }
+            Phase::Inquiry(inquiry) => inquiry.handle_response(peer, body),
         }
         Ok(())
     }
@@ -172,6 +204,7 @@ impl Job {
             match &mut self.phase {
                 Phase::Start => self.start_next_round(prover, context)?,
                 Phase::Signing(round) if is_late || (round.awaited & linked).is_empty() => {
+                    self.late_peers = self.late_peers | round.awaited;
                     // The certificates that a demand has stored early are replaced by those with all signatures.
                     store_new_certificates(prover, &mut self.targets, round)?;
                     for certified in round.list_certificates().filter(|_| self.priority == Priority::Demanded)
@@ -205,10 +238,30 @@ impl Job {
                         transfer.get_need(&self.targets, context.claims).filter(|_| is_late)
                     {
                         transfer.exclude_holders(holders);
-                        self.deadline = context.now + Priority::Background.get_timeout();
+                        self.deadline = context.now + TRANSFER_TIMEOUT;
                     }
                     transfer.skip_unavailable_blocks(&self.targets, context.claims);
-                    return Ok(transfer.get_need(&self.targets, context.claims).is_some());
+                    if transfer.get_need(&self.targets, context.claims).is_some() {
+                        return Ok(true);
+                    }
+                    self.failed_holders = Some(transfer.failed_holders);
+                    // A silent peer delays the other demands only once per job.
+                    let skipped =
+                        if self.priority == Priority::Demanded { self.late_peers } else { MemberSet::EMPTY };
+                    let (heights, awaited) =
+                        (self.list_inquired_heights(context), context.peers.linked - skipped);
+                    let Some(inquiry) = Inquiry::start(prover, context, heights, awaited)? else {
+                        return Ok(false);
+                    };
+                    (self.phase, self.deadline) =
+                        (Phase::Inquiry(inquiry), context.now + self.priority.get_timeout());
+                }
+                Phase::Inquiry(inquiry) => {
+                    let is_decided = self.priority == Priority::Demanded
+                        && inquiry.is_decided(&self.targets, self.start_height);
+                    return Ok(!(is_late
+                        || is_decided
+                        || (inquiry.awaited & context.peers.linked).is_empty()));
                 }
             }
         }
@@ -245,7 +298,7 @@ impl Job {
 
     fn start_transfer(&mut self, now: Instant) {
         self.phase = Phase::Transfer(Transfer::new(&self.targets, self.start_height));
-        self.deadline = now + Priority::Background.get_timeout();
+        self.deadline = now + TRANSFER_TIMEOUT;
     }
 }
 

@@ -4,22 +4,26 @@
 //! - Only results that a certificate with `f + 1` current keys proves are stored, so any one holder can supply them.
 //! - Results and roots of the peers need a quorum's signatures, or [`ReconcilerContext::confirms_epoch`].
 //! - A peer's claims and responses can delay a window by the timeouts of its job, and start at most four jobs per second.
-//! - A group without results causes no request and no read.
+//! - A result is denied, or a departing member released, only on the answers of an [`inquiry`].
+//! - A group without results causes no request and no read, except for a client or a learner.
 //!
 //! Every height is inspected once after it is applied, after a start and after a change of keys; again while something is
-//! lacking; and by the scrub, which also reads the bodies. A client's read goes first.
+//! lacking; and by the scrub, which also reads the bodies. A client's read goes first. One background job is
+//! reserved for the newest heights, and the others start with the results that the holders will prune first.
 //! Memory: [`MAX_BACKGROUND_JOBS`] and [`MAX_DEMANDED_JOBS`] jobs, one comparison, and [`MAX_RANGES`] ranges per set of heights.
 
 mod comparison;
 mod completeness;
 mod context;
 mod contradictions;
+mod inquiry;
 mod job;
 mod signing;
 mod targets;
 mod transfer;
+mod windows;
 
-use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use stockade_types::{
     Digest, EpochChain, HeightRanges, Instant, MemberSet, PublicKey, ReplicaId, ResultRequest,
@@ -31,8 +35,9 @@ use self::{
     contradictions::ContradictionCheck,
     job::{Job, Priority},
     targets::Targets,
+    windows::{find_expiring_heights, find_highest_heights},
 };
-use crate::{ResultProver, certificates::get_window, serving::MAX_RESPONSE_BYTES};
+use crate::{Denial, ResultProver, certificates::get_window, serving::MAX_RESPONSE_BYTES};
 pub use context::{FinalHead, ReconcilerContext, ResultClaims};
 use context::{MAX_RANGES, SCRUB_DELAY};
 pub use contradictions::Contradiction;
@@ -78,6 +83,12 @@ pub struct ResultReconciler {
     comparison: Comparison,
     contradiction_check: ContradictionCheck,
     contradicted_height: Option<u64>,
+    /// Of the windows of the ended demands, until the driver takes it.
+    denials: BTreeMap<u64, Denial>,
+    /// The departing members to which `released_heights` refers.
+    departing_members: MemberSet,
+    released_heights: HeightRanges,
+    unobtained_indexes: HeightRanges,
 }
 
 fn list_keys(epochs: &EpochChain) -> (Digest, Vec<PublicKey>) {
@@ -85,13 +96,9 @@ fn list_keys(epochs: &EpochChain) -> (Digest, Vec<PublicKey>) {
     (newest.signing_id, newest.epoch.members.iter().map(|member| member.public_key).collect())
 }
 
-/// Removes and returns the highest heights of `queue` that are held and consecutive, and lie in one window.
-fn take_heights(queue: &mut HeightRanges, held_heights: &HeightRanges) -> Option<RangeInclusive<u64>> {
-    queue.remove_range(0..=held_heights.get_first_height()? - 1);
-    let highest = queue.compute_intersection(held_heights).iter_ranges().next_back()?;
-    let heights = *highest.start().max(get_window(*highest.end()).start())..=*highest.end();
-    queue.remove_range(heights.clone());
-    Some(heights)
+/// Returns the heights from the first to the last of `heights`.
+fn get_span(heights: &HeightRanges) -> Option<RangeInclusive<u64>> {
+    Some(heights.get_first_height()?..=heights.get_last_height()?)
 }
 
 impl ResultReconciler {
@@ -116,6 +123,10 @@ impl ResultReconciler {
             completeness: Completeness::default(),
             contradiction_check: ContradictionCheck::default(),
             contradicted_height: None,
+            denials: BTreeMap::new(),
+            departing_members: MemberSet::EMPTY,
+            released_heights: HeightRanges::default(),
+            unobtained_indexes: HeightRanges::default(),
         }
     }
 
@@ -129,7 +140,7 @@ impl ResultReconciler {
             .collect()
     }
 
-    /// Call it when a peer claims results that it did not claim before.
+    /// Call it when a peer is newly linked, or claims results that it did not claim before.
     pub fn record_new_claim(&mut self, now: Instant) {
         (self.retry_at, self.retry_delay) = (self.retry_at.min(now + MIN_RETRY_DELAY), MIN_RETRY_DELAY);
         self.comparison.request_pass(u64::MAX);
@@ -159,18 +170,34 @@ impl ResultReconciler {
         self.contradiction_check.contradiction = contradiction;
     }
 
-    /// Returns whether only a new claim can cause work.
-    pub fn is_idle(&self, claims: &ResultClaims) -> bool {
-        claims.is_empty() && self.jobs.is_empty() && self.get_contradiction().is_none()
+    /// Returns, by height, the results that the demands since the last call have shown no replica to supply. A demand
+    /// also decides the other heights of its window.
+    pub fn take_denials(&mut self) -> BTreeMap<u64, Denial> {
+        std::mem::take(&mut self.denials)
+    }
+
+    /// Returns the departing members, and the heights of which they have no result and no proof that this replica needs.
+    pub fn get_released_heights(&self) -> (MemberSet, &HeightRanges) {
+        (self.departing_members, &self.released_heights)
+    }
+
+    /// Returns the indexes whose results `f + 1` members have signed, and that a job since the last call has not obtained.
+    pub fn take_unobtained_indexes(&mut self) -> HeightRanges {
+        std::mem::take(&mut self.unobtained_indexes)
+    }
+
+    /// Returns whether only a change of the peers can cause work.
+    pub fn is_idle(&self, context: &ReconcilerContext) -> bool {
+        !context.has_peers_to_ask() && self.jobs.is_empty() && self.get_contradiction().is_none()
     }
 
     /// Returns when the next window may be inspected, if one is waiting.
     pub fn get_deadline(&self, context: &ReconcilerContext) -> Option<Instant> {
-        let has_capacity =
-            self.count_jobs(Priority::Background) < MAX_BACKGROUND_JOBS && !context.claims.is_empty();
-        let queued =
-            self.new_heights.compute_union(&self.retried_heights).compute_intersection(context.held_heights);
-        (has_capacity && !queued.is_empty()).then_some(self.paused_until)
+        let is_waiting = |queue| find_highest_heights(queue, context).is_some();
+        let can_start = (self.count_jobs(&[Priority::Head]) == 0 && is_waiting(&self.new_heights))
+            || (self.has_backlog_capacity()
+                && (is_waiting(&self.new_heights) || is_waiting(&self.retried_heights)));
+        (can_start && context.has_peers_to_ask()).then_some(self.paused_until)
     }
 
     pub fn handle_response(
@@ -200,7 +227,7 @@ impl ResultReconciler {
         let Some(held) = held else { return Ok(true) };
         let is_demanded =
             |job: &Job| job.priority == Priority::Demanded && window.contains(&job.start_height);
-        if self.jobs.iter().any(is_demanded) || self.count_jobs(Priority::Demanded) == MAX_DEMANDED_JOBS {
+        if self.jobs.iter().any(is_demanded) || self.count_jobs(&[Priority::Demanded]) == MAX_DEMANDED_JOBS {
             return Ok(false);
         }
         let last_height = self.queued_height.min(context.applied_height).max(height);
@@ -215,6 +242,10 @@ impl ResultReconciler {
 
     /// Runs the timers, and inspects at most one window.
     pub fn advance_jobs(&mut self, context: &ReconcilerContext) -> io::Result<()> {
+        if std::mem::replace(&mut self.departing_members, context.peers.departing) != context.peers.departing
+        {
+            self.restart_release(context);
+        }
         // A job that fails on the disk ends, so that its heights are retried at the usual pace.
         let mut outcome = Ok(());
         for mut job in std::mem::take(&mut self.jobs) {
@@ -229,18 +260,31 @@ impl ResultReconciler {
         outcome = outcome.and(self.completeness.settle_ranges(&self.prover, context));
         outcome = outcome.and(self.comparison.advance_pass(&self.prover, context, self.queued_height));
         outcome = outcome.and(self.contradiction_check.advance_round(&self.prover, context));
-        if context.claims.is_empty() {
+        if !context.has_peers_to_ask() {
             return outcome;
         }
         self.update_queues(context);
-        if context.now >= self.paused_until && self.count_jobs(Priority::Background) < MAX_BACKGROUND_JOBS {
+        if context.now >= self.paused_until {
             self.inspect_next_window(context)?;
         }
         outcome
     }
 
-    fn count_jobs(&self, priority: Priority) -> usize {
-        self.jobs.iter().filter(|job| job.priority == priority).count()
+    fn count_jobs(&self, priorities: &[Priority]) -> usize {
+        self.jobs.iter().filter(|job| priorities.contains(&job.priority)).count()
+    }
+
+    fn has_backlog_capacity(&self) -> bool {
+        self.count_jobs(&[Priority::Backlog, Priority::Retry]) < MAX_BACKGROUND_JOBS - 1
+    }
+
+    /// Inspects every height again, with its bodies, since a copy counts only if it is intact.
+    fn restart_release(&mut self, context: &ReconcilerContext) {
+        self.released_heights = HeightRanges::default();
+        if !self.departing_members.is_empty() {
+            self.new_heights.insert_range(1..=self.queued_height);
+            self.suspect_heights.insert_range(1..=context.held_heights.get_last_height().unwrap_or(0));
+        }
     }
 
     fn has_quorum_of_signers(&self, claims: &ResultClaims) -> bool {
@@ -285,21 +329,41 @@ impl ResultReconciler {
             &mut self.retried_heights,
             &mut self.suspect_heights,
         ] {
+            heights.remove_range(0..=context.held_heights.get_first_height().unwrap_or(1) - 1);
             heights.merge_smallest_gaps(MAX_RANGES);
         }
     }
 
+    fn select_next_window(&self, context: &ReconcilerContext) -> Option<(RangeInclusive<u64>, Priority)> {
+        let newest = find_highest_heights(&self.new_heights, context);
+        if let Some(heights) = newest.clone().filter(|_| self.count_jobs(&[Priority::Head]) == 0) {
+            return Some((heights, Priority::Head));
+        } else if !self.has_backlog_capacity() {
+            return None;
+        }
+        let find_expiring =
+            |queue, priority| Some((find_expiring_heights(queue, &self.prover, context)?, priority));
+        // Heights that nobody can supply are retried for ever, so only one such job goes before the others.
+        let retried = (self.count_jobs(&[Priority::Retry]) == 0)
+            .then(|| find_expiring(&self.retried_heights, Priority::Retry));
+        let expiring =
+            find_expiring(&self.new_heights, Priority::Backlog).into_iter().chain(retried.flatten());
+        (expiring.min_by_key(|(heights, _)| *heights.start()))
+            .or(newest.map(|heights| (heights, Priority::Backlog)))
+            .or_else(|| Some((find_highest_heights(&self.retried_heights, context)?, Priority::Retry)))
+    }
+
     fn inspect_next_window(&mut self, context: &ReconcilerContext) -> io::Result<()> {
-        let (now, held_heights) = (context.now, context.held_heights);
-        let (heights, pause) = if let Some(heights) = take_heights(&mut self.new_heights, held_heights) {
-            (heights, FIRST_PAUSE)
-        } else if let Some(heights) = take_heights(&mut self.retried_heights, held_heights) {
-            (heights, RETRY_PAUSE)
-        } else {
-            return self.scrub_next_window(context);
+        let Some((heights, priority)) = self.select_next_window(context) else {
+            return if self.has_backlog_capacity() { self.scrub_next_window(context) } else { Ok(()) };
         };
-        self.paused_until = now + pause;
-        self.start_job(context, heights.clone(), Priority::Background, *heights.start()).map(drop)
+        let (queue, pause) = match priority {
+            Priority::Retry => (&mut self.retried_heights, RETRY_PAUSE),
+            _ => (&mut self.new_heights, FIRST_PAUSE),
+        };
+        queue.remove_range(heights.clone());
+        self.paused_until = context.now + pause;
+        self.start_job(context, heights.clone(), priority, *heights.start()).map(drop)
     }
 
     fn scrub_next_window(&mut self, context: &ReconcilerContext) -> io::Result<()> {
@@ -308,11 +372,11 @@ impl ResultReconciler {
             return Ok(());
         }
         self.scrub = None;
-        let mut remaining = HeightRanges::from(1..=height.min(self.queued_height));
-        let Some(heights) = take_heights(&mut remaining, context.held_heights) else { return Ok(()) };
+        let remaining = HeightRanges::from(1..=height.min(self.queued_height));
+        let Some(heights) = find_highest_heights(&remaining, context) else { return Ok(()) };
         let first_height = *heights.start();
         self.suspect_heights.insert_range(heights.clone());
-        let outcome = self.start_job(context, heights, Priority::Background, first_height);
+        let outcome = self.start_job(context, heights, Priority::Retry, first_height);
         let read_duration =
             Duration::from_secs_f64(*outcome.as_ref().unwrap_or(&0) as f64 / SCRUB_BYTES_PER_S);
         self.scrub = Some((context.now + RETRY_PAUSE.max(read_duration), first_height - 1));
@@ -328,13 +392,14 @@ impl ResultReconciler {
         start_height: u64,
     ) -> io::Result<u64> {
         // A client's read needs only `f + 1` signatures.
-        let seeks_quorum = priority == Priority::Background && self.has_quorum_of_signers(context.claims);
+        let seeks_quorum = priority != Priority::Demanded && self.has_quorum_of_signers(context.claims);
         let targets = Targets::inspect_window(
             &self.prover,
             context,
             heights.clone(),
             &self.suspect_heights,
             seeks_quorum,
+            priority == Priority::Retry,
         )
         .inspect_err(|_| self.failed_heights.insert_range(heights.clone()))?;
         if !targets.blocks.is_empty() {
@@ -351,6 +416,25 @@ impl ResultReconciler {
         outcome.map(|_| read_bytes)
     }
 
+    /// Releases the heights of the ended `job`, except those from the first to the last one that needs a departing member.
+    fn record_release(&mut self, job: &Job) {
+        let (targets, departing) = (&job.targets, self.departing_members);
+        let released = job.get_inquiry().map(|inquiry| inquiry.list_released_heights(targets, departing));
+        let needed_heights = targets.list_lacking_heights().compute_difference(&released.unwrap_or_default());
+        let needed_heights = HeightRanges::from_iter(get_span(&needed_heights));
+        self.released_heights.extend(targets.heights.compute_difference(&needed_heights).iter_ranges());
+        self.failed_heights.extend(needed_heights.iter_ranges());
+        while self.released_heights.count_ranges() > MAX_RANGES
+            && let Some(lowest) = self
+                .released_heights
+                .get_first_height()
+                .and_then(|first| self.released_heights.find_range(first))
+        {
+            self.released_heights.remove_range(lowest.clone());
+            self.failed_heights.insert_range(lowest);
+        }
+    }
+
     fn finish_job(&mut self, context: &ReconcilerContext, job: &Job, has_succeeded: bool) -> io::Result<()> {
         let (now, targets) = (context.now, &job.targets);
         if has_succeeded && job.is_conclusive(&self.prover, context) {
@@ -363,9 +447,19 @@ impl ResultReconciler {
             (self.paused_until, self.retry_delay) = (now, MIN_RETRY_DELAY);
             self.retry_at = self.retry_at.min(now + MIN_RETRY_DELAY);
         }
-        if let Some(heights) = targets.get_incomplete_heights() {
-            self.failed_heights.insert_range(heights);
+        let inquiry = job.get_inquiry();
+        let resultless_heights =
+            inquiry.map(|inquiry| inquiry.list_resultless_heights(targets)).unwrap_or_default();
+        self.failed_heights
+            .extend(get_span(&targets.list_incomplete_heights().compute_difference(&resultless_heights)));
+        if job.priority == Priority::Demanded {
+            self.denials.extend(inquiry.iter().flat_map(|inquiry| inquiry.iter_denials(targets)));
+        } else if !self.departing_members.is_empty() {
+            self.record_release(job);
         }
+        let unobtained = targets.iter_unreadable().filter(|target| target.certified.is_some());
+        self.unobtained_indexes
+            .extend(unobtained.map(|target| target.summary.first_index..=target.summary.get_end_index() - 1));
         targets.list_damaged_heights().for_each(|height| self.suspect_heights.insert_range(height..=height));
         self.comparison.record_window(&self.prover, job.start_height, self.queued_height)
     }

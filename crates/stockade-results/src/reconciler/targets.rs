@@ -20,7 +20,7 @@ pub(super) struct Target {
     /// What `f + 1` current keys have signed.
     pub certified: Option<BlockResults>,
     /// Whether a stored certificate proves it, possibly with retired keys.
-    has_certificate: bool,
+    pub has_certificate: bool,
     /// Whether a stored certificate has a quorum of current keys.
     has_quorum: bool,
     /// Whether it was readable and certified at the inspection, so that the job only adds signatures.
@@ -41,14 +41,18 @@ impl Target {
 
 #[derive(Default)]
 pub(super) struct Targets {
-    /// The inspected heights, if a quorum's claims were known then.
+    /// The inspected heights.
     pub heights: HeightRanges,
+    /// See [`ReconcilerContext::has_quorum_claims`], at the inspection.
+    pub had_quorum_claims: bool,
     /// The newest known one at the inspection. No certificate counts with keys that it has retired.
     pub epoch: u64,
     /// By height.
     pub blocks: BTreeMap<u64, Target>,
-    /// These heights lack something that no peer claims, or that cannot be inspected now.
+    /// These heights lack the signatures of a quorum, which too few linked members could give.
     deferred_heights: HeightRanges,
+    /// These lack results that no peer claims, or that cannot be fetched now. They may include empty blocks.
+    unfetched_heights: HeightRanges,
     damaged_heights: Vec<u64>,
     pub read_bytes: u64,
     pub has_progress: bool,
@@ -75,17 +79,19 @@ fn is_current(certified: &CertifiedBlocks, epochs: &EpochChain, height: u64) -> 
 
 impl Targets {
     /// Reads the bodies at `suspect_heights`, and the log's summaries only if something is lacking. Unless `seeks_quorum`,
-    /// blocks that lack only the signatures of a quorum are deferred.
+    /// blocks that lack only the signatures of a quorum are deferred. Unless `is_retry`, so are those for which the own
+    /// service gave no results, since a merged claim includes them.
     pub fn inspect_window(
         prover: &ResultProver,
         context: &ReconcilerContext,
         heights: RangeInclusive<u64>,
         suspect_heights: &HeightRanges,
         seeks_quorum: bool,
+        is_retry: bool,
     ) -> io::Result<Self> {
         let (mut targets, epochs) = (Self::default(), prover.get_epochs());
         targets.epoch = epochs.get_newest().epoch.number;
-        targets.heights.extend(context.has_quorum_claims.then(|| heights.clone()));
+        (targets.heights, targets.had_quorum_claims) = (heights.clone().into(), context.has_quorum_claims);
         let own_blocks = prover.list_own_blocks(heights.clone())?;
         for block in
             own_blocks.iter().filter(|block| suspect_heights.contains_height(block.entry.get_height()))
@@ -103,10 +109,15 @@ impl Targets {
                 return Ok(targets);
             } else if complete_blocks.len() == own_blocks.len()
                 && find_holders(context.claims, &first, &last).is_empty()
+                && context.peers.departing.is_empty()
             {
-                return Ok(Self { deferred_heights: heights.into(), ..targets });
+                return Ok(Self { unfetched_heights: heights.into(), ..targets });
             }
         }
+        let resultless_heights = match is_retry {
+            true => HeightRanges::default(),
+            false => prover.list_resultless_heights(*heights.start())?,
+        };
         let find_block = |height| own_blocks.iter().find(|block| block.entry.get_height() == height);
         let complete_heights =
             HeightRanges::from_iter(complete_blocks.iter().map(|block| block.entry.get_height()));
@@ -115,6 +126,10 @@ impl Targets {
         {
             let stored = find_block(height).map(|block| block.entry.to_block_results());
             let is_readable = stored.is_some() && !targets.damaged_heights.contains(&height);
+            if stored.is_none() && resultless_heights.contains_height(height) {
+                targets.unfetched_heights.insert_range(height..=height);
+                continue;
+            }
             match prover.log.read_summary(height) {
                 Ok(Some(summary)) if summary.message_count == 0 => {}
                 Ok(Some(summary))
@@ -133,7 +148,7 @@ impl Targets {
                     };
                     targets.blocks.insert(height, target);
                 }
-                _ => targets.deferred_heights.insert_range(height..=height),
+                _ => targets.unfetched_heights.insert_range(height..=height),
             }
         }
         certificates.iter().for_each(|certified| targets.apply_certificate(certified, &epochs));
@@ -250,12 +265,21 @@ impl Targets {
         Some((first, summaries.next_back().unwrap_or(first)))
     }
 
-    /// Returns the heights from the first to the last one that still lacks something.
-    pub fn get_incomplete_heights(&self) -> Option<RangeInclusive<u64>> {
-        let incomplete = self.blocks.iter().filter(|(_, target)| !target.is_readable || !target.has_quorum);
-        let heights = HeightRanges::from_iter(incomplete.map(|(&height, _)| height))
-            .compute_union(&self.deferred_heights);
-        Some(heights.get_first_height()?..=heights.get_last_height()?)
+    fn select_heights(&self, is_selected: impl Fn(&Target) -> bool) -> HeightRanges {
+        self.blocks.iter().filter(|(_, target)| is_selected(target)).map(|(&height, _)| height).collect()
+    }
+
+    /// Returns the heights that lack their results, or any certificate of them.
+    pub fn list_lacking_heights(&self) -> HeightRanges {
+        self.select_heights(|target| !target.is_readable || !target.has_certificate)
+            .compute_union(&self.unfetched_heights)
+    }
+
+    /// Returns the heights that still lack something.
+    pub fn list_incomplete_heights(&self) -> HeightRanges {
+        (self.select_heights(|target| !target.is_readable || !target.has_quorum))
+            .compute_union(&self.deferred_heights)
+            .compute_union(&self.unfetched_heights)
     }
 
     /// Yields the heights whose bodies are still damaged.

@@ -1,6 +1,7 @@
 //! Seven members whose reconcilers exchange requests on a virtual clock, beside members that lie.
 
 mod contradictions;
+mod holdings;
 mod roots;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -45,6 +46,8 @@ enum Behavior {
     /// It also has these keys of epoch 0, and sends certificates of its results with them.
     LeakedKeys([usize; 3]),
     RandomBytes,
+    /// It is correct, but cannot read its disk.
+    FailedReads,
     /// It signs and reports the roots of its results, also without a proof.
     FalseRoots,
 }
@@ -58,6 +61,8 @@ struct Member {
     awaited_heights: HeightRanges,
     /// The heights among those of the group that its log lacks.
     pruned_heights: HeightRanges,
+    /// Its service has yet to apply the later blocks.
+    applied_height: u64,
 }
 
 struct Group {
@@ -72,6 +77,16 @@ struct Group {
     has_missed_epoch: bool,
     random: fastrand::Rng,
     request_count: usize,
+    /// The members that no other has a link with.
+    unlinked: MemberSet,
+    /// The members that have stated a retention.
+    pruning: MemberSet,
+    /// The members that the learner replaces. It is the last element of `members`, if there is one.
+    departing: MemberSet,
+    /// How many runs of results a claim lists.
+    max_run_count: usize,
+    /// The probability that a response takes another step, in percent, by holder.
+    delay_percents: [u8; MEMBER_COUNT],
 }
 
 impl Group {
@@ -88,6 +103,11 @@ impl Group {
             has_missed_epoch: false,
             random: fastrand::Rng::with_seed(1),
             request_count: 0,
+            unlinked: MemberSet::EMPTY,
+            pruning: MemberSet::EMPTY,
+            departing: MemberSet::EMPTY,
+            max_run_count: 100,
+            delay_percents: [0; MEMBER_COUNT],
         };
         for index in 0..MEMBER_COUNT {
             let member = group.create_member(index, |height| get_rule(index, height));
@@ -119,8 +139,8 @@ impl Group {
 
     fn start_member(&self, index: usize, mut replica: Replica) -> Member {
         replica.reopen_store();
-        let (signer, epochs) =
-            ((ReplicaId::from_index(index), self.keys.keys[index].clone()), &self.keys.epochs);
+        let key = self.keys.keys.get(index).cloned().unwrap_or_else(|| SecretKey::from_seed([u8::MAX; 32]));
+        let (signer, epochs) = ((ReplicaId::from_index(index), key), &self.keys.epochs);
         let prover =
             Arc::new(ResultProver::new(replica.store.clone(), self.log.clone(), signer, epochs.clone()));
         prover.set_epochs(epochs, epochs.get_newest().signing_id);
@@ -131,6 +151,7 @@ impl Group {
             behavior: Behavior::Honest,
             awaited_heights: (1..=BLOCK_COUNT).into(),
             pruned_heights: HeightRanges::default(),
+            applied_height: BLOCK_COUNT,
         }
     }
 
@@ -180,11 +201,33 @@ impl Group {
         (self.keys.keys, self.has_missed_epoch) = (keys, false);
     }
 
+    fn list_linked_members(&self, requester: usize) -> MemberSet {
+        let requester = ReplicaId::from_index(requester);
+        let members = self.keys.epochs.get_newest().members.without(requester) - self.unlinked;
+        if self.unlinked.contains(requester) { MemberSet::EMPTY } else { members }
+    }
+
+    fn list_held_heights(&self, index: usize) -> HeightRanges {
+        self.held_heights.compute_difference(&self.members[index].pruned_heights)
+    }
+
+    fn serve_request(&self, holder: usize, request: ResultRequest) -> Vec<u8> {
+        let (member, held_heights) = (&self.members[holder], &self.list_held_heights(holder));
+        let position = LogPosition { held_heights, applied_height: member.applied_height };
+        member.prover.serve_request(request, position).unwrap()
+    }
+
     fn list_claims(&self, requester: usize) -> ResultClaims {
-        let claims = self.members.iter().enumerate().filter(|(index, _)| *index != requester).map(
+        let linked = self.list_linked_members(requester);
+        let claims = linked.iter().map(|peer| (peer.to_index(), &self.members[peer.to_index()])).map(
             |(index, member)| {
                 let mut indexes = match member.behavior {
-                    Behavior::Honest => member.replica.store.list_stored_indexes(100).unwrap(),
+                    Behavior::Honest => member
+                        .replica
+                        .store
+                        .describe_stored_indexes(self.max_run_count)
+                        .unwrap()
+                        .compute_superset(),
                     _ => (0..=u64::MAX).into(),
                 };
                 indexes.extend(member.replica.store.has_roots().then_some(u64::MAX..=u64::MAX));
@@ -196,9 +239,10 @@ impl Group {
 
     fn answer_request(&mut self, holder: usize, request: ResultRequest) -> Option<Vec<u8>> {
         let member = &self.members[holder];
-        let body = member.prover.serve_request(request).unwrap();
+        let body = self.serve_request(holder, request);
         Some(match (member.behavior, request) {
             (Behavior::Silent, _) => return None,
+            (Behavior::FailedReads, _) => FAILED_RESPONSE.into(),
             (Behavior::RandomBytes, _) => {
                 let mut body = body;
                 let offset = self.random.usize(..body.len());
@@ -233,54 +277,69 @@ impl Group {
         })
     }
 
-    /// Each need goes to one holder per step, a hostile one in three of four cases if there is one.
     fn run_for(&mut self, duration_s: u64) {
-        for _ in 0..duration_s * 10 {
-            self.now = self.now + STEP_DURATION;
-            if !self.has_missed_epoch && self.now >= self.final_block_at + IDLE_BLOCK_INTERVAL {
-                self.final_block_at = self.now;
-            }
-            let (epoch, age) = (self.keys.epochs.get_newest().epoch.number, self.now - self.final_block_at);
-            for index in 0..MEMBER_COUNT {
-                if self.members[index].behavior != Behavior::Honest {
-                    continue;
-                }
-                let (now, claims) = (self.now, &self.list_claims(index));
-                let held_heights = self.held_heights.compute_difference(&self.members[index].pruned_heights);
-                let awaited_heights = self.members[index].awaited_heights.compute_intersection(&held_heights);
-                let context = ReconcilerContext {
-                    awaited_heights: &awaited_heights,
-                    has_quorum_claims: true,
-                    now,
-                    held_heights: &held_heights,
-                    applied_height: BLOCK_COUNT,
-                    skipped_height: BLOCK_COUNT,
-                    claims,
-                    is_space_low: false,
-                    final_head: Some(FinalHead { epoch, age }),
-                };
-                self.members[index].reconciler.advance_jobs(&context).unwrap();
-                for (request, holders) in self.members[index].reconciler.list_needs(claims) {
-                    let mut holders = Vec::from_iter(holders.iter());
-                    self.random.shuffle(&mut holders);
-                    if self.random.u8(..4) > 0 {
-                        holders.sort_by_key(|holder| {
-                            self.members[holder.to_index()].behavior == Behavior::Honest
-                        });
-                    }
-                    self.request_count += 1;
-                    if let Some(body) = self.answer_request(holders[0].to_index(), request) {
-                        self.members[index]
-                            .reconciler
-                            .handle_response(&context, holders[0], request, &body)
-                            .unwrap();
-                    }
-                }
-                let member = &mut self.members[index];
-                member.awaited_heights =
-                    member.awaited_heights.compute_difference(&member.reconciler.take_settled_heights());
+        (0..duration_s * 10).for_each(|_| self.run_step());
+    }
+
+    fn use_context<T>(
+        &mut self,
+        index: usize,
+        use_context: impl FnOnce(&mut Self, &ReconcilerContext) -> T,
+    ) -> T {
+        let (epoch, age) = (self.keys.epochs.get_newest().epoch.number, self.now - self.final_block_at);
+        let (claims, held_heights) = (&self.list_claims(index), self.list_held_heights(index));
+        let awaited_heights = self.members[index].awaited_heights.compute_intersection(&held_heights);
+        let linked = self.list_linked_members(index);
+        let departing = if index < MEMBER_COUNT { MemberSet::EMPTY } else { self.departing };
+        let context = ReconcilerContext {
+            awaited_heights: &awaited_heights,
+            has_quorum_claims: linked.len() + usize::from(index < MEMBER_COUNT)
+                >= self.keys.epochs.get_newest().thresholds.quorum,
+            now: self.now,
+            held_heights: &held_heights,
+            applied_height: self.members[index].applied_height,
+            skipped_height: BLOCK_COUNT,
+            claims,
+            peers: ResultPeers { linked, pruning: self.pruning, upstreams: MemberSet::EMPTY, departing },
+            is_space_low: false,
+            final_head: Some(FinalHead { epoch, age }),
+        };
+        use_context(self, &context)
+    }
+
+    fn run_step(&mut self) {
+        self.now = self.now + STEP_DURATION;
+        if !self.has_missed_epoch && self.now >= self.final_block_at + IDLE_BLOCK_INTERVAL {
+            self.final_block_at = self.now;
+        }
+        for index in 0..self.members.len() {
+            if self.members[index].behavior == Behavior::Honest {
+                self.use_context(index, |group, context| group.run_member(index, context));
             }
         }
+    }
+
+    /// Each need goes to one holder per step, a hostile one in three of four cases if there is one.
+    fn run_member(&mut self, index: usize, context: &ReconcilerContext) {
+        self.members[index].reconciler.advance_jobs(context).unwrap();
+        for (request, holders) in self.members[index].reconciler.list_needs(context.claims) {
+            let mut holders = Vec::from_iter((holders & context.peers.linked).iter());
+            self.random.shuffle(&mut holders);
+            if self.random.u8(..4) > 0 {
+                holders.sort_by_key(|holder| self.members[holder.to_index()].behavior == Behavior::Honest);
+            }
+            let Some(&holder) = holders.first() else { continue };
+            self.request_count += 1;
+            let delay_percent = self.delay_percents[holder.to_index()];
+            if (delay_percent == 0 || self.random.u8(..100) >= delay_percent)
+                && let Some(body) = self.answer_request(holder.to_index(), request)
+            {
+                self.members[index].reconciler.handle_response(context, holder, request, &body).unwrap();
+            }
+        }
+        let member = &mut self.members[index];
+        member.awaited_heights =
+            member.awaited_heights.compute_difference(&member.reconciler.take_settled_heights());
     }
 
     /// Returns the heights whose results `index` proves with current keys. Each must be of rule 0.

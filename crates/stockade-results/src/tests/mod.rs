@@ -449,8 +449,7 @@ fn unlisted_indexes_include_the_results_below_the_run_limit_and_below_a_damaged_
     assert_eq!(stored.segment.first_height, 2);
     edit_file(&replica.list_segment_paths()[0], |content| content[2 * SLOT_BYTES..3 * SLOT_BYTES].fill(1));
     replica.reopen_store();
-    let StoredIndexes { listed, unlisted } = replica.store.describe_stored_indexes(10).unwrap();
-    let claimed_indexes = listed.compute_union(&unlisted);
+    let claimed_indexes = replica.store.describe_stored_indexes(10).unwrap().compute_superset();
     assert!([2, 6, 14].into_iter().all(|index| claimed_indexes.contains_height(index)), "{claimed_indexes}");
 }
 

@@ -160,7 +160,12 @@ impl CatchUp {
                 self.driver.first_service_height = Some(height);
                 self.reconciler.set_service_height(height);
             }
-            ServiceInput::AwaitedResultHeight(height) => self.promotion.awaited_result_height = height,
+            ServiceInput::AwaitedResultHeight(height) => {
+                self.promotion.set_awaited_result_height(height, context.position.height)
+            }
+            ServiceInput::ReleasedResults { departing_members, heights } => {
+                self.promotion.released_results = (departing_members, heights)
+            }
             ServiceInput::NeedSnapshot(height) => self.downloader.service_height = height,
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(context.peers),

@@ -234,8 +234,11 @@ impl CatchUp {
         self.divergence.compare_samples(context.peers, context.position.epochs.get_newest().thresholds);
         self.publish_reports(context);
         if self.driver.first_service_height.is_some() {
-            let group = self.results.update_group(context, &self.peers, self.is_backfill_paused(context));
-            self.push_outputs(group.map(ServiceOutput::ResultGroup));
+            let departing = (!self.driver.has_retention).then(|| self.promotion.get_awaited_members());
+            let is_paused = self.is_backfill_paused(context);
+            let group =
+                self.results.update_group(context, &self.peers, departing.unwrap_or_default(), is_paused);
+            self.push_outputs(group.map(|group| ServiceOutput::ResultGroup(group.into())));
         }
     }
 

@@ -77,15 +77,18 @@ impl CatchUp {
         )
     }
 
-    /// Returns the peers that claim all of this replica's blocks, and whose head is above every block that a peer lacks.
+    /// Returns the peers that claim all of this replica's blocks and results, and whose head is above every block that a peer lacks.
     /// Without links to a quorum, as after a removal, those blocks are unknown, so the head must not be below this one.
     fn find_archive_peers(&self, context: &CatchUpContext) -> MemberSet {
         let linked = self.peers.get_linked_peers();
         let has_quorum = linked.len() + 1 >= context.position.epochs.get_newest().thresholds.quorum;
         // A damaged block can have intact items that a peer with the same damaged height lacks.
         let held = self.reconciler.get_readable_ranges().compute_union(&self.reconciler.get_damaged_ranges());
-        let mut holders =
-            self.peers.select_peers(|inventory| held.compute_difference(&inventory.held_ranges).is_empty());
+        let result_indexes = self.inventory_sender.get_inventory().list_result_indexes();
+        let mut holders = self.peers.select_peers(|inventory| {
+            held.compute_difference(&inventory.held_ranges).is_empty()
+                && inventory.has_results(&result_indexes)
+        });
         if self.inventory_sender.is_default() {
             holders = holders | (linked - self.peers.get_stating_peers());
         }

@@ -409,7 +409,8 @@ fn peers_of_a_later_epoch_do_not_count_toward_the_quorum_of_result_claims() {
     let has_quorum_claims = [1, 2].map(|index| {
         fixture.catch_up.record_claim(to_id(index), GROUP_HEIGHT, 1);
         let context = create_context(&fixture.group, fixture.now, GROUP_HEIGHT);
-        let group = fixture.catch_up.results.update_group(&context, &fixture.catch_up.peers, false);
+        let group =
+            fixture.catch_up.results.update_group(&context, &fixture.catch_up.peers, MemberSet::EMPTY, false);
         group.expect("the group's state has not changed").has_quorum_claims
     });
     assert_eq!(has_quorum_claims, [true, false]);

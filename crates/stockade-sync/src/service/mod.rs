@@ -75,6 +75,8 @@ pub enum ServiceInput {
     FirstNeededHeight(u64),
     /// The service has yet to apply the blocks up to this height, or the driver to fetch their results.
     AwaitedResultHeight(Option<u64>),
+    /// `departing_members` have answered that they have no result and no proof at `heights` that the driver needs.
+    ReleasedResults { departing_members: MemberSet, heights: HeightRanges },
     /// The service cannot continue without a snapshot of at least this height, which the disk lacks. `None` retracts
     /// the request, and so does the end of a download.
     NeedSnapshot(Option<u64>),
@@ -86,7 +88,7 @@ pub enum ServiceInput {
     ResultsLoaded { last_height: u64 },
     /// Sent at start: an earlier process found that the service had diverged at `height`.
     ServiceDiverged { height: u64, refuted_height: Option<u64> },
-    /// The indexes whose results the driver can serve. A last range that ends at `u64::MAX` includes future results.
+    /// Includes the indexes whose results the driver can serve. A last range that ends at `u64::MAX` includes future results.
     ResultIndexes(HeightRanges),
     /// The replica's signature of the results of the block at `height`, for every peer.
     ResultSignature { height: u64, signature: Signature },
@@ -130,7 +132,7 @@ pub enum ServiceOutput {
     /// Emitted on each change.
     Status(CatchUpStatus),
     /// Emitted on each change, if the replica has a service.
-    ResultGroup(ResultGroup),
+    ResultGroup(Box<ResultGroup>),
     /// What `peer` states to be its signatures of the results at some heights.
     ResultSignatures {
         peer: ReplicaId,

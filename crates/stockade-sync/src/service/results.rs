@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use stockade_gossip::{FetchSpec, Urgency};
 use stockade_types::{
-    Digest, EpochChain, HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest, Signature,
+    Digest, EpochChain, HeightRanges, Instant, MemberSet, ReplicaId, ResultPeers, ResultRequest, Signature,
 };
 
 use crate::{CatchUpContext, CatchUpRequest, PeerInventory};
@@ -27,7 +27,8 @@ pub struct ResultGroup {
     pub signing_id: Digest,
     /// The indexes whose results each linked member claims. Empty while the links are needed for newer blocks.
     pub claims: BTreeMap<ReplicaId, HeightRanges>,
-    /// Whether `claims` rests on the inventories of a quorum, which includes this replica and states no later epoch.
+    pub peers: ResultPeers,
+    /// Whether `claims` rests on the inventories of a quorum of members, which states no later epoch.
     pub has_quorum_claims: bool,
 }
 
@@ -87,6 +88,7 @@ impl ResultExchange {
         &mut self,
         context: &CatchUpContext,
         peers: &PeerInventory,
+        departing: MemberSet,
         is_paused: bool,
     ) -> Option<ResultGroup> {
         let (known_epochs, signing_id) =
@@ -100,11 +102,20 @@ impl ResultExchange {
             |&peer: &ReplicaId| peers.get_head(peer).epoch <= known_epochs.get_newest().epoch.number;
         let stating_count =
             (peers.get_stating_peers() & context.peers).iter().filter(is_in_known_epoch).count();
+        // `context.peers` has all members at a learner.
+        let own_count = usize::from(context.peers != known_epochs.get_newest().members);
         let has_quorum_claims =
-            !is_paused && stating_count + 1 >= known_epochs.get_newest().thresholds.quorum;
+            !is_paused && stating_count + own_count >= known_epochs.get_newest().thresholds.quorum;
+        let result_peers = ResultPeers {
+            linked: if is_paused { MemberSet::EMPTY } else { peers.get_linked_peers() & context.peers },
+            pruning: peers.select_peers(|inventory| inventory.has_retention),
+            upstreams: MemberSet::EMPTY,
+            departing,
+        };
         let is_unchanged = self.group.as_ref().is_some_and(|group| {
             group.known_epochs.get_proofs().len() == known_epochs.get_proofs().len()
                 && group.signing_id == signing_id
+                && group.peers == result_peers
                 && group.has_quorum_claims == has_quorum_claims
                 && group.claims.len() == claims().count()
                 && claims().all(|(peer, indexes)| group.claims.get(&peer) == Some(indexes))
@@ -116,6 +127,7 @@ impl ResultExchange {
                     known_epochs: known_epochs.clone(),
                     signing_id,
                     claims,
+                    peers: result_peers,
                     has_quorum_claims,
                 })
                 .clone()

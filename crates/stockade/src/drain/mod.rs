@@ -7,6 +7,7 @@
 //! Likewise, a member's blocks count only if it reports them, while not draining, after this replica has reported its drain.
 
 mod removed;
+mod results;
 mod signals;
 
 use std::{
@@ -18,14 +19,18 @@ use anyhow::{Context, bail};
 use serde::{Serialize, de::DeserializeOwned};
 use stockade_client::Client;
 use stockade_node::{AdminRequest, DrainReport, HeldHistory, NodeConfig, call_admin_socket, read_key_file};
-use stockade_types::{GroupFile, HeightRanges, ReplicaId};
+use stockade_types::{GroupFile, HeightRanges, MemberSet, ReplicaId};
 
-use self::{removed::check_removed_replica, signals::run_interruptibly};
+use self::{
+    removed::check_removed_replica,
+    results::{MemberCopies, ResultCheck},
+    signals::run_interruptibly,
+};
 use crate::{
     client::{TlsOptions, block_on, parse_seconds},
     group_update::read_stored_epochs,
     output::{OutputFormat, format_ids},
-    sole_ranges::{fetch_copies, get_min_result_copies, list_needed_results, list_sole_ranges},
+    sole_ranges::{fetch_copies, list_sole_ranges},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -73,6 +78,8 @@ struct DrainResult {
     sole_ranges: Option<HeightRanges>,
     /// The indexes of the results that fewer than `f + 1` members would have. `None` without `--discard-disk`.
     needed_results: Option<HeightRanges>,
+    /// The indexes of the results that are lost with the disk, and that at most `f` members can sign.
+    unprovable_results: HeightRanges,
     /// How many members have stated their blocks.
     #[serde(skip)]
     answer_count: usize,
@@ -150,7 +157,12 @@ impl DrainCommand {
     }
 
     /// Adds what the members' APIs state to `result`.
-    async fn query_members(&self, result: &mut DrainResult, is_unlinked: bool) -> anyhow::Result<()> {
+    async fn query_members(
+        &self,
+        result: &mut DrainResult,
+        result_check: &mut ResultCheck,
+        is_unlinked: bool,
+    ) -> anyhow::Result<()> {
         let epochs = GroupFile::read_from(&self.config.group_file)?.epochs;
         // The members supply the epochs that an unreadable data directory does not.
         let epochs = read_stored_epochs(&epochs, &self.config).unwrap_or(epochs);
@@ -164,16 +176,17 @@ impl DrainCommand {
         if self.arguments.discard_disk {
             let membership = client.get_epochs().get_newest().clone();
             let others = membership.epoch.members.iter().filter(|member| member.public_key != public_key);
-            let copies = fetch_copies(
-                &client,
-                others.map(|member| member.replica).collect(),
-                std::slice::from_ref(&history),
-            )
-            .await;
-            result.sole_ranges = Some(list_sole_ranges(&history, &copies));
+            let others: MemberSet = others.map(|member| member.replica).collect();
+            let histories = &fetch_copies(&client, others, std::slice::from_ref(&history)).await;
+            result.sole_ranges = Some(list_sole_ranges(&history, histories.values()));
+            let own_id = (membership.members - others).iter().next();
+            let copies = MemberCopies { client: &client, own_id, others, histories };
+            let list_own_blocks =
+                |first_index| self.call_replica(AdminRequest::ListResults { first_index }).ok();
             result.needed_results =
-                Some(list_needed_results(&history, &copies, get_min_result_copies(&client)));
-            result.answer_count = copies.len();
+                Some(result_check.list_needed_results(&history, &copies, list_own_blocks).await);
+            result.unprovable_results.clone_from(&result_check.unprovable_indexes);
+            result.answer_count = histories.len();
         }
         Ok(())
     }
@@ -189,6 +202,7 @@ impl DrainCommand {
         let deadline = Instant::now() + timeout_s;
         self.set_draining(!undo)?;
         let (mut drain_height, mut is_yielding, mut poll_interval) = (None, false, POLL_INTERVAL);
+        let mut result_check = ResultCheck::default();
         loop {
             std::thread::sleep(poll_interval);
             let mut report: DrainReport = self.call_replica(AdminRequest::GetDrainReport)?;
@@ -219,11 +233,15 @@ impl DrainCommand {
                 is_safe_to_stop: false,
                 sole_ranges: None,
                 needed_results: None,
+                unprovable_results: HeightRanges::default(),
                 answer_count: 0,
                 dependent_archives: None,
             };
             if is_unlinked || discard_disk {
-                block_on(self.query_members(&mut result, is_unlinked))?;
+                block_on(self.query_members(&mut result, &mut result_check, is_unlinked))?;
+            }
+            if !result.report.is_draining {
+                result_check = ResultCheck::default();
             }
             poll_interval = if is_unlinked || discard_disk { API_POLL_INTERVAL } else { POLL_INTERVAL };
             result.is_safe_to_stop = result.list_obstacles(min_spare_votes).is_empty();
@@ -259,12 +277,18 @@ impl DrainCommand {
         }
         let DrainReport { replica, leader, spare_vote_count, is_draining, is_only_archive, .. } =
             result.report;
+        let unprovable_advice = format!(
+            "\nOther members have each of its blocks and provable results, so its disk can be discarded. That loses the \
+             results at the indexes {}, which have no proof, and which at most f members can sign",
+            result.unprovable_results
+        );
         let disk_advice = match (&result.sole_ranges, is_only_archive) {
+            (Some(_), _) if !result.unprovable_results.is_empty() => &unprovable_advice,
             (Some(_), _) => {
                 "\nOther members have each of its blocks and results, so its disk can be discarded"
             }
             (None, true) => {
-                "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks without damage, \
+                "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks and its results without damage, \
                  apart from any that are draining or unavailable"
             }
             (None, false) => "",

@@ -8,7 +8,7 @@ use stockade_replica::ReplicaStatus;
 use stockade_types::{PublicKey, ReplicaId};
 
 use crate::{
-    sole_ranges::list_sole_ranges,
+    sole_ranges::{list_needed_results, list_sole_ranges},
     status::{MemberStatus, query_current_members},
 };
 
@@ -33,7 +33,10 @@ pub async fn check_removed_replica(
     // A link to a member that is still in an earlier epoch is no evidence of another copy.
     let copies: Vec<_> =
         ready.iter().filter_map(|member| HeldHistory::deserialize(&member.status).ok()).collect();
-    report.is_only_archive = history.retention_s.is_none() && !list_sole_ranges(history, &copies).is_empty();
+    let has_sole_blocks = history.retention_s.is_none() && !list_sole_ranges(history, &copies).is_empty();
+    let has_sole_results =
+        history.retention_s.is_none() && !list_needed_results(history, &copies, 1).is_empty();
+    report.is_only_archive = has_sole_blocks || has_sole_results;
     // Its lanes have ended, so what it admitted is never ordered.
     report.unordered_bytes = 0;
     let get_claim = |member: &MemberStatus| {
@@ -50,11 +53,7 @@ pub async fn check_removed_replica(
     }
     let ready: Vec<_> = ready.into_iter().map(|member| member.status).collect();
     let others: Vec<_> = others.into_iter().map(|member| (member.replica, member.status)).collect();
-    Some(if report.is_only_archive {
-        list_dependent_archives(report.height, &ready, &others)
-    } else {
-        Vec::new()
-    })
+    Some(if has_sole_blocks { list_dependent_archives(report.height, &ready, &others) } else { Vec::new() })
 }
 
 /// Returns the archives among `others` whose next block is at most `own_height`, and is stored by no `ready` member.

@@ -44,15 +44,15 @@ pub async fn check_history(
 
     let (mut warnings, mut unreachable) = (Vec::new(), Vec::new());
     for ((replica, answer), history) in answers.iter().zip(&histories) {
-        let indexes = list_needed_results(history, &copies, get_min_result_copies(client));
+        let indexes = list_needed_results(history, copies.values(), get_min_result_copies(client));
         if !indexes.is_empty() {
             warnings.push(format!(
                 "replica {replica} states that it has the results at the indexes {indexes}, which fewer than f + 1 remaining \
-                 members keep for as long. Wait until they have fetched them, or back it up, and restore that on a member \
+                 members list and keep for as long. Wait until they have fetched them, or back it up, and restore that on a member \
                  that lacks them"
             ));
         }
-        let ranges = list_sole_ranges(history, &copies);
+        let ranges = list_sole_ranges(history, copies.values());
         let role = if history.retention_s.is_none() { "archive" } else { "holder" };
         if ranges.is_empty() {
             continue;

@@ -104,8 +104,8 @@ impl Replication for MockUpstream {
         let response = proto::InventoryResponse {
             intact_heights: all.clone().into(),
             result_indexes: all.clone().into(),
-            resultless_indexes: all.into(),
-            passed_end_index: u64::MAX,
+            stored_result_indexes: all.into(),
+            keeps_all_results: false,
             snapshot_offers: vec![255; 40].into(),
         };
         Ok(Response::new(response))
@@ -132,6 +132,9 @@ impl Replication for MockUpstream {
                 certificates
             }
             ResultRequest::Results { .. } => results,
+            request @ ResultRequest::Holdings { .. } => {
+                stockade_results::serve_request_without_service(request).unwrap()
+            }
         };
         Ok(Response::new(proto::ReplicationResponse { body: body.into() }))
     }

@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stockade_proto::{self as proto, ErrorCode, replication_server::Replication};
-use stockade_types::{Digest, HeightRanges, encode};
+use stockade_results::serve_request_without_service;
+use stockade_types::{Digest, encode};
 use tonic::{Request, Response, Status};
 
 use super::caller::{Caller, StreamOutput, encode_stream_message, split_request};
@@ -103,26 +104,18 @@ impl Replication for ReplicationService {
         request: Request<proto::InventoryRequest>,
     ) -> GrpcResult<proto::InventoryResponse> {
         let (caller, node_status) = (split_request(request).0, self.0.progress.get_node_status());
+        let keeps_all_results = self.0.status.settings.retention_s.is_none();
         let read = move |History { reader, .. }: &History, _| {
             let service = &node_status.service;
             let result_indexes = service.held_results.as_ref().map(|results| results.list_claimed_indexes());
-            let resultless_indexes = match &service.gateway {
-                Some(gateway) => gateway.list_resultless_indexes(),
-                None if node_status.get_health().problem.is_none() => (0..=u64::MAX).into(),
-                // A replica that is starting has not published its service yet.
-                None => HeightRanges::default(),
-            };
+            let stored_indexes = service.held_results.as_ref().map(|results| results.index_ranges.clone());
             let offers = service.snapshot_store.as_ref().map(|store| store.read_offers());
             let intact_heights = reader.get_held_ranges().compute_difference(&reader.get_damaged_ranges());
             Ok(proto::InventoryResponse {
                 intact_heights: encode(&intact_heights).into(),
                 result_indexes: encode(&result_indexes.unwrap_or_default()).into(),
-                resultless_indexes: encode(&resultless_indexes).into(),
-                passed_end_index: service
-                    .held_results
-                    .as_ref()
-                    .and_then(|results| results.next_index)
-                    .unwrap_or(0),
+                stored_result_indexes: encode(&stored_indexes.unwrap_or_default()).into(),
+                keeps_all_results,
                 snapshot_offers: Bytes::from(encode(&offers.unwrap_or_default())),
             })
         };
@@ -150,7 +143,14 @@ impl Replication for ReplicationService {
         let (caller, proto::ResultPartRequest { request }) = split_request(request);
         let request = borsh::from_slice(&request)
             .map_err(|error| ApiError::invalid(format!("request is not a Borsh ResultRequest: {error}")))?;
-        let gateway = self.0.progress.get_node_status().service.gateway.clone();
-        self.read_part(&caller, "a service", move || Some(gateway?.serve_request(request))).await
+        let node_status = self.0.progress.get_node_status();
+        let serve_request = move || match &node_status.service.gateway {
+            Some(gateway) => Some(gateway.serve_request(request)),
+            // A replica that is starting has not published its service yet.
+            None => {
+                serve_request_without_service(request).filter(|_| node_status.get_health().problem.is_none())
+            }
+        };
+        self.read_part(&caller, "a service", serve_request).await
     }
 }

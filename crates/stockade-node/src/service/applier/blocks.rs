@@ -178,9 +178,7 @@ impl Applier {
                     self.results.request_sync();
                 }
             }
-            Recording::NoResults => {
-                self.results.record_resultless_messages(summary.first_index..summary.get_end_index())
-            }
+            Recording::NoResults => self.results.record_resultless_block(summary),
             Recording::Mismatch => {
                 let skipped_height = self.result_history.base_height.min(height - 1);
                 let find_height = || self.results.prover.find_first_unconfirmed_height(skipped_height);

@@ -1,13 +1,13 @@
 //! The events and the demands that wait for the thread that fetches results.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{Mutex, mpsc},
 };
 
 use bytes::Bytes;
-use stockade_results::ResultClaims;
-use stockade_types::{ReplicaId, ResultRequest};
+use stockade_results::{Denial, ResultClaims};
+use stockade_types::{ReplicaId, ResultPeers, ResultRequest};
 
 use crate::service::lock;
 
@@ -30,27 +30,40 @@ pub(in crate::service) enum DemandState {
     Started,
 }
 
-/// The inputs of the thread.
+/// See [`stockade_replica::ResultGroup`].
+#[derive(Default)]
+pub(in crate::service) struct PeerState {
+    pub claims: ResultClaims,
+    pub peers: ResultPeers,
+    pub has_quorum_claims: bool,
+}
+
+/// The inputs of the thread, and the outcomes of the demands.
 pub(in crate::service) struct FetchQueue {
     events: mpsc::Sender<FetchEvent>,
     /// `None` once the thread has taken them.
-    pub claims: Mutex<Option<(ResultClaims, bool)>>,
+    pub peers: Mutex<Option<PeerState>>,
     /// The heights that clients wait for.
     pub demands: Mutex<BTreeMap<u64, DemandState>>,
+    /// Of the newest attempts that have ended with a denial, oldest first; at most [`MAX_DEMANDS`].
+    denials: Mutex<VecDeque<(u64, Denial)>>,
 }
 
 impl FetchQueue {
     pub fn new() -> (Self, mpsc::Receiver<FetchEvent>) {
         let (events, receiver) = mpsc::channel();
-        (Self { events, claims: Mutex::default(), demands: Mutex::default() }, receiver)
+        (
+            Self { events, peers: Mutex::default(), demands: Mutex::default(), denials: Mutex::default() },
+            receiver,
+        )
     }
 
     pub fn send_event(&self, event: FetchEvent) {
         self.events.send(event).ok();
     }
 
-    pub fn set_claims(&self, claims: ResultClaims, has_quorum_claims: bool) {
-        if lock(&self.claims).replace((claims, has_quorum_claims)).is_none() {
+    pub fn set_peers(&self, state: PeerState) {
+        if lock(&self.peers).replace(state).is_none() {
             self.send_event(FetchEvent::Change);
         }
     }
@@ -63,6 +76,22 @@ impl FetchQueue {
             self.send_event(FetchEvent::Change);
         }
         demands.contains_key(&height)
+    }
+
+    pub fn finish_demand(&self, height: u64, denial: Option<Denial>) {
+        let mut denials = lock(&self.denials);
+        denials.retain(|denied| denied.0 != height);
+        denials.extend(denial.map(|denial| (height, denial)));
+        if denials.len() > MAX_DEMANDS {
+            denials.pop_front();
+        }
+        drop(denials);
+        lock(&self.demands).remove(&height);
+    }
+
+    /// Returns the outcome of the newest attempt for `height` that has ended.
+    pub fn find_denial(&self, height: u64) -> Option<Denial> {
+        lock(&self.denials).iter().rfind(|denied| denied.0 == height).map(|denied| denied.1)
     }
 
     /// Returns whether the attempt for `height` has yet to end.

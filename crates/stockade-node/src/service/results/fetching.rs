@@ -10,12 +10,12 @@ use std::{
 };
 
 use stockade_replica::ServiceInput;
-use stockade_results::{FinalHead, ReconcilerContext, ResultClaims, ResultReconciler};
+use stockade_results::{FinalHead, ReconcilerContext, ResultReconciler};
 use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest};
 
 use super::{
     Results,
-    fetch_queue::{DemandState, FetchEvent},
+    fetch_queue::{DemandState, FetchEvent, PeerState},
 };
 use crate::{node_status::get_unix_ms, service::lock};
 
@@ -26,8 +26,9 @@ pub(super) struct FetchThread {
     results: Arc<Results>,
     reconciler: ResultReconciler,
     started_at: time::Instant,
-    claims: ResultClaims,
-    has_quorum_claims: bool,
+    group: PeerState,
+    /// As last stated to the event loop.
+    released_results: (MemberSet, HeightRanges),
     /// As last stated to the event loop, without those that it has answered.
     needs: Vec<(ResultRequest, MemberSet)>,
 }
@@ -41,8 +42,8 @@ impl FetchThread {
             results,
             reconciler,
             started_at,
-            claims: ResultClaims::new(),
-            has_quorum_claims: false,
+            group: PeerState::default(),
+            released_results: Default::default(),
             needs: Vec::new(),
         }
     }
@@ -77,21 +78,23 @@ impl FetchThread {
     }
 
     fn update_claims(&mut self) {
-        let Some((claims, has_quorum_claims)) = lock(&self.results.fetch_queue.claims).take() else { return };
+        let Some(state) = lock(&self.results.fetch_queue.peers).take() else { return };
         let is_new = |(peer, indexes): (&ReplicaId, &HeightRanges)| {
-            self.claims.get(peer).is_none_or(|previous| !indexes.compute_difference(previous).is_empty())
+            self.group
+                .claims
+                .get(peer)
+                .is_none_or(|previous| !indexes.compute_difference(previous).is_empty())
         };
-        if claims.iter().any(is_new) {
+        if state.claims.iter().any(is_new) || !(state.peers.linked - self.group.peers.linked).is_empty() {
             self.reconciler.record_new_claim(self.get_now());
         }
-        (self.claims, self.has_quorum_claims) = (claims, has_quorum_claims);
+        self.group = state;
     }
 
     /// Returns the time until the next step.
     fn run_step(&mut self, events: Vec<FetchEvent>) -> io::Result<Duration> {
         self.update_claims();
         let (now, results) = (self.get_now(), &*self.results);
-        let was_empty = results.store.is_empty();
         let (awaited_heights, held_heights) = (results.list_awaited_heights(), results.list_kept_heights());
         // Stored results need their proofs also while the service is down.
         let applied_height = results.progress.get_applied_height().max(results.store.get_durable_height());
@@ -101,8 +104,9 @@ impl FetchThread {
             applied_height: applied_height.min(results.reader.get_final_height()),
             skipped_height: results.get_skipped_height(),
             awaited_heights: &awaited_heights,
-            claims: &self.claims,
-            has_quorum_claims: self.has_quorum_claims,
+            claims: &self.group.claims,
+            peers: self.group.peers,
+            has_quorum_claims: self.group.has_quorum_claims,
             is_space_low: results.reader.get_disk_usage().is_space_low,
             final_head: self.read_final_head(),
         };
@@ -115,18 +119,27 @@ impl FetchThread {
         }
         outcome = outcome.and(self.reconciler.advance_jobs(&context));
         let demands = lock(&results.fetch_queue.demands).clone();
+        let mut denials = self.reconciler.take_denials();
         for (&height, &state) in &demands {
-            if state == DemandState::Waiting {
+            if state == DemandState::Waiting && !denials.contains_key(&height) {
                 match self.reconciler.start_demand(&context, height) {
                     Ok(false) => continue,
                     started => outcome = outcome.and(started.map(drop)),
                 }
             }
+            denials.append(&mut self.reconciler.take_denials());
             match self.reconciler.is_demand_active(height) {
-                true => lock(&results.fetch_queue.demands).insert(height, DemandState::Started),
-                false => lock(&results.fetch_queue.demands).remove(&height),
-            };
+                true => _ = lock(&results.fetch_queue.demands).insert(height, DemandState::Started),
+                false => results.fetch_queue.finish_demand(height, denials.remove(&height)),
+            }
         }
+        let (departing_members, heights) = self.reconciler.get_released_heights();
+        if (departing_members, heights) != (self.released_results.0, &self.released_results.1) {
+            self.released_results = (departing_members, heights.clone());
+            let input = ServiceInput::ReleasedResults { departing_members, heights: heights.clone() };
+            results.notifier.send_service_input(input);
+        }
+        results.record_unobtained_results(&self.reconciler.take_unobtained_indexes());
         lock(&results.settled_heights).extend(self.reconciler.take_settled_heights().iter_ranges());
         results.compared_height.store(self.reconciler.get_compared_height(), Ordering::Relaxed);
         if let Some(height) = self.reconciler.take_contradicted_height() {
@@ -136,16 +149,13 @@ impl FetchThread {
         if !demands.is_empty() {
             results.arrivals.send_replace(());
         }
-        if was_empty && !results.store.is_empty() {
-            results.request_sync();
-        }
-        let needs = self.reconciler.list_needs(&self.claims);
+        let needs = self.reconciler.list_needs(&self.group.claims);
         if needs != self.needs {
             self.needs.clone_from(&needs);
             results.notifier.send_service_input(ServiceInput::ResultNeeds(needs));
         }
         let timeout =
             self.reconciler.get_deadline(&context).map_or(POLL_INTERVAL, |at| POLL_INTERVAL.min(at - now));
-        outcome.map(|()| if self.reconciler.is_idle(&self.claims) { Duration::MAX } else { timeout })
+        outcome.map(|()| if self.reconciler.is_idle(&context) { Duration::MAX } else { timeout })
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! Invariant: neither the event loop nor a receipt waits for this thread, and a result is answered or signed only once it
 //! is durable.
-//! Memory: [`MAX_RESULTLESS_RANGES`] and [`MAX_STATED_RUNS`] ranges, and [`MAX_UNSIGNED_BLOCKS`] summaries.
+//! Memory: [`MAX_STATED_RUNS`] ranges, [`MAX_UNSIGNED_BLOCKS`] summaries, and the bounds of the parts.
 
 mod fetch_queue;
 mod fetching;
+mod missing;
 mod reads;
 mod start;
 mod waiting;
@@ -25,16 +26,22 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{ResultGroup, ServiceInput};
-use stockade_results::{MAX_RESPONSE_BYTES, ResultProver, ResultStore, SignerGoal};
+use stockade_results::{
+    FAILED_RESPONSE, LogPosition, MAX_RESPONSE_BYTES, ResultProver, ResultStore, SignerGoal, StoredIndexes,
+};
 use stockade_storage::Reader;
 use stockade_types::{DeliverySummary, HeightRanges, ReplicaId, ResultRequest, Signature, is_bug_planted};
 use tokio::sync::watch;
 
-pub(crate) use self::reads::{ResultQuery, ResultSection, ResultState, exclude_claimed_indexes};
 pub(super) use self::waiting::ProofBarrier;
+pub(crate) use self::{
+    missing::StatedResults,
+    reads::{ResultQuery, ResultSection, ResultState},
+};
 use super::{HeldResults, ProofNeed, ServiceState, lock, progress::Progress};
 use crate::notifier::Notifier;
-use fetch_queue::{FetchEvent, FetchQueue};
+use fetch_queue::{FetchEvent, FetchQueue, PeerState};
+use missing::MissingResults;
 
 /// Of pruning, and of the listing of the stored results.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -44,8 +51,7 @@ const MAX_UNSIGNED_BLOCKS: usize = 64;
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(250);
 /// The newest segment is never pruned, so it is small beside `max_disk_bytes`.
 const MIN_SEGMENT_COUNT: u64 = 16;
-const MAX_RESULTLESS_RANGES: usize = 1_024;
-/// Each costs a lookup per [`MAINTENANCE_INTERVAL`]. The results below more gaps are served, but not stated.
+/// Each costs a lookup per [`MAINTENANCE_INTERVAL`]. The results below more gaps are claimed as one range.
 const MAX_STATED_RUNS: usize = 256;
 
 enum Request {
@@ -64,8 +70,8 @@ pub(super) struct Results {
     pub changes: watch::Sender<()>,
     /// Marked when signatures or results that a client awaits may have arrived from the peers.
     pub arrivals: watch::Sender<()>,
-    /// The indexes of the newest messages that the service has applied without results.
-    resultless_indexes: Mutex<HeightRanges>,
+    /// `None` at a member.
+    missing_results: Option<Mutex<MissingResults>>,
     /// The log may be pruned below this height, though it frees only whole segments.
     prunable_height: AtomicU64,
     expired_height: AtomicU64,
@@ -100,9 +106,12 @@ impl HeldResults {
     /// Includes the future results while the service's results are stored. Peers ask only a member with a claim, so kept
     /// roots give it that of `u64::MAX`.
     pub(crate) fn list_claimed_indexes(&self) -> HeightRanges {
-        let mut indexes = self.index_ranges.clone();
-        if let Some(last_index) =
-            indexes.get_last_height().filter(|&last_index| Some(last_index + 1) >= self.next_index)
+        let stored =
+            StoredIndexes { listed: self.index_ranges.clone(), unlisted: self.unlisted_ranges.clone() };
+        let mut indexes = stored.compute_superset();
+        if let Some(last_index) = indexes
+            .get_last_height()
+            .filter(|&last_index| Some(last_index.saturating_add(1)) >= self.next_index)
         {
             indexes.insert_range(last_index..=u64::MAX);
         }
@@ -112,13 +121,15 @@ impl HeldResults {
 }
 
 impl Results {
-    fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>) {
+    fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>, mut stated_indexes: HeightRanges) {
         let (mut is_failing, mut is_stopped, mut maintenance_due_at) = (false, false, Instant::now());
-        let mut stated_indexes = HeightRanges::default();
         loop {
             let mut outcome = self.sign_new_blocks();
             if Instant::now() >= maintenance_due_at {
-                outcome = outcome.and(self.prune_store()).and(self.update_held_results());
+                outcome = outcome
+                    .and(self.prune_store())
+                    .and(self.update_held_results())
+                    .and(self.update_missing_results());
                 self.state_indexes(&mut stated_indexes);
                 maintenance_due_at = Instant::now() + MAINTENANCE_INTERVAL;
             }
@@ -129,10 +140,7 @@ impl Results {
                 return;
             }
             is_failing = outcome.is_err();
-            let timeout = match self.store.is_empty() {
-                true => Duration::MAX,
-                false => maintenance_due_at.saturating_duration_since(Instant::now()),
-            };
+            let timeout = maintenance_due_at.saturating_duration_since(Instant::now());
             is_stopped = matches!(requests.recv_timeout(timeout), Ok(Request::Stop));
         }
     }
@@ -187,15 +195,22 @@ impl Results {
     fn update_held_results(&self) -> io::Result<()> {
         // In this order, the ranges have every stored result below `next_index`.
         let next_index = *lock(&self.next_index);
-        let held_indexes = (self.reader.get_lowest_index()..=u64::MAX).into();
-        let index_ranges =
-            self.store.list_stored_indexes(MAX_STATED_RUNS)?.compute_intersection(&held_indexes);
+        let held_indexes: HeightRanges = (self.reader.get_lowest_index()..=u64::MAX).into();
+        // After a failed read, the replica may have any result.
+        let stored = (self.store.describe_stored_indexes(MAX_STATED_RUNS))
+            .inspect_err(|_| lock(&self.held_results).unlisted_ranges.clone_from(&held_indexes))?;
         let expired_block = self.reader.read_block(self.expired_height.load(Ordering::Relaxed));
         let mut held_results = lock(&self.held_results);
         let expired_end_index =
             expired_block.map_or(held_results.expired_end_index, |block| block.summary.get_end_index());
-        *held_results =
-            HeldResults { index_ranges, expired_end_index, next_index, has_roots: self.store.has_roots() };
+        *held_results = HeldResults {
+            index_ranges: stored.listed.compute_intersection(&held_indexes),
+            unlisted_ranges: stored.unlisted.compute_intersection(&held_indexes),
+            missing_ranges: std::mem::take(&mut held_results.missing_ranges),
+            expired_end_index,
+            next_index,
+            has_roots: self.store.has_roots(),
+        };
         Ok(())
     }
 
@@ -284,19 +299,14 @@ impl Results {
 
     pub fn set_group(
         &self,
-        ResultGroup { known_epochs, signing_id, claims, has_quorum_claims }: ResultGroup,
+        ResultGroup { known_epochs, signing_id, claims, peers, has_quorum_claims }: ResultGroup,
     ) {
         self.prover.set_epochs(&known_epochs, signing_id);
         // The group's first results precede all claims.
         let is_quorum_expected =
             claims.is_empty() || claims.len() + 1 >= known_epochs.get_newest().thresholds.quorum;
         self.is_quorum_expected.store(is_quorum_expected, Ordering::Relaxed);
-        if self.prover.get_signer().is_some() {
-            // A member claims the results that it has yet to compute, so it has passed the indexes that it does not claim.
-            let passed_indexes = has_quorum_claims.then_some(0..=u64::MAX).into_iter().collect();
-            self.set_unclaimed_indexes(exclude_claimed_indexes(&passed_indexes, &claims));
-        }
-        self.fetch_queue.set_claims(claims, has_quorum_claims);
+        self.fetch_queue.set_peers(PeerState { claims, peers, has_quorum_claims });
         self.has_quorum_claims.store(has_quorum_claims, Ordering::Relaxed);
     }
 
@@ -315,9 +325,22 @@ impl Results {
             }
             _ => false,
         };
-        let body = (!is_refused).then(|| self.prover.serve_request(request).ok()).flatten();
+        let body = (!is_refused)
+            .then(|| self.use_position(|position| self.prover.serve_request(request, position)).ok());
         // The requester would repeat a request that gets no body.
-        body.unwrap_or_else(|| vec![0])
+        body.flatten().unwrap_or_else(|| FAILED_RESPONSE.into())
+    }
+
+    fn use_position<T>(&self, use_position: impl FnOnce(LogPosition) -> T) -> T {
+        // A service that is not attached may still apply or repeat a block below its last reported height.
+        let is_attached =
+            || self.progress.find_outage().is_none_or(|outage| outage.state == ServiceState::Lagging);
+        let applied_height =
+            is_attached().then(|| self.progress.get_applied_height()).filter(|_| is_attached());
+        use_position(LogPosition {
+            held_heights: &self.list_kept_heights(),
+            applied_height: applied_height.unwrap_or(0),
+        })
     }
 
     /// The results are synced once more.
@@ -347,10 +370,13 @@ impl Results {
         self.prunable_height.fetch_max(height, Ordering::Relaxed);
     }
 
-    pub fn record_resultless_messages(&self, indexes: Range<u64>) {
-        let mut ranges = lock(&self.resultless_indexes);
-        ranges.insert_range(indexes.start..=indexes.end - 1);
-        let oldest = ranges.iter_ranges().next().filter(|_| ranges.count_ranges() > MAX_RESULTLESS_RANGES);
-        oldest.into_iter().for_each(|oldest| ranges.remove_range(oldest));
+    /// After a failure, a read of the block's results asks the peers. So does every read at a follower, whose service
+    /// may omit results that the members give.
+    pub fn record_resultless_block(&self, block: &DeliverySummary) {
+        if self.prover.get_signer().is_some()
+            && let Err(error) = self.prover.record_resultless_block(block)
+        {
+            tracing::debug!(height = block.height, %error, "cannot record that a block has no results");
+        }
     }
 }

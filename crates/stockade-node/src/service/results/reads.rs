@@ -1,18 +1,20 @@
 //! Reads results with their proofs, and says what a client must wait for if they are lacking.
 //!
-//! Invariant: `Unsupported` is said only of a block to which this process saw the service return no results, or, at a
-//! follower without a service, of which a quorum states that.
+//! Invariant: a result of a kept block is denied only if the member's own service gave none, or by a [`Denial`].
 
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_replica::ServiceInput;
-use stockade_results::{ProvenResults, ResultClaims, ResultLookup};
+use stockade_results::{Denial, ProvenResults, ResultLookup, get_window};
 use stockade_storage::ReadError;
-use stockade_types::{DeliverySummary, HeightRanges, MAX_RESULT_BYTES};
+use stockade_types::{DeliverySummary, MAX_RESULT_BYTES};
 
 use super::Results;
-use crate::service::{ProofNeed, ServiceCallError, lock};
+use crate::{
+    BlockHolding,
+    service::{ProofNeed, ServiceCallError, lock},
+};
 
 /// Consecutive results of one block.
 #[derive(Clone, Debug)]
@@ -52,8 +54,10 @@ pub(crate) enum ResultState {
     Unapplied(u64),
     /// The results of the block at this height await a sync.
     Unsynced(u64),
-    /// Peers may supply the results of the block at this height. Otherwise the error is the answer.
-    Lacking(u64, ServiceCallError),
+    /// Peers may supply the results of the block at this height.
+    Lacking(u64),
+    /// Like [`Self::Lacking`]. The error is the answer if one attempt repairs nothing.
+    Damaged(u64, ServiceCallError),
     /// The results are stored, and lack a proof with current keys.
     Unproven(ResultSection),
     Answered(Result<ResultSection, ServiceCallError>),
@@ -63,11 +67,6 @@ fn describe_failure(index: u64, cause: &str) -> ServiceCallError {
     ServiceCallError::Unavailable(format!(
         "this replica cannot read the result at index {index}: {cause}; ask other members"
     ))
-}
-
-/// Returns the `indexes` whose results no source in `claims` has stored or has yet to compute.
-pub(crate) fn exclude_claimed_indexes(indexes: &HeightRanges, claims: &ResultClaims) -> HeightRanges {
-    indexes.compute_difference(&claims.values().flat_map(HeightRanges::iter_ranges).collect())
 }
 
 impl Results {
@@ -88,25 +87,36 @@ impl Results {
         }
     }
 
-    pub fn list_resultless_indexes(&self) -> HeightRanges {
-        lock(&self.resultless_indexes).clone()
+    /// Returns the answer for the result at `index`, of the block at `height`, if the newest attempt to fetch it has shown
+    /// that no replica will supply it. A failed attempt alone shows nothing.
+    pub fn find_denial(&self, height: u64, index: u64) -> Option<ServiceCallError> {
+        let denial = self.fetch_queue.find_denial(height);
+        Some(match denial.or((height < self.store.get_pruned_height()).then_some(Denial::Lost))? {
+            Denial::Resultless => ServiceCallError::Unsupported("results"),
+            Denial::Lost => ServiceCallError::ResultMissing {
+                index,
+                cause: "it has expired, or the services passed its block by a snapshot, in a crash or before an upgrade, \
+                        and no member has it with a proof",
+            },
+        })
     }
 
-    /// For a follower without a service.
-    pub fn set_resultless_indexes(&self, indexes: HeightRanges) {
-        *lock(&self.resultless_indexes) = indexes;
-    }
-
-    /// `indexes` are those that a quorum of services has passed, after [`exclude_claimed_indexes`].
-    pub fn set_unclaimed_indexes(&self, indexes: HeightRanges) {
-        lock(&self.progress.health).unclaimed_indexes = indexes;
-    }
-
-    /// Returns whether this member or follower may still copy the result at `index`, of the block at `height`. A failed
-    /// attempt shows nothing, since the members may be down, or may have yet to apply or replay the block.
-    pub fn awaits_members(&self, height: u64, index: u64) -> bool {
-        height >= self.store.get_pruned_height()
-            && !lock(&self.progress.health).unclaimed_indexes.contains_height(index)
+    /// Blocks on the disk. Returns the kept blocks with messages from the one that delivers `index` to the end of its window.
+    pub fn list_block_holdings(&self, index: u64) -> Result<Vec<BlockHolding>, Box<dyn std::error::Error>> {
+        let first_height = match self.reader.find_height(index) {
+            Err(ReadError::Pruned { .. }) => return Ok(Vec::new()),
+            height => height?,
+        };
+        let held = self.reader.get_held_ranges().find_range(first_height);
+        let heights = first_height..=held.map_or(0, |held| *held.end().min(get_window(first_height).end()));
+        let holdings = self.use_position(|position| self.prover.list_holdings(heights.clone(), position))?;
+        let mut blocks = Vec::new();
+        for (height, holding) in heights.zip(holdings) {
+            let summary = self.reader.read_block(height)?.summary;
+            let indexes = summary.first_index..summary.get_end_index();
+            blocks.extend((!indexes.is_empty()).then_some(BlockHolding { height, indexes, holding }));
+        }
+        Ok(blocks)
     }
 
     /// Returns whether the results at `height` may be served only with a proof: a follower's own service may have
@@ -137,7 +147,7 @@ impl Results {
         let (height, index) = (block.height, query.indexes.start);
         let indexes = index..query.indexes.end.min(block.get_end_index());
         let report_damage = || {
-            ResultState::Lacking(
+            ResultState::Damaged(
                 height,
                 describe_failure(index, "it is damaged, and no peer has supplied it"),
             )
@@ -147,14 +157,10 @@ impl Results {
             ResultLookup::Found(results) => results.into_iter().map(Bytes::from).collect(),
             ResultLookup::Unsynced => return Ok(ResultState::Unsynced(height)),
             ResultLookup::Missing if height > applied_height => return Ok(ResultState::Unapplied(height)),
-            ResultLookup::Missing if lock(&self.resultless_indexes).contains_height(index) => {
+            ResultLookup::Missing if self.prover.list_resultless_heights(height)?.contains_height(height) => {
                 return Ok(ResultState::Answered(Err(ServiceCallError::Unsupported("results"))));
             }
-            ResultLookup::Missing => {
-                let cause = "it has expired, or the service passed its block by a snapshot, in a crash or before an \
-                             upgrade, and no peer has supplied it";
-                return Ok(ResultState::Lacking(height, report_absence(cause)));
-            }
+            ResultLookup::Missing => return Ok(ResultState::Lacking(height)),
             ResultLookup::Withdrawn => {
                 return Ok(ResultState::Answered(Err(report_absence(
                     "it was withdrawn after the service diverged",

@@ -12,10 +12,12 @@ use std::{
 use stockade_recovery::StoredLog;
 use stockade_results::{RESULT_DIRECTORY, ResultProver, ResultStore};
 use stockade_storage::Reader;
-use stockade_types::{EpochChain, SecretKey};
+use stockade_types::{EpochChain, HeightRanges, SecretKey};
 use tokio::sync::watch;
 
-use super::{MIN_SEGMENT_COUNT, Results, fetch_queue::FetchQueue, fetching::FetchThread};
+use super::{
+    MIN_SEGMENT_COUNT, Results, fetch_queue::FetchQueue, fetching::FetchThread, missing::MissingResults,
+};
 use crate::{
     NodeConfig,
     follower::FOLLOWER_KEY,
@@ -56,7 +58,7 @@ impl Results {
             data_directory: storage.directory.clone(),
             changes: watch::Sender::default(),
             arrivals: watch::Sender::default(),
-            resultless_indexes: Mutex::default(),
+            missing_results: key.is_none().then(|| MissingResults::read_from(&storage.directory).into()),
             prunable_height: AtomicU64::default(),
             expired_height: AtomicU64::default(),
             next_index: Mutex::default(),
@@ -73,10 +75,16 @@ impl Results {
             requests,
             fetch_queue,
         });
+        // The first inventory must include the stored results. The thread repeats a failed listing, and logs its error.
+        let mut stated_indexes = HeightRanges::default();
+        results.update_held_results().ok();
+        results.state_indexes(&mut stated_indexes);
         let shared = results.clone();
         let fetch_thread = FetchThread::new(results.clone());
         let threads = vec![
-            spawn_thread("service-results", move || shared.run_until_stopped(&request_receiver))?,
+            spawn_thread("service-results", move || {
+                shared.run_until_stopped(&request_receiver, stated_indexes)
+            })?,
             spawn_thread("result-fetching", move || fetch_thread.run_until_stopped(&fetch_events))?,
         ];
         Ok((results, threads))

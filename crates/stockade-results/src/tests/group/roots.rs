@@ -264,7 +264,7 @@ fn request_with_any_heights_gets_a_bounded_response() {
             known_root,
             holder,
         }]) {
-            let size_bytes = group.members[0].prover.serve_request(request).unwrap().len();
+            let size_bytes = group.serve_request(0, request).len();
             assert!(size_bytes <= 2 * 44 + 16 * 72 + 73, "{request:?} gets {size_bytes} bytes");
         }
     }

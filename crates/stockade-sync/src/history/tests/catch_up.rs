@@ -79,6 +79,69 @@ fn archive_learner_waits_for_a_departing_archive_that_has_no_link_yet() {
     assert!(!fixture.catch_up.has_retained_history(), "the learner may join without block 1");
 }
 
+impl Fixture {
+    fn claim_results(&mut self, index: usize, result_indexes: HeightRanges) {
+        let inventory = Inventory { result_indexes, ..Inventory::default() };
+        self.catch_up.handle_frame(
+            self.now,
+            ReplicaId::from_index(index),
+            CatchUpFrame::Inventory(inventory),
+        );
+    }
+
+    fn find_blocker_after(&mut self, input: impl Into<Option<ServiceInput>>) -> Option<CatchUpBlocker> {
+        self.service_inputs.extend(input.into());
+        self.run_steps(100, |_, _, body| body);
+        self.blocker
+    }
+}
+
+#[test]
+fn learner_with_every_block_waits_until_the_departing_member_has_released_the_results() {
+    let (mut fixture, departing) =
+        (Fixture::from_archive(create_short_history(3), &[1; 6]), ReplicaId::from_index(6));
+    let create_release = |index, heights: std::ops::RangeInclusive<u64>| ServiceInput::ReleasedResults {
+        departing_members: MemberSet::EMPTY.with(ReplicaId::from_index(index)),
+        heights: heights.into(),
+    };
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
+    assert_eq!(
+        fixture.find_blocker_after(ServiceInput::AwaitedResultHeight(None)),
+        Some(CatchUpBlocker::Results(3))
+    );
+    assert_eq!(fixture.find_blocker_after(create_release(5, 1..=3)), Some(CatchUpBlocker::Results(3)));
+    assert_eq!(fixture.find_blocker_after(create_release(6, 2..=3)), Some(CatchUpBlocker::Results(1)));
+    fixture.catch_up.reset_link(fixture.now, departing, false);
+    assert_eq!(fixture.find_blocker_after(None), Some(CatchUpBlocker::UnlinkedDepartingMember(departing)));
+    assert_eq!(fixture.find_blocker_after(create_release(6, 1..=3)), None);
+}
+
+#[test]
+fn learner_without_a_service_replaces_no_member_that_may_have_results() {
+    let (mut fixture, departing) =
+        (Fixture::from_archive(create_short_history(3), &[1; 6]), ReplicaId::from_index(6));
+    fixture.catch_up.set_departing_members(MemberSet::EMPTY.with(departing));
+    (1..3).for_each(|index| fixture.claim_results(index, (0..=9).into()));
+    assert_eq!(fixture.find_blocker_after(None), None);
+    fixture.claim_results(6, (0..=9).into());
+    assert_eq!(fixture.find_blocker_after(None), Some(CatchUpBlocker::NoService(departing)));
+    fixture.catch_up.reset_link(fixture.now, departing, false);
+    assert_eq!(fixture.find_blocker_after(None), None, "f false claims block the promotion");
+    fixture.claim_results(3, (0..=9).into());
+    assert_eq!(fixture.find_blocker_after(None), Some(CatchUpBlocker::NoService(departing)));
+}
+
+#[test]
+fn archive_is_the_only_one_until_another_has_its_results() {
+    let mut fixture = Fixture::from_archive(create_short_history(3), &[1; 6]);
+    fixture.service_inputs.push(ServiceInput::ResultIndexes((0..=u64::MAX).into()));
+    for (first_index, expected) in [(5, true), (0, false)] {
+        fixture.claim_results(1, (first_index..=u64::MAX).into());
+        fixture.run_steps(1, |_, _, body| body);
+        assert_eq!(fixture.is_only_archive, expected, "first_index={first_index}");
+    }
+}
+
 #[test]
 fn lagging_replica_takes_a_scheduled_snapshot_that_a_peer_offers_without_a_certificate() {
     for (height, offered_height, expected) in [(4, 4, true), (4, 8, false), (3, 3, false)] {

@@ -28,6 +28,7 @@ pub struct Fixture {
     pub is_only_archive: bool,
     /// The next step handles them.
     pub inputs: Vec<StorageInput>,
+    pub service_inputs: Vec<ServiceInput>,
 }
 
 pub fn is_listing(request: CatchUpRequest) -> bool {
@@ -53,6 +54,7 @@ impl Fixture {
             blocker: None,
             is_only_archive: false,
             inputs: Vec::new(),
+            service_inputs: Vec::new(),
         };
         for index in 1..=first_heights.len() {
             fixture.catch_up.reset_link(fixture.now, ReplicaId::from_index(index), true);
@@ -113,6 +115,7 @@ impl Fixture {
             StoredHistory { expired_height: self.expired_height, ..self.disk.describe_history(height) };
         self.inputs.push(StorageInput::History(stored));
         self.inputs.drain(..).for_each(|input| self.catch_up.handle_storage_input(context, input));
+        self.service_inputs.drain(..).for_each(|input| self.catch_up.handle_input(context, input));
         self.catch_up.run_tick(context);
         for (request, spec) in self.catch_up.collect_needs(context) {
             for peer in (spec.holders | spec.fallback).iter() {
