@@ -65,11 +65,13 @@ impl ActiveSegment {
         content[..COMMIT_AREA_BYTES].copy_from_slice(&commit::encode_commit_area(&disk, base, &commit)?);
         let capacity_bytes = length + record_bytes + (RECORD_HEADER_BYTES + TRAILER_BYTES) as u64;
         let file = disk.retry_while_exhausted(|| {
-            disk::create_durably(&path, |file| {
+            disk::create_atomically(&path, |file| {
                 file.set_len(capacity_bytes)?;
                 file.write_all_at(&content, 0)
             })
         })?;
+        // A repeated creation would give the segment another identity than `manifest` states.
+        disk.retry_while_exhausted(|| disk::sync_parent_directory(&path))?;
         Ok(Self {
             disk,
             output: AttachedFile::new(file, path)?,

@@ -39,7 +39,7 @@ pub struct Appender {
     /// No batch is evicted before the log reaches this position.
     next_eviction_position: u64,
     /// Whether new manifests state the identity of their file.
-    pub records_file_ids: bool,
+    records_file_ids: bool,
     /// How many of the newest pruned blocks keep their summaries.
     pub pruned_summary_count: u64,
 }
@@ -70,6 +70,11 @@ impl Appender {
             appender.switch_segment(0)?;
         }
         Ok(appender)
+    }
+
+    /// Makes every later write go to a segment that states its identity, also in a log that has just got its first one.
+    pub fn start_recording_file_ids(&mut self) {
+        (self.records_file_ids, self.active) = (true, None);
     }
 
     pub fn get_written_position(&self) -> u64 {

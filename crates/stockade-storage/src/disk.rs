@@ -395,6 +395,9 @@ pub fn discard_prefix(file: &File, length: u64) {
 pub fn sync_parent_directory(path: &Path) -> Result<(), StorageError> {
     let absolute_path = std::path::absolute(path).add_context("resolve", path)?;
     let parent = absolute_path.parent().unwrap_or(&absolute_path);
+    #[cfg(test)]
+    crate::tests::run_fault_hook(crate::tests::Operation::SyncDirectory, parent)
+        .add_context("sync", parent)?;
     File::open(parent).and_then(|directory| directory.sync_all()).add_context("sync", parent)
 }
 
@@ -421,12 +424,21 @@ pub fn create_durably(
     path: &Path,
     write_content: impl FnOnce(&File) -> io::Result<()>,
 ) -> Result<File, StorageError> {
+    let file = create_atomically(path, write_content)?;
+    sync_parent_directory(path)?;
+    Ok(file)
+}
+
+/// [`create_durably`] without the sync of the directory. After a failure, the next call reuses the temporary file.
+pub fn create_atomically(
+    path: &Path,
+    write_content: impl FnOnce(&File) -> io::Result<()>,
+) -> Result<File, StorageError> {
     let temporary_path = get_temporary_path(path);
     let file = open_or_create(&temporary_path)?;
     file.set_len(0).and_then(|()| write_content(&file)).add_context("write", &temporary_path)?;
     sync_file(&file, &temporary_path)?;
     fs::rename(&temporary_path, path).add_context("create", path)?;
-    sync_parent_directory(path)?;
     Ok(file)
 }
 

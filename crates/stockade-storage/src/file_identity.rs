@@ -5,7 +5,7 @@
 //! an overwrite in place keep the file, so they are not detected.
 //! Memory: none.
 
-use std::path::Path;
+use std::{fmt, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -36,6 +36,13 @@ impl FileId {
                 .birth_time
                 .zip(other.birth_time)
                 .is_none_or(|(own_time, other_time)| own_time == other_time)
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (seconds, nanoseconds) = self.birth_time.unwrap_or_default();
+        write!(formatter, "{}@{seconds}.{nanoseconds:09}", self.inode_number)
     }
 }
 

@@ -76,6 +76,7 @@ pub use config::StorageConfig;
 pub use copy::{CopyReport, LogCopy, UnreadEnds, copy_log, copy_log_with_bad_sectors, open_copy};
 pub use disk::{lock_directory, needs_conversion};
 pub use error::{ReadError, StorageError};
+pub use file_identity::FileId;
 pub use id_index::IdLookup;
 pub use import::{LogImport, delete_id_runs_above, finish_import, list_replaced_logs};
 pub use queue::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES};
@@ -146,7 +147,8 @@ pub fn adopt_directory(config: &StorageConfig) -> Result<bool, StorageError> {
     let blocks = Arc::new(BlockStore::open(Disk::open(config)?)?);
     let (recovered, _, mut appender) = recovery::recover_log(&blocks, config)?;
     if recovered.is_file_copy {
-        (appender.records_file_ids, appender.manifest.tail.provenance.copied_progress) = (true, None);
+        appender.start_recording_file_ids();
+        appender.manifest.tail.provenance.copied_progress = None;
         appender.switch_segment(0)?;
     }
     Ok(recovered.is_file_copy)
@@ -172,7 +174,7 @@ pub fn open_with_snapshots(
     let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
     let (recovered, replay, mut appender) =
         recovery::recover_log_with_snapshots(&blocks, config, read_snapshot)?;
-    appender.records_file_ids = true;
+    appender.start_recording_file_ids();
     if !blocks.findings.has_file() {
         blocks.find_unconfirmed_prefix();
     }

@@ -113,6 +113,27 @@ fn waits_for_a_descriptor_to_create_the_next_segment() {
 }
 
 #[test]
+fn segment_keeps_its_identity_if_the_sync_of_its_directory_is_repeated() {
+    for errno in [Errno::MFILE, Errno::NOSPC] {
+        let (history, directory) = (History::generate(1, 5), create_directory());
+        let config = create_config(directory.path(), &history);
+        drop(Fixture::create_filled(&config, &history));
+        let (fixture, has_failed) = (Fixture::open(&config).unwrap(), Arc::new(AtomicBool::new(false)));
+        let hook_has_failed = has_failed.clone();
+        add_fault_hook(&directory.path().join("log"), move |operation, _| match operation {
+            Operation::SyncDirectory if !hook_has_failed.swap(true, Ordering::Relaxed) => Err(errno.into()),
+            _ => Ok(()),
+        });
+        fixture.writer.sync(6, Some(create_state(1000)));
+        while !matches!(fixture.events.recv_timeout(TIMEOUT).unwrap(), StorageEvent::Synced { token: 6 }) {}
+        remove_fault_hooks(&directory.path().join("log"));
+        drop(fixture);
+        assert!(has_failed.load(Ordering::Relaxed));
+        assert!(!Fixture::open(&config).unwrap().recovered.is_file_copy, "{errno}");
+    }
+}
+
+#[test]
 fn adds_no_segment_for_a_start_that_writes_nothing() {
     let (history, directory) = (History::generate(1, 5), create_directory());
     let config = create_config(directory.path(), &history);

@@ -249,6 +249,18 @@ fn counts_a_directory_as_a_file_copy_until_it_signs_a_batch_or_is_adopted() {
 }
 
 #[test]
+fn detects_the_copy_of_a_directory_that_started_empty() {
+    let (history, directory) = (History::generate(2, 5), create_directory());
+    let config = create_config(&directory.path().join("data"), &history);
+    Fixture::open(&config).unwrap().sync_state(Some(create_state(1))).unwrap();
+    let copy_config = create_config(&directory.path().join("copy"), &history);
+    let directories = [&config.directory, &copy_config.directory];
+    assert!(Command::new("cp").arg("-a").args(directories).status().unwrap().success());
+    let is_file_copy = |config| Fixture::open(config).unwrap().recovered.is_file_copy;
+    assert_eq!([&config, &copy_config].map(is_file_copy), [false, true]);
+}
+
+#[test]
 fn counts_the_messages_below_a_final_block_whose_record_and_index_entry_are_lost() {
     let (history, directory) = (History::generate(2, 60), create_directory());
     let config = create_config(directory.path(), &history);

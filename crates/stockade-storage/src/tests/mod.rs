@@ -30,6 +30,7 @@ pub enum Operation {
     Open,
     Write,
     Sync,
+    SyncDirectory,
     /// Eviction from the page cache.
     Evict,
     /// Of a pruned segment.
