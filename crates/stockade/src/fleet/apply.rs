@@ -22,7 +22,7 @@ use super::{
     changes::list_changes,
     followers::get_instance_name,
     manifest::{Follower, Instance, Manifest},
-    state_directory::{StateDirectory, UNUSED_KEY_MARKER},
+    state_directory::{StateDirectory, UNUSED_KEY_MARKER, format_unused_key_marker},
     tls_files::{DENIED_KEYS_FILE, TLS_DIRECTORY, TLS_KEY_FILE, TlsMode, create_tls_options},
     units::{TARGET_NAME, create_host_units, create_instance_units, list_unit_names},
 };
@@ -275,14 +275,21 @@ impl Installer<'_> {
     }
 }
 
+/// Fails if the marker may be a copy from before the key's first vote.
 fn is_key_unused(marker_path: &Path, public_key: PublicKey) -> anyhow::Result<bool> {
-    let marked_key = parse_public_key(&fs::read_to_string(marker_path)?).ok().with_context(|| {
-        format!(
-            "{} names no key. If replica.key has never run a replica, write {public_key} into that file; otherwise delete the file",
-            marker_path.display()
-        )
-    })?;
-    Ok(marked_key == public_key)
+    let (text, expected) =
+        (fs::read_to_string(marker_path)?, format_unused_key_marker(marker_path, public_key)?);
+    let marked_key = text.split_whitespace().next().and_then(|word| parse_public_key(word).ok());
+    if marked_key.is_some_and(|marked_key| marked_key != public_key) {
+        return Ok(false);
+    }
+    ensure!(
+        text.trim() == expected,
+        "{path} is not the file that `fleet keygen` wrote. If replica.key has ever run a replica, on any disk, delete \
+         that file; otherwise run `echo '{expected}' > {path}`",
+        path = marker_path.display()
+    );
+    Ok(true)
 }
 
 fn run_systemctl(arguments: &[&str]) -> anyhow::Result<()> {

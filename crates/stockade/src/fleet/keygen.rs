@@ -81,7 +81,7 @@ pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
         if !key_path.try_exists()? {
             state.create_subdirectory(&directory)?;
             let key = SecretKey::from_seed(generate_seed());
-            state.update_file(&directory.join(UNUSED_KEY_MARKER), &format!("{}\n", key.get_public_key()))?;
+            state.create_unused_key_marker(&directory.join(UNUSED_KEY_MARKER), key.get_public_key())?;
             write_key_file(&key_path, &key)?;
             generated.push(instance.name.clone());
         }

@@ -8,6 +8,8 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use nix::unistd::{User, geteuid};
+use stockade_storage::FileId;
+use stockade_types::PublicKey;
 
 use super::{
     certificates::read_or_generate_key,
@@ -17,8 +19,13 @@ use super::{
 use crate::client::TlsOptions;
 
 /// Holds a public key from its creation until its data directory is initialized. Any other key may have voted, so it
-/// never gets a new voting data directory.
+/// never gets a new voting data directory. The file also states its own identity, since a restored copy shows nothing.
 pub const UNUSED_KEY_MARKER: &str = "key-is-unused";
+
+/// Returns the content of the existing marker at `path`, if it is the original one of `public_key`.
+pub fn format_unused_key_marker(path: &Path, public_key: PublicKey) -> anyhow::Result<String> {
+    Ok(format!("{public_key} {}", FileId::read_from(path)?))
+}
 
 pub struct StateDirectory {
     pub path: PathBuf,
@@ -109,6 +116,13 @@ impl StateDirectory {
             fs::read_dir(path)?.try_for_each(|entry| self.assign_tree_owner(&entry?.path()))?;
         }
         self.assign_owner(path)
+    }
+
+    pub fn create_unused_key_marker(&self, path: &Path, public_key: PublicKey) -> anyhow::Result<()> {
+        self.update_file(path, "")?;
+        let text = format_unused_key_marker(path, public_key)?;
+        let written = fs::write(path, text + "\n").and_then(|()| fs::File::open(path)?.sync_all());
+        written.with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Writes a file unless it already has this content, and returns whether it did.

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
-    process::Stdio,
+    process::{Command, Stdio},
 };
 
 use nix::{
@@ -530,14 +530,37 @@ fn overlapping_and_interrupted_commands_leave_every_data_directory() {
     fs::write(path.join(authority), format!("\u{feff}{}", fleet.read_file(authority))).unwrap();
     run_command(path, CREATE);
 
-    let marker = fleet.read_file("state/host0/orders/key-is-unused");
+    // The link keeps the marker's identity.
+    let marker_path = path.join("state/host0/orders/key-is-unused");
+    fs::hard_link(&marker_path, path.join("marker")).unwrap();
     std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| fleet.apply_manifest(0)))));
     assert!(names.iter().all(|name| path.join(format!("state/host0/{name}/data/log")).exists()));
 
     // A command was killed between the data directory and the configuration.
-    fs::write(path.join("state/host0/orders/key-is-unused"), marker).unwrap();
+    fs::rename(path.join("marker"), marker_path).unwrap();
     fs::remove_file(path.join("state/host0/orders/config.toml")).unwrap();
     assert_eq!(fleet.apply_manifest(0)[names.len()], "created");
+}
+
+#[test]
+fn restored_state_directory_gets_no_voting_data_directory() {
+    let fleet = Fleet::new();
+    let path = fleet.get_path();
+    (0..4).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    assert!(
+        Command::new("cp").args(["-a", "state/host0", "copy"]).current_dir(path).status().unwrap().success()
+    );
+    run_command(path, CREATE);
+    fleet.apply_manifest(0);
+    fs::remove_dir_all(path.join("state/host0")).unwrap();
+    fs::rename(path.join("copy"), path.join("state/host0")).unwrap();
+    let arguments = format!("fleet apply {MANIFEST} --host host0 --unit-directory units/host0");
+    assert_command_fails(path, &arguments, "key-is-unused is not the file that `fleet keygen` wrote");
+    for name in GROUP_NAMES {
+        fs::remove_file(path.join(format!("state/host0/{name}/key-is-unused"))).unwrap();
+    }
+    fleet.apply_manifest(0);
+    assert!(!path.join("state/host0/orders/data/log").exists());
 }
 
 #[test]
