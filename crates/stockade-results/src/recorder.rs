@@ -16,7 +16,7 @@ pub const MAX_UNSYNCED_BLOCKS: u64 = 64;
 pub enum Recording {
     /// The results are stored, or equal to the stored ones, or belong to a gap or a withdrawn block.
     Accepted,
-    /// The service gave no results, or not one per message, and none are stored.
+    /// The service gave no results, or not one per message, and has given none before.
     NoResults,
     /// The stored results of the block have another root.
     Mismatch,
@@ -68,6 +68,8 @@ impl ResultRecorder {
         let (_entries, is_withdrawn) = (store.entry_lock.lock(), store.is_withdrawn(block.height));
         let stored = if block.message_count > 0 && !is_withdrawn { store.find_entry(block)? } else { None };
         match &stored {
+            // A service without results contradicts none that came from a peer or a backup.
+            Some(stored) if root.is_none() && stored.segment.is_inserted() => {}
             Some(stored) if root != Some(stored.entry.root) && !is_bug_planted("replay_is_not_compared") => {
                 self.reset_chain();
                 return Ok(Recording::Mismatch);

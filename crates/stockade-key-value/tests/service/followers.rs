@@ -5,10 +5,11 @@ use std::{net::SocketAddr, sync::Arc, thread};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use stockade_node::{Application, FollowerConfig, FollowerSettings, ServiceHandle, run_follower};
-use stockade_types::{GroupFile, ResultProof};
+use stockade_storage::{StorageConfig, copy_log, open_copy};
+use stockade_types::{GroupFile, PublicKey, ResultProof};
 
 use crate::{
-    counter::{Counter, CounterGroup},
+    counter::{Counter, CounterGroup, CounterState},
     harness::{Group, Node, decode_result, enable_retention, retry_until_answered, wait_until},
 };
 
@@ -95,4 +96,35 @@ fn follower_serves_no_result_of_its_own_diverged_service() {
     });
     let index = counters.save_with_result(0..4);
     assert_eq!(group.read_proven_result(&index), (index.as_u64().unwrap() + 1).to_string());
+}
+
+#[test]
+fn service_of_a_follower_gets_only_blocks_that_survive_a_kill() {
+    let counters = CounterGroup::start(|_| {});
+    let (group, service) = (&counters.group, Arc::<Counter>::default());
+    let _follower = group.start_follower(service.clone());
+    for _ in 0..5 {
+        let height = group.save_message(0, "add")["height"].as_u64().unwrap();
+        wait_until("the service has the message", || service.lock_state().height >= height);
+        // A copy ends at the last sync, like a start after a kill.
+        let (directory, group_id) = (tempfile::tempdir().unwrap(), group.configs[0].group_id);
+        let target = StorageConfig::new(directory.path(), group_id, PublicKey([0; 32]));
+        copy_log(&group.get_path().join("follower"), &target).unwrap();
+        assert!(open_copy(directory.path(), group_id).unwrap().reader.get_final_height() >= height);
+    }
+}
+
+#[test]
+fn service_without_results_replays_blocks_whose_results_its_follower_has_copied() {
+    let counters = CounterGroup::start(|_| {});
+    let (group, service) = (&counters.group, Arc::<Counter>::default());
+    service.lock_state().omits_results = true;
+    let _follower = group.start_follower(service.clone());
+    let index = counters.save_with_result(0..4);
+    counters.wait_for_held_result(FOLLOWER, &index);
+    *service.lock_state() = CounterState { omits_results: true, ..Default::default() };
+    counters.save_with_result(0..4);
+    wait_until("the service has replayed the log", || service.lock_state().total == 2);
+    counters.wait_for_state(FOLLOWER, "current");
+    assert_eq!(group.read_proven_result(&index), "1");
 }

@@ -1,7 +1,8 @@
 //! Connects a [`Follower`] to the upstream tasks, storage, the service and the API.
 //!
 //! Invariant: it takes no block while storage or the API is behind, and passes a read barrier only after the status that
-//! reflects its confirmation.
+//! reflects its confirmation. The service gets only synced blocks, so a recovery that abandons one of its blocks also
+//! contradicts the stored log.
 //! Memory: the bounds of the storage and API queues.
 
 use std::{
@@ -13,7 +14,7 @@ use stockade_client::LogEnd;
 use stockade_replica::{Follower, Output, Protocol, ResultGroup, ServiceOutput, StartError};
 use stockade_results::ResultClaims;
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
-use stockade_types::{HeightRanges, ReceiptError, ResultPeers};
+use stockade_types::{DeliverySummary, HeightRanges, ReceiptError, ResultPeers};
 use tokio::{sync::watch, time::Instant};
 
 use super::{
@@ -43,6 +44,9 @@ pub struct EventLoop {
     result_peers: ResultPeers,
     is_space_low: bool,
     delivered_at: Timestamp,
+    /// The newest delivered block that no requested sync covers, and the newest that the running sync does.
+    unsynced_block: Option<DeliverySummary>,
+    syncing_block: Option<DeliverySummary>,
     status_deadline: Instant,
     next_failure_log_at: Instant,
 }
@@ -79,6 +83,8 @@ impl EventLoop {
             result_peers: ResultPeers::default(),
             is_space_low: false,
             delivered_at: Timestamp::now(),
+            unsynced_block: None,
+            syncing_block: None,
             status_deadline: Instant::now(),
             next_failure_log_at: Instant::now(),
         }
@@ -131,6 +137,11 @@ impl EventLoop {
             Notification::Stop(result) => return result.map(std::ops::ControlFlow::Break),
             Notification::Storage(StorageEvent::Failed(error)) => return Err(error.into()),
             Notification::Storage(StorageEvent::SpaceLow(is_space_low)) => self.is_space_low = is_space_low,
+            Notification::Storage(StorageEvent::Synced { token }) => {
+                if let Some(block) = self.syncing_block.take_if(|block| block.height == token) {
+                    self.service.record_delivery(&block);
+                }
+            }
             Notification::GroupFile(epochs) => {
                 if let Err(error) = self.upstream.client.append_epochs(&epochs) {
                     tracing::warn!(%error, "ignoring the changed group file");
@@ -160,6 +171,7 @@ impl EventLoop {
                 let (height, previous_height) =
                     (checkpoint.height, self.follower.get_ledger_state().head.height);
                 self.follower.restore_snapshot(checkpoint, epoch, &self.upstream.client.get_epochs())?;
+                (self.unsynced_block, self.syncing_block) = (None, None);
                 tracing::warn!(
                     previous_height,
                     height,
@@ -246,11 +258,15 @@ impl EventLoop {
                 }
                 Output::Deliver(block) => {
                     self.delivered_at = Timestamp::now();
-                    self.service.record_delivery(&block.block.summary);
+                    self.unsynced_block = self.service.has_service().then_some(block.block.summary);
                     self.api.push_event(NodeEvent::Delivered(block));
                 }
                 _ => {}
             }
+        }
+        if let Some(block) = self.unsynced_block.take_if(|_| self.syncing_block.is_none()) {
+            self.writer.sync(block.height, None);
+            self.syncing_block = Some(block);
         }
         self.service.resume_applier();
     }
