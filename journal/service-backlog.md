@@ -1,5 +1,7 @@
 # Admission by the service's backlog
 
+[Dividing the services' time](service-shares.md) has replaced the admission described here, and keeps its measurement.
+
 ## Problem
 
 The only bound on a service's lag counted blocks. A burst fits into few blocks, so its results were up to 40 s late while the service was `current`.

@@ -62,6 +62,8 @@ OTHER_RULES = {
         "MAX_BULK_BURST",
         "LEADER_LINK_TIMEOUT",
         "MIN_RETRY_DELAY",
+        "MAX_SERVICE_STATEMENT_GAP",
+        "SERVICE_STATEMENT_LIFETIME",
     },
     "proposal budget": {
         "IDLE_BLOCK_INTERVAL",

@@ -67,7 +67,10 @@ pub use ledger::{Ledger, LedgerHead, LedgerState, PEAK_DEDUPLICATION_ENTRY_BYTES
 pub use orderer::{BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal};
 pub use pace::{MAX_VOTE_DELAY, Pace};
 pub use peers::{Peer, PeerState, Peers};
-pub use scheduling::{Allocation, LIMITED_BYTES_PER_S, compute_allocation, compute_limit};
+pub use scheduling::{
+    Allocation, LIMITED_BYTES_PER_S, OwnServiceShare, ServiceBacklog, ServiceCapacity, ServiceShares,
+    ServiceStatement, compute_allocation, compute_limit,
+};
 pub use timing::Timing;
 pub use tuning::VOTES_PER_PHASE;
 pub use tuning::{ECHO_TIMEOUT, HISTORY_LAG_ROUND_TRIPS};

@@ -10,7 +10,7 @@ use stockade_types::{
     read_varint, write_varint,
 };
 
-use crate::{select_largest, tuning::*};
+use crate::{ServiceStatement, select_largest, tuning::*};
 
 /// A replica's position and its opinion of the leader. Each status replaces the previous one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -98,6 +98,8 @@ pub struct Peer {
     pub recent_batches: VecDeque<(BatchStatement, Signature)>,
     /// The highest sequence of its bulk lane that it has stated on the current link.
     pub bulk_sequence: u64,
+    /// Its newest statement about the services, and when that arrived.
+    pub service_statement: Option<(ServiceStatement, Instant)>,
 }
 
 impl Default for Peer {
@@ -120,6 +122,7 @@ impl Default for Peer {
             prepare_height: 0,
             recent_batches: VecDeque::new(),
             bulk_sequence: 0,
+            service_statement: None,
         }
     }
 }
@@ -170,6 +173,11 @@ impl Peer {
     pub fn has_status_within(&self, now: Instant, timeout: Duration) -> bool {
         self.is_linked
             && self.status_received_at.is_some_and(|status_received_at| now - status_received_at < timeout)
+    }
+
+    pub(crate) fn get_service_statement(&self, now: Instant) -> Option<ServiceStatement> {
+        let (statement, received_at) = self.service_statement?;
+        (now - received_at < SERVICE_STATEMENT_LIFETIME).then_some(statement)
     }
 
     pub fn is_responsive(&self, now: Instant) -> bool {

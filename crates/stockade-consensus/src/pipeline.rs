@@ -54,6 +54,11 @@ impl Pipeline {
         self.blocks.get(index).is_some_and(|stored| stored.get_id() == block).then_some(index)
     }
 
+    /// Returns the batches that the blocks order, as far as their bodies are held.
+    pub fn list_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.blocks.iter().flat_map(|block| block.body.iter().flatten()).map(Arc::as_ref)
+    }
+
     pub fn get_stated_bytes(&self) -> u64 {
         self.blocks.iter().map(|block| block.stated_bytes).sum()
     }

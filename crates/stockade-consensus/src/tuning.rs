@@ -67,6 +67,8 @@ pub(crate) const BASE_ROUND_TRIP_RISE: Duration = Duration::from_micros(500);
 pub(crate) const ARRIVAL_MARGIN: Duration = from_ms(12);
 /// A peak of the host's own delays, or of the voters' round trip, is remembered for about this long.
 pub(crate) const PEAK_LIFETIME: Duration = from_ms(1_000);
+/// A member that has stated no capacity of the services for this long counts as one without a service.
+pub(crate) const SERVICE_STATEMENT_LIFETIME: Duration = from_ms(3_000);
 /// Covers the batches that an owner seals within a long round trip.
 pub(crate) const MAX_RECENT_BATCHES: usize = 16;
 

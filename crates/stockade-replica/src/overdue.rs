@@ -361,10 +361,14 @@ impl OverdueBatches {
     }
 
     fn drop_proposed_batches(&mut self, context: &Context, orderer: &Orderer) {
+        // Another member may not excuse the same owners, so the leader keeps their chains.
+        let excused_members = orderer.service_shares.get_excused_members();
+        let is_leader = orderer.get_leader(context.membership) == context.id;
         self.chains.retain(|&owner, chain| {
             let proposed = orderer.get_proposed_tip(LaneId::main_of(owner));
             // A correct leader makes limited lanes wait.
             (context.peers.members - context.limited_members).contains(owner)
+                && (is_leader || !excused_members.contains(owner))
                 && !chain.get_batches_after(proposed).is_empty()
         });
     }

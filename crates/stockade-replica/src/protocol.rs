@@ -72,6 +72,8 @@ pub enum Input {
     Drain(bool),
     /// Whether the replica has a service that is not current. It passes that on to draining members.
     ServiceOutage(bool),
+    /// The load that the replica's service accepts; see [`crate::ServiceBacklog`].
+    ServiceCapacity(crate::ServiceCapacity),
     /// Requests an [`Output::ReadBarrier`] with at least this token. Tokens ascend from 1.
     ReadBarrier {
         token: u64,
@@ -188,6 +190,11 @@ pub trait Protocol {
     /// [`Admission::PastExpiry`], or [`Admission::Unavailable`] if the replica is not ready. Admits nothing.
     fn find_refusal(&self, _now: Now, _message: &Message) -> Option<Admission> {
         None
+    }
+
+    /// Returns how many further messages the replica's share of the services' time admits.
+    fn count_service_allowance(&self, _precedence: Precedence) -> usize {
+        usize::MAX
     }
 
     /// Verifies an encoded governance record, such as an operator's approval, and queues it for ordering.

@@ -32,8 +32,8 @@ pub enum BusyCause {
     #[error("this replica's disk or event loop is behind")]
     HostQueue,
     #[error(
-        "this replica's service is not current, has more messages to apply than service.max_lag_ms allows, or has not \
-         judged the message in time"
+        "this replica's messages use its share of the services' time, or its service is not current or has not judged \
+         the message in time"
     )]
     Service,
 }

@@ -11,7 +11,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_consensus::{PeerState, Phase, Vote};
+use stockade_consensus::{PeerState, Phase, ServiceCapacity, ServiceStatement, Vote};
 use stockade_types::{RecoveryId, read_varint, write_varint};
 
 use crate::wire::Status;
@@ -51,13 +51,18 @@ fn read_vote(base_height: u64, reader: &mut impl Read) -> io::Result<Vote> {
     })
 }
 
+fn read_capacity(reader: &mut impl Read) -> io::Result<ServiceCapacity> {
+    Ok(ServiceCapacity { message_time_ns: read_varint(reader)?, max_wait_ms: read_varint(reader)? })
+}
+
 fn read_optional<T: BorshDeserialize>(is_present: bool, reader: &mut impl Read) -> io::Result<Option<T>> {
     is_present.then(|| T::deserialize_reader(reader)).transpose()
 }
 
 impl BorshSerialize for Status {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { position, stamp_ms, echo_ms, forwarded_count, acknowledged, votes, batch } = self;
+        let Self { position, stamp_ms, echo_ms, forwarded_count, acknowledged, votes, batch, services } =
+            self;
         write_flags(
             [
                 position.is_voter,
@@ -73,6 +78,7 @@ impl BorshSerialize for Status {
                 acknowledged.is_some(),
                 batch.is_some(),
                 position.is_abstaining,
+                services.is_some(),
             ],
             writer,
         )?;
@@ -92,6 +98,9 @@ impl BorshSerialize for Status {
         echo_ms.iter().try_for_each(|echo_ms| echo_ms.serialize(writer))?;
         acknowledged.iter().flatten().try_for_each(|sequence| write_varint(sequence, writer))?;
         batch.iter().try_for_each(|batch| batch.serialize(writer))?;
+        (services.iter().flat_map(|statement| [statement.own, statement.group]))
+            .flat_map(|capacity| [capacity.message_time_ns, capacity.max_wait_ms])
+            .try_for_each(|value| write_varint(&value, writer))?;
         votes.iter().try_for_each(|vote| write_vote(vote, height, writer))
     }
 }
@@ -112,6 +121,7 @@ impl BorshDeserialize for Status {
             has_acknowledgement,
             has_batch,
             is_abstaining,
+            has_services,
         ] = read_flags(reader)?;
         let vote_count = u8::deserialize_reader(reader)?;
         let position = PeerState {
@@ -152,6 +162,10 @@ impl BorshDeserialize for Status {
                 false => None,
             },
             batch: read_optional(has_batch, reader)?,
+            services: match has_services {
+                true => Some(ServiceStatement { own: read_capacity(reader)?, group: read_capacity(reader)? }),
+                false => None,
+            },
             votes: (0..vote_count).map(|_| read_vote(position.height, reader)).collect::<Result<_, _>>()?,
         })
     }
@@ -169,7 +183,7 @@ mod tests {
         let (mut random, mut decoded_count) = (fastrand::Rng::with_seed(1), 0);
         for _ in 0..20_000 {
             let mut bytes: Vec<u8> = (0..1_000).map(|_| random.u8(..) >> random.u8(..2)).collect();
-            (bytes[1], bytes[2]) = (bytes[1] % 32, bytes[2] & 0b1100_0011);
+            (bytes[1], bytes[2]) = (bytes[1] % 64, bytes[2] & 0b1100_0011);
             let mut remainder = &bytes[..];
             let Ok(status) = Status::deserialize(&mut remainder) else { continue };
             assert_eq!(encode(&status), bytes[..bytes.len() - remainder.len()], "{status:?}");

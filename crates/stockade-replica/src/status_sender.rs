@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_consensus::{Context, ECHO_TIMEOUT, PeerState, Phase, VOTES_PER_PHASE, Vote};
+use stockade_consensus::{Context, ECHO_TIMEOUT, PeerState, Phase, ServiceStatement, VOTES_PER_PHASE, Vote};
 use stockade_types::{Batch, BatchStatement, Channel, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
 use crate::{
@@ -26,6 +26,8 @@ struct Link {
     has_granted: bool,
     /// The newest sequence of the main and the bulk lane that was stated.
     stated_sequences: [u64; 2],
+    /// When the services' capacity was last stated.
+    services_stated_at: Option<Instant>,
     /// When the last report, view start or query was sent.
     repeated_at: Option<Instant>,
     /// The serial number of the peer's newest status, and its stamp less this replica's at its arrival.
@@ -35,6 +37,7 @@ struct Link {
 /// What a status says besides the votes and batch statements.
 pub(crate) struct StatusContent {
     pub position: PeerState,
+    pub services: Option<ServiceStatement>,
     /// An echo grants a read lease.
     pub may_echo: bool,
     pub is_leader: bool,
@@ -204,6 +207,11 @@ impl StatusSender {
             if let Some((statement, _)) = batch {
                 link.stated_sequences[usize::from(statement.lane.is_bulk())] = statement.sequence;
             }
+            // A member whose blocks are final before it can commit them sends only statuses with a slice.
+            let is_overdue =
+                link.services_stated_at.is_none_or(|stated_at| now - stated_at >= MAX_SERVICE_STATEMENT_GAP);
+            let services = content.services.filter(|_| !has_slice || is_overdue);
+            link.services_stated_at = services.map(|_| now).or(link.services_stated_at);
             let status = Status {
                 position,
                 stamp_ms: to_stamp(now),
@@ -215,6 +223,7 @@ impl StatusSender {
                 acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),
                 votes: self.votes.iter().flatten().filter(is_due).map(|(_, vote)| *vote).collect(),
                 batch,
+                services,
             };
             (link.sent_versions, link.sent_at) = ([self.version, last_version], Some(now));
             let channel = match is_new {

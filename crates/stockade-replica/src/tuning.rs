@@ -13,6 +13,8 @@ pub(crate) const MAX_TICK_INTERVAL: Duration = from_ms(45);
 pub(crate) const MAX_BACKLOG_DELAY: Duration = from_ms(250);
 /// A link without a status for this long gets one.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = from_ms(130);
+/// After this long without the services' capacity, a status states it even if that needs further packets.
+pub(crate) const MAX_SERVICE_STATEMENT_GAP: Duration = from_ms(300);
 /// Added to two round trips, the interval at which a report, a view start or a query is repeated.
 pub(crate) const REPEAT_MARGIN: Duration = from_ms(200);
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub use stockade_consensus::{BatchRange, BlockArtifact, BlockBody, PeerState, SignedProposal};
+pub use stockade_consensus::{
+    BatchRange, BlockArtifact, BlockBody, PeerState, ServiceStatement, SignedProposal,
+};
 use stockade_consensus::{NewView, Report, VOTES_PER_PHASE, Vote};
 pub use stockade_gossip::MalformedFrame;
 use stockade_sync::{CatchUpFrame, CatchUpRequest};
@@ -43,6 +45,8 @@ pub struct Status {
     pub votes: Vec<Vote>,
     /// The newest batch of one of the sender's lanes.
     pub batch: Option<(BatchStatement, Signature)>,
+    /// Absent in a group without services, and in most statuses that share their packets with a slice.
+    pub services: Option<ServiceStatement>,
 }
 
 /// What a request asks for.
@@ -179,6 +183,7 @@ mod tests {
     #[test]
     fn largest_status_fits_a_datagram() {
         let (digest, signature) = (Digest::ZERO, Signature([0; 64]));
+        let capacity = crate::ServiceCapacity { message_time_ns: u32::MAX, max_wait_ms: u32::MAX };
         let status = Status {
             position: PeerState {
                 last_recovery: Some(RecoveryId { timestamp_ms: u64::MAX, epoch: u64::MAX }),
@@ -186,6 +191,7 @@ mod tests {
             },
             echo_ms: Some(0),
             acknowledged: Some([u64::MAX; 2]),
+            services: Some(ServiceStatement { own: capacity, group: capacity }),
             votes: [(Phase::Prepare, None), (Phase::Commit, Some(digest))]
                 .map(|(phase, summary)| Vote { phase, height: 1 << 63, digest, summary, signature })
                 .repeat(VOTES_PER_PHASE),

@@ -225,6 +225,11 @@ impl Simulation {
         }
     }
 
+    /// Tells the replica of `host` the load that its service accepts.
+    pub fn report_service_capacity(&mut self, host: HostId, capacity: stockade_replica::ServiceCapacity) {
+        self.push_input(host, Input::ServiceCapacity(capacity));
+    }
+
     /// Tells the replica of `host` that its event loop has waited for a core for `waiting_share` of the last second.
     pub fn report_cpu_wait(&mut self, host: HostId, waiting_share: f64) {
         self.push_input(host, Input::CpuWait(waiting_share));

@@ -18,6 +18,7 @@ pub enum Cause {
     OmittedLane,
     UnclosedEpoch,
     StaleTimestamp,
+    OverloadedServices,
     LateMembers,
     Abstention,
 }
@@ -35,6 +36,7 @@ impl fmt::Display for Cause {
             Self::OmittedLane => "the leader omits a batch that this replica has sent to it",
             Self::UnclosedEpoch => "the leader does not close the epoch",
             Self::StaleTimestamp => "the leader holds block time behind the members' clocks",
+            Self::OverloadedServices => "the leader orders more messages than the services can apply",
             Self::LateMembers => "a third of the members state that their batches become final late",
             Self::Abstention => {
                 "restarted members abstain from this view, and no block can be certified without them"

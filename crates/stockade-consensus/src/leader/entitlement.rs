@@ -1,7 +1,8 @@
 //! Determines which of the replica's own bytes a correct leader has had to propose by now.
 //!
 //! Invariant: nothing here rests on a claim of the leader. Lanes compete only while the proposals show it, and the
-//! rates come from the final blocks. A lane that sends less than its guaranteed rate is owed every batch at once.
+//! rates come from the final blocks. A lane that sends less than its guaranteed rate is owed every batch at once,
+//! unless it exceeds its share of the services' time.
 //! Worst delay: beside colluders that saturate the group, a leader can hold a main lane at [`OWED_SHARE`] of its
 //! guaranteed rate, and a large message for [`MAX_LARGE_MESSAGE_WAIT`].
 //! Memory: one entry per update within the longest of [`SATURATION_WINDOWS`].
@@ -74,6 +75,10 @@ impl Entitlement {
         // A correct leader proposes this much more within the time that the deadline allows for a proposal.
         self.owed_offset =
             self.served_offsets[index] + to_owed_bytes(rates[index], echo_time + block_interval);
+        if observation.is_beyond_service_share {
+            self.served_offsets = [observation.proposed_offset; 2];
+            self.owed_offset = observation.proposed_offset;
+        }
         let stretch = observation.paced_interval.div_duration_f64(block_interval).max(1.0);
         self.update_large_message_wait(now, observation, elapsed.div_f64(stretch));
     }

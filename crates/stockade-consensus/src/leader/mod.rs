@@ -316,6 +316,7 @@ impl LeaderMonitor {
             (Cause::OmittedLane, is_relay_omitted || report.is_large_message_omitted),
             (Cause::UnclosedEpoch, self.view.detector.is_closing_overdue(now, progress_timeout)),
             (Cause::StaleTimestamp, view.has_stale_timestamp),
+            (Cause::OverloadedServices, view.has_overloaded_services),
         ];
         grounds.into_iter().find_map(|(cause, applies)| applies.then_some(cause))
     }
@@ -335,6 +336,7 @@ impl LeaderMonitor {
             | Cause::Draining
             | Cause::InvalidBlock
             | Cause::StaleTimestamp
+            | Cause::OverloadedServices
             | Cause::Abstention
             | Cause::LateMembers => Expiry::None,
         }
@@ -358,7 +360,8 @@ fn causes_lateness(
         | Cause::InvalidBlock
         | Cause::NoProgress
         | Cause::UnclosedEpoch
-        | Cause::StaleTimestamp => true,
+        | Cause::StaleTimestamp
+        | Cause::OverloadedServices => true,
         // These harm no client, or the timers of the batches count them.
         Cause::AlmostSilent
         | Cause::Ineligible

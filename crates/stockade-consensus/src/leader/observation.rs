@@ -19,6 +19,10 @@ pub struct ViewObservation {
     pub proposed_at: Option<Instant>,
     pub has_invalid_block: bool,
     pub has_stale_timestamp: bool,
+    /// The leader has kept ordering a member's messages beyond its share of the services' time.
+    pub has_overloaded_services: bool,
+    /// The own messages exceed that share, so a correct leader may omit the own lanes.
+    pub is_beyond_service_share: bool,
     /// See [`crate::PeerState::is_abstaining`].
     pub is_abstaining: bool,
     /// The sum of the proposed offsets of all main lanes, and of all bulk lanes.

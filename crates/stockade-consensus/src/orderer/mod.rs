@@ -29,8 +29,8 @@ use stockade_types::{
 
 pub use self::repair::{BlockArtifact, Need};
 use crate::{
-    BlockId, BlockStore, Context, Ledger, Report, Suspicion, Vote, VoteTable, Voter, body_store::BodyStore,
-    load_meter::LoadMeter, pipeline::Pipeline, tuning::*,
+    BlockId, BlockStore, Context, Ledger, Report, ServiceShares, Suspicion, Vote, VoteTable, Voter,
+    body_store::BodyStore, load_meter::LoadMeter, pipeline::Pipeline, tuning::*,
 };
 
 /// What the leader sends to each member directly.
@@ -149,6 +149,7 @@ pub struct Orderer {
     proposed_at: Option<Instant>,
     views: views::ViewState,
     proposer: proposing::Proposer,
+    pub service_shares: ServiceShares,
     /// The blocks of the own proposals that wait for their sync. The bound on the pipeline limits their number.
     unsynced_proposals: Vec<Digest>,
     /// Drained by the caller after each call.
@@ -193,6 +194,7 @@ impl Orderer {
             proposed_at: None,
             views: Default::default(),
             proposer: Default::default(),
+            service_shares: ServiceShares::default(),
             unsynced_proposals: Vec::new(),
             events: VecDeque::new(),
             ledger,
@@ -254,6 +256,11 @@ impl Orderer {
             self.cast_late_prepare(context);
             self.cast_commits();
         }
+    }
+
+    /// Call it on each tick.
+    pub fn update_service_shares(&mut self, context: &Context) {
+        self.service_shares.update_shares(context, self.pipeline.end.height, self.pipeline.list_batches());
     }
 
     pub fn poll_event(&mut self) -> Option<OrderEvent> {

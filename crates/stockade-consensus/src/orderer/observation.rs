@@ -19,6 +19,7 @@ impl Orderer {
             lanes.map(|lane| self.get_proposed_tip(lane).offset).fold(0, u64::saturating_add)
         };
         let [main_tip, bulk_tip] = LaneId::both_of(context.id).map(|lane| self.get_proposed_tip(lane));
+        let is_beyond_service_share = self.service_shares.get_excused_members().contains(context.id);
         ViewObservation {
             view,
             final_height: self.get_final_height(),
@@ -35,12 +36,17 @@ impl Orderer {
                     block.proposal.header.timestamp_ms,
                 )
             }),
+            has_overloaded_services: self
+                .service_shares
+                .is_exceeded_in_view(context.membership.epoch.number, view),
+            is_beyond_service_share,
             is_abstaining: self.is_abstaining(),
             main_bytes: sum_offsets(LaneId::main_of),
             bulk_bytes: sum_offsets(LaneId::bulk_of),
             proposed_offset: main_tip.offset,
             bulk_sequence: bulk_tip.sequence,
             has_unproposed_large_message: sent_bulk_sequence > bulk_tip.sequence
+                && !is_beyond_service_share
                 && !context.limited_members.contains(context.id),
             limit_bytes_per_s: context.allocation.limit_bytes_per_s,
             guaranteed_bytes_per_s: context.allocation.get_guaranteed_rate(context.id),

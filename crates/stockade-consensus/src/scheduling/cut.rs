@@ -127,6 +127,12 @@ impl CutScheduler {
         LaneId::both_of(owner).iter().for_each(|lane| self.carried_tips[lane.to_index()] = None);
     }
 
+    /// Returns whether a block has carried a part of the first message of `queue`.
+    pub fn is_travelling(&self, queue: &LaneQueue) -> bool {
+        let carried_tip = self.carried_tips[queue.previous.lane.to_index()];
+        queue.batches.iter().any(|batch| Some(batch.to_tip()) == carried_tip)
+    }
+
     /// Returns one choice per queue.
     pub fn choose_batches(&mut self, queues: &[LaneQueue], conditions: &BlockConditions) -> Vec<LaneChoice> {
         let (budget, mut cut) =

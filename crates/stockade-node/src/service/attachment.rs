@@ -150,7 +150,7 @@ impl Attachment {
         Ok(attachment)
     }
 
-    /// Adds the service's fields to `status`, and tells the replica which members the service has reported.
+    /// Adds the service's fields to `status`, and tells the replica its capacity and which members it has reported.
     pub fn refresh_status(
         &mut self,
         now: Now,
@@ -161,6 +161,7 @@ impl Attachment {
         for (member, (epoch, timestamp_ms)) in reports {
             protocol.handle_input(now, Input::InadmissibleMessage { member, epoch, timestamp_ms });
         }
+        protocol.handle_input(now, Input::ServiceCapacity(self.progress.get_capacity()));
         let outage = self.progress.find_outage();
         let state = outage.as_ref().map_or(ServiceState::Current, |outage| outage.state);
         self.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);

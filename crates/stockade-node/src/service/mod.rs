@@ -7,7 +7,6 @@ mod admission;
 mod application;
 mod applier;
 mod attachment;
-mod backlog;
 mod call;
 mod config;
 mod findings;

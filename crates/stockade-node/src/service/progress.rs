@@ -13,21 +13,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{CatchUpStatus, Precedence, SnapshotSource};
+use stockade_replica::{CatchUpStatus, ServiceBacklog, ServiceCapacity, SnapshotSource};
 use stockade_results::Contradiction;
 use stockade_types::{DeliverySummary, ReplicaId};
 
-use super::{
-    ServiceConfig, ServiceState, backlog::Backlog, findings::Findings, lock, query_queue::QueryQueue,
-    state::Outage,
-};
+use super::{ServiceConfig, ServiceState, findings::Findings, lock, query_queue::QueryQueue, state::Outage};
 
 /// A service that is further behind skips the older snapshots.
 const MAX_PENDING_CHECKPOINTS: usize = 2;
 /// A service that takes longer for a block counts as down. An idle group would take minutes to show it as lag.
 pub(super) const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
-/// Admission bounds the wait for the service to this fraction of `max_lag_ms`, since several replicas admit at once.
-const LAG_PER_ADMITTED_WAIT: u64 = 4;
 /// After a failed admission the replica replies busy for this long, and then tries again.
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -86,7 +81,7 @@ pub(super) struct Progress {
     checkpoints: Mutex<BTreeMap<u64, Arc<SnapshotSource>>>,
     pub applier_thread: OnceLock<Thread>,
     pub health: Mutex<Health>,
-    pub backlog: Mutex<Backlog>,
+    pub backlog: Mutex<ServiceBacklog>,
     pub queries: Mutex<QueryQueue>,
     /// The epoch and timestamp of the newest block for which the service has reported each member.
     pub reports: Mutex<BTreeMap<ReplicaId, (u64, u64)>>,
@@ -216,17 +211,20 @@ impl Progress {
         self.applied_height.store(height, Ordering::Relaxed);
     }
 
-    /// See [`Backlog::record_applied_block`].
+    /// See [`ServiceBacklog::record_applied_block`].
     pub fn record_applied_block(&self, summary: &DeliverySummary, duration: Duration) {
         lock(&self.backlog).record_applied_block(summary, duration);
         self.applied_height.store(summary.height, Ordering::Relaxed);
     }
 
-    /// Returns how many of `offered_count` messages the service's backlog leaves time for.
-    pub fn admit_messages(&self, offered_count: usize, precedence: Precedence) -> usize {
-        let max_wait =
-            Duration::from_millis(precedence.scale_soft_limit(self.max_lag_ms) / LAG_PER_ADMITTED_WAIT + 1);
-        lock(&self.backlog).admit_messages(Instant::now(), offered_count, max_wait)
+    /// Returns the load that the replica states for its service.
+    pub fn get_capacity(&self) -> ServiceCapacity {
+        let (health, max_lag) = (lock(&self.health), Duration::from_millis(self.max_lag_ms));
+        let applying_duration = health.applying_since.map_or(Duration::ZERO, |since| since.elapsed());
+        match health.outage {
+            Some(_) => lock(&self.backlog).get_measured_capacity(max_lag),
+            None => lock(&self.backlog).get_capacity(applying_duration, max_lag, self.max_lag_blocks),
+        }
     }
 
     pub fn set_catch_up_status(&self, status: CatchUpStatus) {

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{Admission, BusyCause, Precedence, Protocol};
+use stockade_replica::{Admission, BusyCause, Input, Precedence, Protocol};
 use stockade_types::Now;
 
 use super::{Application, Message, admission::start_admission, progress::Progress, screening::Screening};
@@ -25,6 +25,7 @@ pub(super) struct Screener {
     progress: Arc<Progress>,
     screenings: mpsc::Sender<Screening>,
     screened_bytes: usize,
+    screened_count: usize,
 }
 
 impl Screener {
@@ -34,10 +35,11 @@ impl Screener {
         notifier: Notifier,
     ) -> io::Result<Self> {
         let screenings = start_admission(application, progress.clone(), notifier)?;
-        Ok(Self { progress, screenings, screened_bytes: 0 })
+        Ok(Self { progress, screenings, screened_bytes: 0, screened_count: 0 })
     }
 
-    /// Passes a submission to the service, and answers at once what its state or its backlog leaves no time for.
+    /// Passes a submission to the service, and answers at once what its state or the replica's share of the services' time
+    /// excludes, so that the excess costs the service nothing.
     pub fn screen_messages(
         &mut self,
         now: Now,
@@ -46,10 +48,15 @@ impl Screener {
         precedence: Precedence,
         (protocol, api): (&mut impl Protocol, &DriverHandle),
     ) {
+        // A rate that was measured on small blocks is too low, so rising load must not wait for the node's next status.
+        protocol.handle_input(now, Input::ServiceCapacity(self.progress.get_capacity()));
         let max_bytes = precedence.scale_hard_limit(MAX_SCREENED_BYTES as u64);
         let screened_count =
             match self.progress.find_outage().is_none() && self.screened_bytes as u64 <= max_bytes {
-                true => self.progress.admit_messages(messages.len(), precedence),
+                true => protocol
+                    .count_service_allowance(precedence)
+                    .saturating_sub(self.screened_count)
+                    .min(messages.len()),
                 false => 0,
             };
         let (refused, queued_at) = (messages.split_off(screened_count), Instant::now());
@@ -60,6 +67,7 @@ impl Screener {
         }
         let screening = Screening::new(token, messages, precedence, queued_at);
         self.screened_bytes += screening.get_charged_bytes();
+        self.screened_count += screening.messages.len();
         if let Err(mpsc::SendError(screening)) = self.screenings.send(screening) {
             self.finish_screening(now, screening, (protocol, api));
         }
@@ -72,6 +80,7 @@ impl Screener {
         (protocol, api): (&mut impl Protocol, &DriverHandle),
     ) {
         self.screened_bytes -= screening.get_charged_bytes();
+        self.screened_count -= screening.messages.len();
         report_admissions(now, screening, protocol, api);
     }
 }

@@ -1,8 +1,8 @@
 //! Decides whether a client's message enters the replica's own lanes.
 //!
 //! Invariants:
-//! - A message beyond the lane's window, its queueing delay or its share of the deduplication table is refused at once,
-//!   so nothing queues without bound.
+//! - A message beyond the lane's window, its queueing delay or its share of the deduplication table or of the
+//!   services' time is refused at once, so nothing queues without bound.
 //! - A refusal lowers no limit, and a lane may always hold what its guaranteed rate orders within the target delay.
 //!
 //! Memory: constant.
@@ -12,7 +12,10 @@ use std::time::Duration;
 use stockade_consensus::{Context, LIMITED_BYTES_PER_S, LaneWriter, Orderer, is_large_message};
 use stockade_types::{LaneId, MAX_BATCH_BODY_BYTES, Message, Parameters};
 
-use super::{LaneSealer, get_normal_wait, has_leader_link, queue_delay::QueueDelay, table_limit::TableLimit};
+use super::{
+    LaneSealer, count_service_allowance, get_normal_wait, has_leader_link, queue_delay::QueueDelay,
+    table_limit::TableLimit,
+};
 use crate::{Admission, BusyCause, Precedence, tuning::*};
 
 /// What the replica's state implies for every message.
@@ -138,6 +141,8 @@ impl AdmissionControl {
             Some(BusyCause::LaneLimited)
         } else if context.pending_epoch.is_some_and(|epoch| lifetime > get_max_ahead(&epoch.parameters)) {
             Some(BusyCause::PendingLifetime)
+        } else if count_service_allowance(context, orderer, writer, precedence) == 0 {
+            Some(BusyCause::Service)
         } else {
             self.find_lane_limit(context, orderer, writer, &message, precedence).or_else(|| {
                 let (ledger, unordered_count) = (orderer.get_ledger(), writer.count_unordered_messages());

@@ -7,6 +7,7 @@ mod admission;
 mod forwarding;
 mod queue_delay;
 mod sealing;
+mod service_limit;
 mod table_limit;
 
 use std::{sync::Arc, time::Duration};
@@ -18,6 +19,7 @@ pub(crate) use self::{
     admission::{AdmissionControl, ReplicaCondition},
     forwarding::LaneForwarder,
     sealing::LaneSealer,
+    service_limit::count_service_allowance,
 };
 use crate::{outbox::Synced, signing_guard::LaneStart, tuning::LEADER_LINK_TIMEOUT, wire::Gossip};
 

@@ -206,6 +206,10 @@ impl Replica {
         }
         self.group.allocation =
             compute_allocation(&self.group.allocation, &delivered.block.header, &self.group.membership);
+        // The services of the others have applied the blocks that a lagging replica delivers.
+        if !self.is_lagging() {
+            self.orderer.service_shares.record_final_block(self.group.id, &delivered.block);
+        }
         let (block, context) = (delivered.block.clone(), self.group.to_context());
         block.certificate.iter().for_each(|certificate| self.statements.record_certificate(certificate));
         self.misbehavior_detector.publish_conflicting_votes(

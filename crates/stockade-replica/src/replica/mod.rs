@@ -35,7 +35,7 @@ use crate::{
     misbehavior::MisbehaviorDetector,
     outbox::Outbox,
     overdue::OverdueBatches,
-    own_lanes::{AdmissionControl, OwnLanes},
+    own_lanes::{AdmissionControl, OwnLanes, count_service_allowance},
     proposal_latency::ProposalLatencies,
     read_barrier::ReadBarrier,
     read_lease::ReadLease,
@@ -145,6 +145,7 @@ impl Protocol for Replica {
                 }
             }
             Input::ServiceOutage(has_outage) => self.has_service_outage = has_outage,
+            Input::ServiceCapacity(capacity) => self.orderer.service_shares.set_own_capacity(capacity),
             Input::ReadBarrier { token } => self.read_barrier.record_request(token),
             Input::Drain(is_draining) => self.group.is_draining = is_draining,
             Input::SpaceLow(is_space_low) => {
@@ -165,6 +166,12 @@ impl Protocol for Replica {
     fn find_refusal(&self, now: Now, message: &Message) -> Option<Admission> {
         AdmissionControl::find_final_admission(&self.orderer, message)
             .or_else(|| self.get_unready_cause(now).map(|_| Admission::Unavailable))
+    }
+
+    fn count_service_allowance(&self, precedence: Precedence) -> usize {
+        let count_allowance =
+            |writer| count_service_allowance(&self.group.to_context(), &self.orderer, writer, precedence);
+        self.own_lanes.sealer.get_writer().map_or(usize::MAX, count_allowance)
     }
 
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {

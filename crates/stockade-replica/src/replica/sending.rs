@@ -151,6 +151,7 @@ impl Replica {
         }
         let content = StatusContent {
             position,
+            services: orderer.service_shares.get_statement(),
             may_echo: !has_signed_pending_recovery(orderer.get_signing_state(), &group.known_epochs),
             is_leader: is_live && self.get_leader() == group.id,
             block_interval: orderer

@@ -45,6 +45,7 @@ impl Replica {
             .set_lagging(self.skipped_members.update_members(&self.group, self.orderer.get_final_height()));
         let allowances = self.may_lead_soon().then(|| self.get_lane_allowances());
         self.gossip.update_credit(now.instant, allowances.as_ref());
+        self.orderer.update_service_shares(&self.group.to_context());
         self.watch_leader();
         self.watch_votes();
         // What a replica misses while it suspects the leader may be the leader's doing.

@@ -112,6 +112,7 @@ impl Applier {
     ) -> Result<(), Outage> {
         let ServiceBlock { height, timestamp_ms, ref entry_replicas, .. } = block.content;
         self.store_initial_state(&block.summary);
+        lock(&self.progress.backlog).record_started_block(&block.summary);
         let started_at = Instant::now();
         let outcome = self.execute_block(block)?;
         self.progress.record_applied_block(&block.summary, started_at.elapsed());

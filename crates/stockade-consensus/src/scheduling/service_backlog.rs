@@ -1,0 +1,256 @@
+//! Measures the replica's own service, and derives the capacity that the replica states for it.
+//!
+//! Invariants:
+//! - A service that keeps up states its measured rate. Until it has begun a message, it states no limit.
+//! - A service that falls behind states less, down to [`MIN_RATE_FRACTION`] of that. This corrects for the time that it
+//!   spends on empty blocks, queries and snapshots, and drains what was ordered at a rate that proved too high.
+//!
+//! Memory: constant.
+
+use std::time::Duration;
+
+use stockade_types::DeliverySummary;
+
+use super::ServiceCapacity;
+
+/// The time per message is the mean over about this much of the service's work. No block counts for more, so cheap
+/// messages soon outweigh one slow block.
+const AVERAGED_DURATION: Duration = Duration::from_secs(1);
+/// The time constant, in block time, with which the work of a service that is mostly idle is forgotten.
+const FORGETTING_DURATION: Duration = Duration::from_secs(10);
+/// A message may wait for this fraction of the longest lag, since a leader orders more than correct members admit.
+const LAG_PER_WAIT: u32 = 4;
+/// A shorter wait would not cover the time in which the members learn of a block.
+const MIN_WAIT: Duration = Duration::from_millis(500);
+/// Between these fractions of the longest lag, the stated rate falls linearly. A steeper fall would oscillate.
+const SLOWING_LAG_FRACTIONS: [f64; 2] = [0.125, 0.5];
+/// Queries take up to half of a service's time. `f` liars can make the group follow one service that is catching up, so
+/// the fraction is no lower than those need.
+const MIN_RATE_FRACTION: f64 = 0.4;
+
+/// Decaying sums over the recent blocks.
+#[derive(Clone, Copy, Debug, Default)]
+struct WorkSums {
+    duration_s: f64,
+    message_count: f64,
+}
+
+impl WorkSums {
+    /// Returns 0 without a message.
+    fn get_message_time_s(self) -> f64 {
+        if self.message_count > 0.0 { self.duration_s / self.message_count } else { 0.0 }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct ServiceBacklog {
+    /// The newest delivered block.
+    delivered: Option<DeliverySummary>,
+    /// The height of the newest applied block and the index after it, if the service has applied it in this process.
+    applied: Option<(u64, u64)>,
+    /// The block time from which the service has had unapplied blocks, or that of the newest applied one if it is later.
+    waiting_since_ms: Option<u64>,
+    /// The mean time that the service takes for a block without messages. Larger blocks do not add to it.
+    empty_block_duration: Option<Duration>,
+    /// The time that it has spent on messages beyond that, and the same with each block weighted by its messages. The
+    /// latter is precise after one large block, whereas small ones mostly measure jitter and the cost of a commit.
+    work: [WorkSums; 2],
+    /// The timestamp of the newest block in those sums.
+    worked_timestamp_ms: u64,
+    /// The block that the service was last given.
+    started: Option<DeliverySummary>,
+}
+
+impl ServiceBacklog {
+    pub fn record_delivery(&mut self, summary: &DeliverySummary) {
+        self.delivered = Some(*summary);
+        // The time before this block is no lag if the service had nothing to apply in it.
+        if self.waiting_since_ms.is_none()
+            || self.applied.is_some_and(|(height, _)| height + 1 == summary.height)
+        {
+            self.waiting_since_ms = Some(summary.timestamp_ms);
+        }
+    }
+
+    /// Call it when the service has another height without having applied a block.
+    pub fn reset_position(&mut self) {
+        (self.applied, self.waiting_since_ms, self.started) = (None, None, None);
+    }
+
+    pub fn record_started_block(&mut self, summary: &DeliverySummary) {
+        self.started = Some(*summary);
+    }
+
+    /// Records that the service took `duration` for a block.
+    pub fn record_applied_block(&mut self, summary: &DeliverySummary, duration: Duration) {
+        self.applied = Some((summary.height, summary.get_end_index()));
+        (self.waiting_since_ms, self.started) = (Some(summary.timestamp_ms), None);
+        if summary.message_count == 0 {
+            let mean_duration = self.empty_block_duration.unwrap_or(duration);
+            self.empty_block_duration = Some((3 * mean_duration + duration) / 4);
+        } else {
+            (self.work, self.worked_timestamp_ms) = (self.add_work(summary, duration), summary.timestamp_ms);
+        }
+    }
+
+    /// Returns [`Self::work`] after a block that took `duration`.
+    fn add_work(&self, summary: &DeliverySummary, duration: Duration) -> [WorkSums; 2] {
+        let messages_duration = duration.saturating_sub(self.empty_block_duration.unwrap_or_default());
+        let weight = AVERAGED_DURATION.div_duration_f64(messages_duration.max(AVERAGED_DURATION));
+        // A long pause says nothing against the earlier measurements.
+        let gap = Duration::from_millis(summary.timestamp_ms.saturating_sub(self.worked_timestamp_ms));
+        let age = messages_duration.min(AVERAGED_DURATION).div_duration_f64(AVERAGED_DURATION)
+            + gap.min(AVERAGED_DURATION).div_duration_f64(FORGETTING_DURATION);
+        let (decay, count) = ((-age).exp(), f64::from(summary.message_count));
+        let add_block = |sums: WorkSums, weight: f64| WorkSums {
+            duration_s: sums.duration_s * decay + weight * messages_duration.as_secs_f64(),
+            message_count: sums.message_count * decay + weight * count,
+        };
+        [add_block(self.work[0], weight), add_block(self.work[1], weight * count)]
+    }
+
+    /// Returns the block time by which the log is ahead of the service, whatever the service is doing.
+    pub fn get_lag(&self) -> Duration {
+        let timestamps_ms = self.delivered.map(|summary| summary.timestamp_ms).zip(self.waiting_since_ms);
+        Duration::from_millis(
+            timestamps_ms.map_or(0, |(newest_ms, since_ms)| newest_ms.saturating_sub(since_ms)),
+        )
+    }
+
+    /// Returns the capacity of a service that has no backlog, or that applies no blocks and so would not drain one.
+    pub fn get_measured_capacity(&self, max_lag: Duration) -> ServiceCapacity {
+        create_capacity(self.work[1].get_message_time_s(), max_lag)
+    }
+
+    /// Returns the capacity of a service that has been applying the started block, if any, for `applying_duration`.
+    pub fn get_capacity(
+        &self,
+        applying_duration: Duration,
+        max_lag: Duration,
+        max_lag_blocks: u64,
+    ) -> ServiceCapacity {
+        let started = self.started.filter(|summary| summary.message_count > 0);
+        let started_work = started.map_or(self.work, |summary| self.add_work(&summary, applying_duration));
+        let [mean_time_s, weighted_time_s] = [0, 1]
+            .map(|index| self.work[index].get_message_time_s().max(started_work[index].get_message_time_s()));
+        let (block_count, message_count) =
+            self.delivered.zip(self.applied).map_or((0, 0), |(newest, applied)| {
+                (newest.height.saturating_sub(applied.0), newest.get_end_index().saturating_sub(applied.1))
+            });
+        let backlog_s = (message_count as f64 * weighted_time_s).max(self.get_lag().as_secs_f64());
+        let lag_fraction =
+            (backlog_s / max_lag.as_secs_f64()).max(block_count as f64 / max_lag_blocks as f64);
+        let [start, end] = SLOWING_LAG_FRACTIONS;
+        // Small blocks can also hold the costly messages, which a backlog then shows.
+        let mean_fraction = (lag_fraction / start).min(1.0);
+        let message_time_s = weighted_time_s + mean_fraction * (mean_time_s - weighted_time_s).max(0.0);
+        let slowing = ((lag_fraction - start) / (end - start)).clamp(0.0, 1.0);
+        create_capacity(message_time_s / (1.0 - slowing * (1.0 - MIN_RATE_FRACTION)), max_lag)
+    }
+}
+
+fn create_capacity(message_time_s: f64, max_lag: Duration) -> ServiceCapacity {
+    let max_wait_ms = (max_lag / LAG_PER_WAIT).max(MIN_WAIT).as_millis().try_into().unwrap_or(u32::MAX);
+    ServiceCapacity { message_time_ns: (message_time_s * 1e9) as u32, max_wait_ms }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::Digest;
+
+    use super::*;
+
+    const MAX_LAG: Duration = Duration::from_secs(8);
+
+    /// A log with a block every 40 ms, unless a test advances the timestamp.
+    #[derive(Default)]
+    struct Log {
+        backlog: ServiceBacklog,
+        newest: Option<DeliverySummary>,
+        timestamp_ms: u64,
+    }
+
+    impl Log {
+        fn deliver_block(&mut self, message_count: u32) -> DeliverySummary {
+            self.timestamp_ms += 40;
+            let summary = DeliverySummary {
+                previous: Digest::ZERO,
+                height: self.newest.map_or(1, |summary| summary.height + 1),
+                block: Digest::ZERO,
+                timestamp_ms: self.timestamp_ms,
+                first_index: self.newest.map_or(0, |summary| summary.get_end_index()),
+                message_count,
+                root: Digest::ZERO,
+            };
+            self.backlog.record_delivery(&summary);
+            *self.newest.insert(summary)
+        }
+
+        fn apply_block(&mut self, message_count: u32, duration: Duration) {
+            let summary = self.deliver_block(message_count);
+            self.backlog.record_applied_block(&summary, duration);
+        }
+
+        fn get_rate(&self, applying_duration: Duration) -> u64 {
+            let capacity = self.backlog.get_capacity(applying_duration, MAX_LAG, 200);
+            capacity.count_messages(Duration::from_secs(1)).round() as u64
+        }
+    }
+
+    /// Each block takes 10 ms for its commit, and each message 10 µs.
+    #[test]
+    fn time_per_block_does_not_count_as_time_per_message() {
+        let mut log = Log::default();
+        for message_count in [0, 1, 1, 0, 1] {
+            log.apply_block(
+                message_count,
+                Duration::from_millis(10) + Duration::from_micros(10) * message_count,
+            );
+        }
+        assert!((99_900..100_100).contains(&log.get_rate(Duration::ZERO)));
+    }
+
+    /// Each round admits what the stated capacity allows.
+    #[test]
+    fn cheap_messages_outweigh_a_block_of_100_seconds_within_six_rounds() {
+        let mut log = Log::default();
+        log.apply_block(1, Duration::from_secs(100));
+        for _ in 0..6 {
+            let capacity = log.backlog.get_capacity(Duration::ZERO, MAX_LAG, 200);
+            let count = capacity.count_messages(capacity.get_max_wait()).ceil() as u32;
+            log.apply_block(count, Duration::from_micros(100) * count);
+        }
+        assert!(log.get_rate(Duration::ZERO) >= 200, "the rate is {}", log.get_rate(Duration::ZERO));
+    }
+
+    #[test]
+    fn large_block_outweighs_small_ones_until_the_service_is_behind() {
+        let mut log = Log::default();
+        (0..20).for_each(|_| log.apply_block(1, Duration::from_millis(5)));
+        log.apply_block(200, Duration::from_millis(20));
+        assert!(log.get_rate(Duration::ZERO) > 9_500, "the rate is {}", log.get_rate(Duration::ZERO));
+        (0..25).for_each(|_| _ = log.deliver_block(0));
+        assert!(log.get_rate(Duration::ZERO) < 2_000, "the rate is {}", log.get_rate(Duration::ZERO));
+    }
+
+    #[test]
+    fn first_block_limits_the_rate_before_it_is_applied() {
+        let mut log = Log::default();
+        let summary = log.deliver_block(100);
+        log.backlog.record_started_block(&summary);
+        assert_eq!(log.get_rate(Duration::from_millis(500)), 200);
+    }
+
+    #[test]
+    fn lag_rises_while_the_service_applies_no_block_but_not_during_a_stall_of_the_group() {
+        let mut log = Log::default();
+        log.apply_block(10, Duration::from_millis(10));
+        log.timestamp_ms += 60_000;
+        log.deliver_block(0);
+        assert_eq!((log.backlog.get_lag(), log.get_rate(Duration::ZERO)), (Duration::ZERO, 1_000));
+        log.timestamp_ms += 8_960;
+        log.deliver_block(0);
+        assert_eq!((log.backlog.get_lag(), log.get_rate(Duration::ZERO)), (Duration::from_secs(9), 400));
+        assert_eq!(log.backlog.get_measured_capacity(MAX_LAG).message_time_ns, 1_000_000);
+    }
+}

@@ -1,0 +1,194 @@
+//! Derives the capacity of the group's services from what the members state.
+//!
+//! Invariants:
+//! - `f` members can neither raise a derived capacity above that of a correct member's service, nor lower it below
+//!   [`MIN_RATE_PERCENT`] of that.
+//! - Whatever they tell to whom, each correct member's `guaranteed` capacity is at most each correct leader's `enforced`
+//!   one, and that is at most each correct member's `tolerated` one. So a member repeats the capacity that it derives.
+//!
+//! Memory: constant.
+
+use std::{cmp::Reverse, time::Duration};
+
+use stockade_types::Thresholds;
+
+use crate::select_largest;
+
+/// The group follows its slowest service down to this part of the rate that a quorum sustains. Services of nearly equal
+/// speed thus all keep up.
+const MIN_RATE_PERCENT: u64 = 80;
+
+/// The load that a service accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ServiceCapacity {
+    /// The reciprocal of its rate, or 0 for no limit.
+    pub message_time_ns: u32,
+    /// How long an admitted message may wait for it.
+    pub max_wait_ms: u32,
+}
+
+/// That of a member without a service.
+impl Default for ServiceCapacity {
+    fn default() -> Self {
+        Self { message_time_ns: 0, max_wait_ms: u32::MAX }
+    }
+}
+
+impl ServiceCapacity {
+    pub fn is_limited(self) -> bool {
+        self.message_time_ns > 0
+    }
+
+    pub fn get_max_wait(self) -> Duration {
+        Duration::from_millis(self.max_wait_ms.into())
+    }
+
+    /// Returns the number of messages that take `duration`, which is infinite without a limit.
+    pub fn count_messages(self, duration: Duration) -> f64 {
+        if self.is_limited() {
+            duration.as_nanos() as f64 / f64::from(self.message_time_ns)
+        } else {
+            f64::INFINITY
+        }
+    }
+
+    /// Returns the `rank`-th lowest rate and wait, counting from 1.
+    fn select_lowest(capacities: impl Iterator<Item = Self> + Clone, rank: usize) -> Self {
+        let message_time_ns =
+            select_largest(capacities.clone().map(|capacity| capacity.message_time_ns), rank);
+        let max_wait_ms = select_largest(capacities.map(|capacity| Reverse(capacity.max_wait_ms)), rank);
+        message_time_ns.zip(max_wait_ms).map_or_else(
+            Self::default,
+            |(message_time_ns, Reverse(max_wait_ms))| Self { message_time_ns, max_wait_ms },
+        )
+    }
+}
+
+/// What a member states about the services.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ServiceStatement {
+    pub own: ServiceCapacity,
+    /// What it derives from all members' `own`.
+    pub group: ServiceCapacity,
+}
+
+impl ServiceStatement {
+    pub(super) fn derive(own: ServiceCapacity, peer_statements: &[Self], thresholds: Thresholds) -> Self {
+        let capacities = peer_statements.iter().map(|statement| statement.own).chain([own]);
+        let mut group = ServiceCapacity::select_lowest(capacities.clone(), thresholds.one_honest);
+        let max_time_ns = u64::from(group.message_time_ns) * 100 / MIN_RATE_PERCENT;
+        let slowest_time_ns = ServiceCapacity::select_lowest(capacities, 1).message_time_ns;
+        group.message_time_ns = u64::from(slowest_time_ns).min(max_time_ns) as u32;
+        Self { own, group }
+    }
+
+    pub(super) fn is_limited(self) -> bool {
+        self.own.is_limited() || self.group.is_limited()
+    }
+}
+
+/// The capacity of the group's services, for three purposes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct GroupCapacities {
+    /// A member admits messages by it, and a leader must order them.
+    pub guaranteed: ServiceCapacity,
+    /// A correct leader holds the lanes to it.
+    pub enforced: ServiceCapacity,
+    /// A member suspects a leader that exceeds it.
+    pub tolerated: ServiceCapacity,
+}
+
+impl GroupCapacities {
+    pub fn derive(
+        own: ServiceStatement,
+        peer_statements: &[ServiceStatement],
+        thresholds: Thresholds,
+    ) -> Self {
+        let statements = peer_statements.iter().chain([&own]);
+        let select_capacity =
+            |rank| ServiceCapacity::select_lowest(statements.clone().map(|statement| statement.group), rank);
+        let guaranteed = select_capacity(thresholds.one_honest);
+        Self {
+            // At most `f` services are still protected from their own members' clients.
+            guaranteed: if guaranteed.is_limited() { guaranteed } else { own.own },
+            enforced: select_capacity(thresholds.quorum),
+            tolerated: ServiceCapacity::select_lowest(
+                statements.map(|statement| statement.own),
+                thresholds.quorum,
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn draw_capacity(random: &mut fastrand::Rng) -> ServiceCapacity {
+        match random.u8(..4) {
+            0 => ServiceCapacity::default(),
+            1 => ServiceCapacity { message_time_ns: u32::MAX, max_wait_ms: 0 },
+            _ => {
+                ServiceCapacity { message_time_ns: random.u32(1..10_000), max_wait_ms: random.u32(..10_000) }
+            }
+        }
+    }
+
+    /// Returns what `receiver` hears: the correct members' statements, and its own draw of the others'.
+    fn list_heard_statements(
+        random: &mut fastrand::Rng,
+        correct: &[ServiceStatement],
+        receiver: usize,
+        hostile_count: usize,
+    ) -> Vec<ServiceStatement> {
+        let draw_statement =
+            |_| ServiceStatement { own: draw_capacity(random), group: draw_capacity(random) };
+        let hostile: Vec<_> = (0..hostile_count).map(draw_statement).collect();
+        [&correct[..receiver], &correct[receiver + 1..], &hostile].concat()
+    }
+
+    fn is_at_most(lower: ServiceCapacity, higher: ServiceCapacity) -> bool {
+        lower.message_time_ns >= higher.message_time_ns && lower.max_wait_ms <= higher.max_wait_ms
+    }
+
+    #[test]
+    fn liars_keep_the_capacities_ordered_and_within_the_correct_ones() {
+        let random = &mut fastrand::Rng::with_seed(1);
+        for member_count in (1..=13).cycle().take(5_000) {
+            let thresholds = Thresholds::from_member_count(member_count);
+            let hostile_count = thresholds.max_faulty;
+            let create_statement = |_| {
+                let own = ServiceCapacity {
+                    message_time_ns: random.u32(1..10_000),
+                    max_wait_ms: random.u32(..10_000),
+                };
+                ServiceStatement { own, ..ServiceStatement::default() }
+            };
+            let mut correct: Vec<_> = (hostile_count..member_count).map(create_statement).collect();
+            for index in 0..correct.len() {
+                let heard = list_heard_statements(random, &correct, index, hostile_count);
+                correct[index] = ServiceStatement::derive(correct[index].own, &heard, thresholds);
+            }
+            let derive_capacities = |index| {
+                let heard = list_heard_statements(random, &correct, index, hostile_count);
+                GroupCapacities::derive(correct[index], &heard, thresholds)
+            };
+            let capacities: Vec<_> = (0..correct.len()).map(derive_capacities).collect();
+            let select_correct =
+                |rank| ServiceCapacity::select_lowest(correct.iter().map(|statement| statement.own), rank);
+            let mut lowest = select_correct(1);
+            lowest.message_time_ns = lowest.message_time_ns * 100 / MIN_RATE_PERCENT as u32;
+            for (leader, member) in
+                capacities.iter().flat_map(|leader| capacities.iter().map(move |member| (leader, member)))
+            {
+                assert!(is_at_most(lowest, member.guaranteed), "{correct:?}: {member:?}");
+                assert!(is_at_most(member.guaranteed, leader.enforced), "{member:?}, {leader:?}");
+                assert!(
+                    is_at_most(leader.enforced, select_correct(thresholds.one_honest)),
+                    "{correct:?}: {leader:?}"
+                );
+                assert!(is_at_most(leader.enforced, member.tolerated), "{leader:?}, {member:?}");
+            }
+        }
+    }
+}
