@@ -9,6 +9,8 @@
 //!   log needs the space of the older one. If `f + 1` members take no snapshots, two newer unconfirmed ones displace it too:
 //!   one outage can then prevent all certificates, and pruning needs two of them afterwards, perhaps without a new block.
 //! - The snapshot of the [`SnapshotPin`] is kept in addition, and no block after it is pruned.
+//! - The stored signatures grow to those of a quorum, and are renewed after a change of keys, so that a backup of the
+//!   snapshot outlasts `f` retired keys.
 //! - A snapshot's certification and signatures survive a restart, and the best restorable snapshot is never deleted.
 //!
 //! Rationale: the older of the two lets a download begin while its successor appears.
@@ -76,6 +78,8 @@ impl SnapshotCertification {
 struct HeldSnapshot {
     certification: CertificationState,
     size_bytes: u64,
+    /// How many of its stored signatures are valid in the newest epoch.
+    stored_signature_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -136,7 +140,7 @@ impl Certifier {
     pub fn add_snapshot(&mut self, id: SnapshotId, size_bytes: u64, stored: Option<SnapshotCertification>) {
         let certification =
             stored.as_ref().map_or(CertificationState::Uncertified, |stored| stored.certification);
-        self.held.entry(id).or_insert(HeldSnapshot { certification, size_bytes });
+        self.held.entry(id).or_insert(HeldSnapshot { certification, size_bytes, stored_signature_count: 0 });
         self.loaded_offers.extend(stored.map(|stored| stored.offer));
         self.has_work = true;
     }
@@ -166,7 +170,12 @@ impl Certifier {
             std::mem::replace(&mut self.epoch, membership.epoch.number) != membership.epoch.number;
         if is_new_epoch {
             for (id, signatures) in &mut self.signatures {
+                let previous_count = signatures.len();
                 signatures.retain(|&signer, signature| membership.verify_statement(signer, id, signature));
+                if let Some(held) = self.held.get_mut(id) {
+                    held.stored_signature_count =
+                        held.stored_signature_count.saturating_sub(previous_count - signatures.len());
+                }
             }
             self.examined_counts.clear();
         }
@@ -198,6 +207,7 @@ impl Certifier {
     ) {
         for SnapshotOffer { id, mut signatures } in self.loaded_offers.drain(..) {
             signatures.retain(|(signer, signature)| membership.verify_statement(*signer, &id, signature));
+            self.held.entry(id).and_modify(|held| held.stored_signature_count = signatures.len());
             self.signatures.entry(id).or_default().extend(signatures);
         }
         let offers = peers.iter_inventories().flat_map(|(_, inventory)| &inventory.offers);
@@ -222,7 +232,7 @@ impl Certifier {
             let checks = offers.flat_map(|offer| offer.signatures.iter().map(|signed| (offer.id, signed)));
             for (id, (signer, signature)) in checks.skip(*examined_count) {
                 let verified = self.signatures.entry(id).or_default();
-                if verified.len() < threshold && !verified.contains_key(signer) {
+                if verified.len() < membership.thresholds.quorum && !verified.contains_key(signer) {
                     if !quota.try_consume(now, 1) {
                         self.has_work = true;
                         break;
@@ -258,13 +268,22 @@ impl Certifier {
     ) -> Vec<ServiceOutput> {
         let mut outputs = Vec::new();
         for (id, previous) in self.held.clone() {
-            let certification = self.judge_snapshot(id, peers, membership);
-            if certification > previous.certification {
-                self.held.insert(id, HeldSnapshot { certification, ..previous });
+            let certification = self.judge_snapshot(id, peers, membership).max(previous.certification);
+            let signature_count = self.signatures.get(&id).map_or(0, BTreeMap::len);
+            let has_better_signatures = [membership.thresholds.one_honest, membership.thresholds.quorum]
+                .iter()
+                .any(|count| (previous.stored_signature_count + 1..=signature_count).contains(count));
+            if certification > previous.certification || has_better_signatures {
+                self.held.insert(
+                    id,
+                    HeldSnapshot { certification, stored_signature_count: signature_count, ..previous },
+                );
                 outputs.push(ServiceOutput::StoreCertification(SnapshotCertification {
                     offer: self.create_offer(id),
                     certification,
                 }));
+            }
+            if certification > previous.certification {
                 match certification {
                     CertificationState::Disputed => tracing::error!(
                         height = id.height,

@@ -406,3 +406,33 @@ fn inherits_only_the_interval_of_f_plus_one_members_without_a_service() {
         assert_eq!((schedule.policy, output.is_some()), (expected, expected != previous), "case={case:?}");
     }
 }
+
+/// Returns the signers of the last certification among `outputs`.
+fn list_stored_signers(outputs: &[ServiceOutput]) -> Option<Vec<usize>> {
+    outputs.iter().rev().find_map(|output| match output {
+        ServiceOutput::StoreCertification(stored) => {
+            Some(stored.offer.signatures.iter().map(|(signer, _)| signer.to_index()).collect())
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn stores_the_signatures_of_a_quorum_and_replaces_those_of_a_retired_key() {
+    let (mut fixture, id) = (Fixture::new(4), create_snapshot_id(10));
+    fixture.add_snapshot(id);
+    assert_eq!(list_stored_signers(&fixture.offer_snapshot(id, &[(1, 1), (2, 2)])), Some(vec![0, 1, 2]));
+    assert_eq!(list_stored_signers(&fixture.offer_snapshot(id, &[(3, 3)])), None);
+    assert_eq!(
+        list_stored_signers(&fixture.offer_snapshot(id, &[(4, 4), (5, 5)])),
+        Some(vec![0, 1, 2, 3, 4])
+    );
+
+    let mut epoch = fixture.group.membership.epoch.clone();
+    (epoch.number, epoch.previous) = (1, fixture.group.membership.group_id);
+    epoch.members[1].public_key = stockade_types::SecretKey::from_seed([99; 32]).get_public_key();
+    let proof = fixture.group.create_epoch_proof(epoch);
+    fixture.group.epochs.append_proof(proof.into()).unwrap();
+    fixture.group.membership = fixture.group.epochs.get_newest().clone();
+    assert_eq!(list_stored_signers(&fixture.offer_snapshot(id, &[(5, 5)])), Some(vec![0, 2, 3, 4, 5]));
+}
