@@ -9,11 +9,11 @@ use stockade_storage::{EMBEDDED_SERVICE_FILE, Storage, delete_id_runs_above};
 use stockade_types::{BlockHeader, Digest, SigningState};
 
 use crate::{
-    Backup, BackupReport, LocalMember, Recovery, RecoveryError,
+    Backup, BackupReport, LocalMember, Recovery, RecoveryError, UnverifiedPolicy,
     import::{ImportOptions, import_backup},
     locked_disk::LockedDisk,
     report::UsableSnapshot,
-    results::restore_proven_results,
+    results::{ResultReport, ResultTarget, restore_results},
     sign::may_have_voted,
     snapshots::{delete_snapshots_above, verify_snapshots},
 };
@@ -103,8 +103,10 @@ impl Application<'_> {
         // An unknown service needs no consideration if the backup lacks the next block anyway.
         let may_need_replay = has_service.unwrap_or(report.first_height <= stored_height + 1)
             && report.find_service_snapshot_height().is_none();
-        let (log_bytes, headroom_bytes) =
-            (backup.reader.get_used_bytes(), reader.get_disk_usage().headroom_bytes);
+        let (log_bytes, headroom_bytes) = (
+            backup.reader.get_used_bytes() + report.contents.result_bytes,
+            reader.get_disk_usage().headroom_bytes,
+        );
         let needs_replay = may_need_replay && has_service.unwrap_or(log_bytes <= headroom_bytes);
         let retention_s = member.retention_s.filter(|_| !needs_replay);
         // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
@@ -195,6 +197,15 @@ pub fn apply_plan(
     backup: &Backup,
     member: &LocalMember,
 ) -> Result<ApplyOutcome, RecoveryError> {
+    apply_plan_with_report(recovery, backup, member).map(|(outcome, _)| outcome)
+}
+
+/// Like [`apply_plan`], and also returns what the member has got of the backup's results.
+pub fn apply_plan_with_report(
+    recovery: &Recovery,
+    backup: &Backup,
+    member: &LocalMember,
+) -> Result<(ApplyOutcome, ResultReport), RecoveryError> {
     if let Some(round) = recovery.get_round() {
         return Err(RecoveryError::Incomplete { signer_count: round.signers.len(), quorum: round.quorum });
     }
@@ -213,7 +224,7 @@ pub fn apply_plan(
     let has_run = disk.storage.reader.get_stored_height() > closing_height
         || state.is_some_and(|state| state.incarnation >= Some(epoch));
     if has_run && application.has_closing_proof(&disk) {
-        return Ok(ApplyOutcome::Unchanged);
+        return Ok((ApplyOutcome::Unchanged, ResultReport::default()));
     }
     // The original may have had the same plan applied. An import would make the copy look like that original.
     if disk.storage.recovered.is_file_copy && may_have_voted(member, recovery.get_epochs(), None) {
@@ -222,12 +233,19 @@ pub fn apply_plan(
     application.prepare_log(disk)?;
 
     let disk = LockedDisk::open(&member.storage)?;
+    let mut heights = disk.storage.reader.get_held_ranges();
+    heights.insert_range(disk.storage.reader.get_final_height() + 1..=closing_height);
+    let target =
+        ResultTarget { storage: &member.storage, reader: &backup.reader, heights, epoch_proofs: &[] };
     // An interrupted copy is repeated, since the closing block is not stored yet.
-    restore_proven_results(backup, &member.storage.directory, &backup.reader)?;
+    let results = restore_results(backup, &target, UnverifiedPolicy::Refuse)?;
     application.append_blocks(&disk)?;
     // A proven-faulty member keeps its incarnation, so only a rejoin can give it a new signing state.
     let is_new_incarnation = entry.incarnation == epoch;
     let new_state = SigningState { epoch, ..SigningState::default() };
     disk.sync_state((is_new_incarnation && !must_rejoin).then_some(new_state))?;
-    Ok(if must_rejoin { ApplyOutcome::RecoveredWithoutSigningState } else { ApplyOutcome::Recovered })
+    Ok((
+        if must_rejoin { ApplyOutcome::RecoveredWithoutSigningState } else { ApplyOutcome::Recovered },
+        results,
+    ))
 }

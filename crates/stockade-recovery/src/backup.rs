@@ -9,7 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_results::{ResultCopyReport, copy_results};
+use stockade_results::{ResultLoss, copy_results};
 use stockade_storage::{
     CopyReport, LogCopy, ReadError, Reader, StorageConfig, UnreadEnds, copy_log_with_bad_sectors, open_copy,
 };
@@ -19,9 +19,10 @@ use stockade_types::{
 };
 
 use crate::{
-    BackupPart, BackupReport, RecoveryError,
+    BackupPart, BackupReport, Plan, RecoveryError,
     block_check::{WholeBlock, rank_damage},
     chain_state::ChainState,
+    contents::{ContentReport, Contents},
     document::{DocumentFormat, read_document, write_document},
     error::IoContext,
     output_directory::check_output_directory,
@@ -31,7 +32,7 @@ use crate::{
 const DESCRIPTION_FILE: &str = "backup";
 /// Read if the description is damaged. Earlier releases wrote none.
 const DESCRIPTION_COPY_FILE: &str = "backup.copy";
-const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 3);
+const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 4);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Description {
@@ -40,6 +41,8 @@ struct Description {
     /// From the source's signing state.
     prepared: Option<Arc<PrepareCertificate>>,
     unread_ends: UnreadEnds,
+    /// `None` before version 4.
+    contents: Option<Contents>,
 }
 
 /// A backup that is open for reading. Opening checks its structure; [`Backup::verify`] checks its content.
@@ -49,6 +52,11 @@ pub struct Backup {
     pub(crate) reader: Reader,
     pub(crate) prepared: Option<Arc<PrepareCertificate>>,
     pub(crate) unread_ends: UnreadEnds,
+    pub(crate) contents: Option<Contents>,
+    /// The result of [`Self::inspect_contents`].
+    pub(crate) content_report: OnceLock<ContentReport>,
+    /// Of a result of [`Self::open_for_plan`]: the snapshots whose signatures the planner's group file has retired.
+    pub(crate) planned_retired_heights: Option<Vec<u64>>,
     /// The epochs that the backup proves.
     pub(crate) epochs: EpochChain,
     /// Unverified, and includes the proofs above the certified height.
@@ -67,11 +75,8 @@ pub struct Backup {
 }
 
 /// Copies the data directory of `source`, whose replica may be running, to the new or empty `output_directory`.
-/// Returns what it has copied of the service's results, which no verification covers.
-pub fn create_backup(
-    source: &StorageConfig,
-    output_directory: &Path,
-) -> Result<ResultCopyReport, RecoveryError> {
+/// [`Backup::verify`] reports what damage in the source has kept out of it.
+pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<(), RecoveryError> {
     check_output_directory(output_directory)?;
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
     copy_snapshots(&source.directory, output_directory, true, |_| true)?;
@@ -89,32 +94,41 @@ pub fn create_backup(
     // A recovery can add the prepared blocks, so the results above the copied log are kept too.
     let results = copy_results(&source.directory, output_directory, u64::MAX)
         .add_context("copy the results in", &source.directory)?;
-    write_description(output_directory, source.group_id, prepared, unread_ends)?;
-    Ok(results)
+    write_description(output_directory, source.group_id, prepared, unread_ends, results.loss)
 }
 
-/// Completes the backup in `directory`.
+/// Completes the backup in `directory`. `source_loss` may include results that it has from another source.
 pub(crate) fn write_description(
     directory: &Path,
     group_id: Digest,
     prepared: Option<Arc<PrepareCertificate>>,
     unread_ends: UnreadEnds,
+    source_loss: ResultLoss,
 ) -> Result<(), RecoveryError> {
-    let held_heights = open_copy(directory, group_id)?.reader.get_held_ranges();
-    let description = Description { held_heights, prepared, unread_ends };
+    let reader = open_copy(directory, group_id)?.reader;
+    let contents = Some(Contents::list_directory(directory, source_loss, reader.get_message_count())?);
+    let description = Description { held_heights: reader.get_held_ranges(), prepared, unread_ends, contents };
     ([DESCRIPTION_COPY_FILE, DESCRIPTION_FILE].into_iter())
         .try_for_each(|name| write_document(&directory.join(name), DESCRIPTION_FORMAT, &description))
 }
 
-/// Version 2 states one range of heights, and version 1 also lacks `unread_ends`.
+/// Version 3 lacks `contents`, version 2 states one range of heights, and version 1 also lacks `unread_ends`.
 fn read_earlier_description(path: &Path) -> Option<Description> {
+    if let Ok((held_heights, prepared, unread_ends)) = read_document(path, (DESCRIPTION_FORMAT.0, 3)) {
+        return Some(Description { held_heights, prepared, unread_ends, contents: None });
+    }
     let read_version_1 = |_| {
         let (heights, prepared) = read_document(path, (DESCRIPTION_FORMAT.0, 1))?;
         Ok::<_, RecoveryError>((heights, prepared, UnreadEnds::default()))
     };
     let ((first_height, last_height), prepared, unread_ends): ((u64, u64), _, _) =
         read_document(path, (DESCRIPTION_FORMAT.0, 2)).or_else(read_version_1).ok()?;
-    Some(Description { held_heights: (first_height..=last_height).into(), prepared, unread_ends })
+    Some(Description {
+        held_heights: (first_height..=last_height).into(),
+        prepared,
+        unread_ends,
+        contents: None,
+    })
 }
 
 fn read_description(directory: &Path) -> Result<Description, RecoveryError> {
@@ -150,12 +164,36 @@ impl Backup {
         state_error.map_or(Ok(backup), Err)
     }
 
+    /// Like [`Self::open`], for the backup of `plan`. The planner's group file decides which snapshots are certified, so each
+    /// member gets the same ones, whether its own file is older or already has the keys of the new epoch.
+    pub fn open_for_plan(
+        directory: &Path,
+        known_epochs: &EpochChain,
+        plan: &Plan,
+    ) -> Result<Self, RecoveryError> {
+        let heights = plan.contents.as_ref().map(|contents| contents.retired_key_snapshot_heights.clone());
+        Ok(Self {
+            planned_retired_heights: Some(heights.unwrap_or_default()),
+            ..Self::open(directory, known_epochs)?
+        })
+    }
+
+    /// Reads all results, and compares them and the files of the snapshots with the description.
+    pub(crate) fn inspect_contents(&self) -> Result<&ContentReport, RecoveryError> {
+        if let Some(report) = self.content_report.get() {
+            return Ok(report);
+        }
+        let (described, end_index) = (self.contents.as_ref(), self.reader.get_message_count());
+        let report = ContentReport::compare_directory(&self.directory, described, end_index)?;
+        Ok(self.content_report.get_or_init(|| report))
+    }
+
     /// Also returns an error beside the backup if no state of it reaches a certified block, or a recovery has abandoned its end.
     pub(crate) fn open_with_state_error(
         directory: &Path,
         known_epochs: &EpochChain,
     ) -> Result<(Self, Option<RecoveryError>), RecoveryError> {
-        let Description { held_heights, prepared, unread_ends } = read_description(directory)?;
+        let Description { held_heights, prepared, unread_ends, contents } = read_description(directory)?;
         let LogCopy { recovered, reader, epoch_proofs, .. } =
             open_copy(directory, known_epochs.get_group_id())?;
         let epochs = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())
@@ -165,6 +203,9 @@ impl Backup {
             certified_height: reader.get_certified_height(),
             rebuilt_blocks: BTreeMap::new(),
             is_merged: false,
+            planned_retired_heights: None,
+            content_report: OnceLock::new(),
+            contents,
             source_epochs: None,
             stored_proofs: epoch_proofs.clone(),
             report: OnceLock::new(),

@@ -220,7 +220,7 @@ impl fmt::Display for UnverifiedPart {
             ),
             Self::Snapshot { height, .. } => write!(
                 formatter,
-                "the snapshot at height {height}, which has no signatures, and which fewer than f + 1 backups have"
+                "the snapshot at height {height}, which lacks the signatures of f + 1 current keys, and which fewer than f + 1 backups have"
             ),
             Self::Batches { heights } => write!(
                 formatter,
@@ -228,7 +228,7 @@ impl fmt::Display for UnverifiedPart {
             ),
             Self::Blocks { heights } => write!(
                 formatter,
-                "the blocks at heights {heights}, whose certificates rest on retired keys, and from which no summaries lead \
+                "the blocks at heights {heights}, whose certificates rest on retired keys or on a smaller group, and from which no summaries lead \
                  to a block that those keys cannot forge"
             ),
         }

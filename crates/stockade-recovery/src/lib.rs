@@ -14,6 +14,7 @@ mod apply;
 mod backup;
 mod block_check;
 mod chain_state;
+mod contents;
 mod document;
 mod error;
 mod executor;
@@ -42,8 +43,9 @@ mod truncation;
 mod unverified;
 mod verification;
 
-pub use apply::{ApplyOutcome, apply_plan};
+pub use apply::{ApplyOutcome, apply_plan, apply_plan_with_report};
 pub use backup::{Backup, create_backup};
+pub use contents::{ContentReport, describe_losses};
 pub use document::replace_file;
 pub use error::UnverifiedPart;
 pub use error::{BackupPart, RecoveryError};
@@ -57,7 +59,7 @@ pub use report::BackupReport;
 pub use restore::{
     RestoreReport, restore_backup, restore_member_backup, restore_stateless_backup, restore_trusted_backup,
 };
-pub use results::StoredLog;
+pub use results::{ResultReport, StoredLog};
 pub use sign::sign_plan;
 pub use stateless_backup::{OpenedBackup, StatelessBackup};
 pub use unverified::UnverifiedPolicy;

@@ -15,7 +15,7 @@ use stockade_storage::{LogImport, StorageConfig, UnreadEnds};
 use stockade_types::{Checkpoint, EpochChain, HeightRanges, PublicKey};
 
 use crate::{
-    Backup, BackupPart, RecoveryError, StatelessBackup,
+    Backup, BackupPart, BackupReport, RecoveryError, StatelessBackup,
     backup::write_description,
     block_check::rank_damage,
     import::{install_log, select_staged_heights, stage_blocks},
@@ -81,6 +81,20 @@ fn adds_to_backup(log: &ProvenLog, longest: &Backup, backups: &[Backup]) -> Resu
         }))
 }
 
+/// Returns whether one of `backups` proves a result of the head range of `longest` that it does not.
+fn adds_results(longest: &Backup, backups: &[Backup]) -> Result<bool, RecoveryError> {
+    let BackupReport { contents, first_index, end_index, .. } = longest.verify()?;
+    let mut lacking =
+        HeightRanges::from_iter(end_index.checked_sub(1).map(|last_index| first_index..=last_index));
+    lacking = lacking.compute_difference(&contents.result_indexes.proven);
+    for backup in backups {
+        if !backup.inspect_contents()?.result_indexes.proven.compute_intersection(&lacking).is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// What a merged backup consists of.
 struct Merge<'a> {
     /// The longest backup is first, and the stateless ones are last.
@@ -119,8 +133,8 @@ impl Merge<'_> {
                 && self.sources.iter().any(|source| source.unread_ends.is_start_unread),
             is_end_unread: self.sources.iter().any(|source| source.unread_ends.is_end_unread),
         };
-        collect_proven_results(self.sources, output_directory, target.group_id)?;
-        write_description(output_directory, target.group_id, None, unread_ends)
+        let loss = collect_proven_results(self.sources, &target)?;
+        write_description(output_directory, target.group_id, None, unread_ends, loss)
     }
 
     /// Replaces the directory of the merged backup in `error` by the sources of its false data. Each source is valid alone,
@@ -147,7 +161,7 @@ impl Merge<'_> {
     }
 }
 
-/// Verifies `backups`. If the others add blocks, a needed or confirmed snapshot or a verified state to the longest, creates
+/// Verifies `backups`. If the others add blocks, proven results, a needed or confirmed snapshot or a verified state to the longest, creates
 /// a backup with all of them in the new or empty `output_directory`.
 pub fn merge_backups(
     backups: &[Backup],
@@ -196,6 +210,7 @@ pub fn merge_with_stateless_backups(
                 || adds_unusable_blocks
                 || state.as_ref().is_some_and(|state| state.improves_longest)
                 || adds_to_backup(&log, longest, backups)?
+                || adds_results(longest, backups)?
         }
         None => last_height > 0,
     };

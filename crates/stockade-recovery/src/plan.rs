@@ -3,16 +3,18 @@
 use std::{cmp::Reverse, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_results::ResultLoss;
 use stockade_types::{Change, Digest, EpochChain, HeightRanges, RecoveryId, ReplicaId, Signature};
 
 use crate::{
     Backup, BackupReport, RecoveryError, UnverifiedPart, UnverifiedPolicy,
     block_check::rank_damage,
+    describe_losses,
     document::{DocumentFormat, read_document, write_document},
     tail::{Candidates, StoredTail},
 };
 
-const PLAN_FORMAT: DocumentFormat = ("Stockade recovery plan", 3);
+const PLAN_FORMAT: DocumentFormat = ("Stockade recovery plan", 4);
 
 /// The part of a plan that signing does not change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,6 +50,40 @@ pub struct Plan {
     pub(crate) signatures: Vec<PlanSignature>,
     /// `None` in a plan of format version 2.
     pub(crate) backup: Option<PlannedBackup>,
+    /// `None` before format version 4.
+    pub(crate) contents: Option<PlannedContents>,
+}
+
+/// What the planner has seen of the backup's results and snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PlannedContents {
+    proven_indexes: HeightRanges,
+    missing_files: Vec<String>,
+    damaged_snapshot_heights: Vec<u64>,
+    pub retired_key_snapshot_heights: Vec<u64>,
+}
+
+impl PlannedContents {
+    /// Returns one phrase for each part that the planner has seen, and that the backup of `report` lacks.
+    fn describe_lacking_parts(&self, report: &BackupReport) -> Vec<String> {
+        let (held, mut missing_files) =
+            (&report.contents.result_indexes, report.contents.missing_files.clone());
+        missing_files.retain(|name| !self.missing_files.contains(name));
+        let loss = ResultLoss {
+            result_indexes: self.proven_indexes.compute_difference(&held.stored),
+            proof_indexes: self
+                .proven_indexes
+                .compute_intersection(&held.stored)
+                .compute_difference(&held.proven),
+            ..ResultLoss::default()
+        };
+        let heights = report
+            .damaged_snapshot_heights
+            .iter()
+            .filter(|height| !self.damaged_snapshot_heights.contains(height));
+        let snapshots = heights.map(|height| format!("an intact snapshot at height {height}"));
+        describe_losses(&loss, &missing_files).into_iter().chain(snapshots).collect()
+    }
 }
 
 /// What the planner has seen in the backup. Other backups can have the same head.
@@ -80,8 +116,13 @@ impl Plan {
     /// Reads a plan. [`crate::Recovery::resume`] verifies it.
     pub fn read_from(path: &Path) -> Result<Self, RecoveryError> {
         read_document(path, PLAN_FORMAT).or_else(|error| {
-            let (content, signatures) = read_document(path, (PLAN_FORMAT.0, 2)).or(Err(error))?;
-            Ok(Self { content, signatures, backup: None })
+            let read_version_2 = |_| {
+                read_document(path, (PLAN_FORMAT.0, 2))
+                    .map(|(content, signatures)| (content, signatures, None))
+            };
+            let (content, signatures, backup) =
+                read_document(path, (PLAN_FORMAT.0, 3)).or_else(read_version_2).or(Err(error))?;
+            Ok(Self { content, signatures, backup, contents: None })
         })
     }
 
@@ -98,10 +139,13 @@ impl Plan {
             .unwrap_or_default()
     }
 
-    /// Fails if `backup` lacks a block of the planned backup, or has unverified data that the planner has not allowed.
+    /// Fails if `backup` lacks a block, a result or a file of the planned backup, or has unverified data that the planner has not allowed.
     pub(crate) fn check_backup(&self, backup: &Backup) -> Result<(), RecoveryError> {
         let Some(planned) = &self.backup else { return Ok(()) };
-        let missing_heights = planned.verified_heights.compute_difference(&backup.verify()?.verified_ranges);
+        let report = backup.verify()?;
+        let lacking_parts =
+            self.contents.as_ref().map(|planned| planned.describe_lacking_parts(&report)).unwrap_or_default();
+        let missing_heights = planned.verified_heights.compute_difference(&report.verified_ranges);
         let is_allowed = |part: &UnverifiedPart| match part {
             // A group file that already has the plan's epoch can retire more keys than the planner's did.
             UnverifiedPart::Blocks { heights } => {
@@ -111,6 +155,8 @@ impl Plan {
         };
         let cause = if !missing_heights.is_empty() {
             format!("it lacks the blocks at heights {missing_heights}")
+        } else if !lacking_parts.is_empty() {
+            format!("it lacks {}", lacking_parts.join(", "))
         } else if let Some(part) =
             backup.list_unverified_plan_parts(&[])?.iter().find(|part| !is_allowed(part))
         {
@@ -196,8 +242,14 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
     unverified_policy.check_parts(selected, &unverified_parts)?;
     let mut confirmed_parts = selected.list_unverified_plan_parts(&[])?;
     confirmed_parts.retain(|part| !unverified_parts.contains(part));
-    let BackupReport { held_ranges: held_heights, verified_ranges: verified_heights, .. } =
-        selected.verify()?;
+    let report = selected.verify()?;
+    let (held_heights, verified_heights) = (report.held_ranges, report.verified_ranges);
+    let contents = PlannedContents {
+        proven_indexes: report.contents.result_indexes.proven,
+        missing_files: report.contents.missing_files,
+        damaged_snapshot_heights: report.damaged_snapshot_heights,
+        retired_key_snapshot_heights: report.retired_key_snapshot_heights,
+    };
     let backup = PlannedBackup { held_heights, verified_heights, unverified_parts, confirmed_parts };
     let mut candidates = Candidates::default();
     backups.iter().for_each(|backup| candidates.add_disk(&backup.recovered, backup.prepared.clone()));
@@ -212,5 +264,5 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
         timestamp_ms,
         changes: create_changes(&state.epochs)?,
     };
-    Ok((Plan { content, signatures: Vec::new(), backup: Some(backup) }, selected))
+    Ok((Plan { content, signatures: Vec::new(), backup: Some(backup), contents: Some(contents) }, selected))
 }

@@ -118,7 +118,7 @@ pub struct Recovery {
 impl Recovery {
     /// Replays `backup`, and verifies the plan's blocks and signatures.
     pub fn resume(backup: &Backup, plan: Plan) -> Result<Self, RecoveryError> {
-        let Plan { content, signatures, backup: planned_backup } = plan;
+        let Plan { content, signatures, backup: planned_backup, contents } = plan;
         let (actual, expected) = (content.group_id, backup.epochs.get_group_id());
         if actual != expected {
             return Err(RecoveryError::OtherGroup { actual, expected });
@@ -135,7 +135,7 @@ impl Recovery {
             return Err(RecoveryError::InvalidPlan("its unfinalized blocks are not a prepared chain"));
         }
         let mut recovery = Self {
-            plan: Plan { content, signatures: Vec::new(), backup: planned_backup },
+            plan: Plan { content, signatures: Vec::new(), backup: planned_backup, contents },
             base: (Box::new(state.ledger.get_state().clone()), membership),
             state,
             unexecuted_blocks: tail.blocks.iter().cloned().collect(),

@@ -8,9 +8,10 @@ use serde::Serialize;
 use stockade_sync::SnapshotId;
 use stockade_types::{FinalBlock, HeightRanges};
 
-use crate::snapshots::IntactSnapshot;
+use crate::{ContentReport, snapshots::IntactSnapshot};
 
-/// An intact snapshot that is certified, or that an earlier release took. Those stored no signatures.
+/// An intact snapshot that is certified, or that only an operator or `f + 1` backups can confirm: its signatures need
+/// retired keys, or an earlier release took it, which stored none.
 #[derive(Clone, Debug)]
 pub(crate) struct UsableSnapshot {
     pub id: SnapshotId,
@@ -46,6 +47,8 @@ pub struct BackupReport {
     pub timestamp_ms: u64,
     /// The newest epoch that the backup proves.
     pub epoch: u64,
+    /// Whether the group file has retired so many keys of that epoch that only those could complete a recovery's quorum.
+    pub needs_retired_keys: bool,
     /// The blocks that are unreadable, or whose certificate is.
     pub damaged_heights: Vec<RangeInclusive<u64>>,
     /// The number of blocks that are too far below the next certificate for a replica to sync them.
@@ -58,6 +61,11 @@ pub struct BackupReport {
     pub snapshot_heights: Vec<u64>,
     /// The heights of the snapshots that do not match their manifests, or whose stored signatures are damaged.
     pub damaged_snapshot_heights: Vec<u64>,
+    /// The heights of the intact snapshots whose signatures suffice only with retired keys.
+    pub retired_key_snapshot_heights: Vec<u64>,
+    /// Its results, and the files that it lacks.
+    #[serde(flatten)]
+    pub contents: ContentReport,
     /// The blocks whose damaged records were rebuilt from their proposals and batches.
     pub rebuilt_heights: Vec<u64>,
     /// Whether no usable snapshot covers the blocks below the head range, so that no service can restore its state.

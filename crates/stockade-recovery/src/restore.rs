@@ -6,18 +6,16 @@
 //! Memory: that of a [`ProvenLog`].
 
 use serde::Serialize;
-use stockade_results::copy_results;
 use stockade_storage::{LogImport, StorageConfig};
 use stockade_types::{HeightRanges, RECOVERY_VIEW};
 
 use crate::{
     Backup, LocalMember, RecoveryError, StatelessBackup, UnverifiedPolicy,
-    error::IoContext,
     import::{ImportOptions, import_backup},
     locked_disk::LockedDisk,
     proven_log::{LogSource, ProvenLog},
     report::UsableSnapshot,
-    results::restore_proven_results,
+    results::{ResultReport, ResultTarget, restore_results},
     unverified::list_unverified_blocks,
 };
 
@@ -33,8 +31,11 @@ pub struct RestoreReport {
     /// The heights that the backup holds, and the directory does not. They are above its newest block or older
     /// than its `retention_s`, or nothing proves them.
     pub omitted_ranges: HeightRanges,
-    /// The number of blocks whose results were copied. Unless the backup is trusted, those are only the proven ones.
-    pub result_block_count: u64,
+    /// What it has got of the results.
+    #[serde(flatten)]
+    pub results: ResultReport,
+    /// The backup's files of snapshots and results that are absent or truncated.
+    pub missing_files: Vec<String>,
 }
 
 /// Restores `backup` into the data directory of `target`, unless that takes an [`crate::UnverifiedPart`]. A repetition succeeds,
@@ -147,7 +148,7 @@ fn add_missing_blocks(
     Ok(heights)
 }
 
-/// Copies the results: all of a trusted backup, and otherwise the proven ones. `added_ranges` is `None` if the directory was empty.
+/// Copies the results. `added_ranges` is `None` if the directory was empty.
 fn finish_restore(
     backup: &Backup,
     target: &StorageConfig,
@@ -156,16 +157,12 @@ fn finish_restore(
 ) -> Result<RestoreReport, RecoveryError> {
     let disk = LockedDisk::open(target)?;
     let held_ranges = disk.storage.reader.get_held_ranges();
-    let reader = &disk.storage.reader;
-    let result_block_count = match policy {
-        UnverifiedPolicy::Refuse => restore_proven_results(backup, &target.directory, reader)?,
-        UnverifiedPolicy::Allow => {
-            let report = copy_results(&backup.directory, &target.directory, reader.get_stored_height());
-            report.add_context("copy the results in", &backup.directory)?.copied_block_count
-        }
-    };
+    let (reader, epoch_proofs) = (&disk.storage.reader, &disk.storage.recovered.epoch_proofs);
+    let target = ResultTarget { storage: target, reader, heights: held_ranges.clone(), epoch_proofs };
+    let results = restore_results(backup, &target, policy)?;
     Ok(RestoreReport {
-        result_block_count,
+        results,
+        missing_files: backup.inspect_contents()?.missing_files.clone(),
         was_empty: added_ranges.is_none(),
         added_ranges: added_ranges.unwrap_or_else(|| held_ranges.clone()),
         omitted_ranges: backup.reader.get_held_ranges().compute_difference(&held_ranges),

@@ -1,16 +1,24 @@
-//! The log as the prover of results reads it, and the copy of a backup's proven results.
+//! The log as the prover of results reads it, and the copy of a backup's results.
 //!
 //! Invariant: a final block never changes within a process, so a cached summary is the stored one.
 //! Memory: [`MAX_CACHED_SUMMARIES`] summaries.
 
-use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
-use stockade_results::{ResultLog, copy_proven_results};
-use stockade_storage::{ReadError, Reader, open_copy};
-use stockade_types::{DeliverySummary, Digest, FinalBlock};
+use serde::Serialize;
+use stockade_results::{
+    ResultCopyReport, ResultLog, ResultLoss, ResultOmissions, TargetLog, copy_proven_results,
+    copy_trusted_results, inspect_results,
+};
+use stockade_storage::{ReadError, Reader, StorageConfig, open_copy};
+use stockade_types::{DeliverySummary, Digest, EpochProof, FinalBlock, HeightRanges};
 
-use crate::{Backup, RecoveryError, error::IoContext};
+use crate::{Backup, RecoveryError, UnverifiedPolicy, error::IoContext};
 
 /// Every peer asks for a signature of the newest blocks, which would otherwise read their records once per peer.
 const MAX_CACHED_SUMMARIES: usize = 1_024;
@@ -57,26 +65,80 @@ impl ResultLog for StoredLog {
     }
 }
 
-/// Adds the results of `backup` that are proven for blocks of `reader` to `data_directory`, whose replica must not run.
-/// Returns the number of their blocks.
-pub(crate) fn restore_proven_results(
-    backup: &Backup,
-    data_directory: &Path,
-    reader: &Reader,
-) -> Result<u64, RecoveryError> {
-    let mut epochs = backup.known_epochs.clone();
-    // A proof that does not continue these epochs is of an abandoned history, or is false.
-    _ = backup.stored_proofs.iter().try_for_each(|proof| epochs.append_proof(proof.clone()));
-    copy_proven_results(&backup.directory, data_directory, &StoredLog::new(reader.clone()), &epochs)
-        .add_context("copy the results in", &backup.directory)
+/// What a data directory has got of a backup's results.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ResultReport {
+    /// The number of blocks whose results were copied. Unless the backup is trusted, those are only the proven ones.
+    pub result_block_count: u64,
+    /// The intact results that the directory lacks.
+    pub omitted_results: ResultOmissions,
+    /// What the directory lacks because it is damaged, missing or false in the backup.
+    pub lost_results: ResultLoss,
 }
 
-/// Like [`restore_proven_results`], for the backup that is being created from `sources` in `output_directory`.
+/// The data directory that gets a backup's results. Its replica must not run.
+pub(crate) struct ResultTarget<'a> {
+    pub storage: &'a StorageConfig,
+    /// Has the blocks at `heights`.
+    pub reader: &'a Reader,
+    pub heights: HeightRanges,
+    /// Those of its own log.
+    pub epoch_proofs: &'a [Arc<EpochProof>],
+}
+
+/// Adds the results of `backup` to `target`. Unless `policy` allows unverified data, those are only the proven ones.
+pub(crate) fn restore_results(
+    backup: &Backup,
+    target: &ResultTarget,
+    policy: UnverifiedPolicy,
+) -> Result<ResultReport, RecoveryError> {
+    let mut epochs = backup.known_epochs.clone();
+    // A proof that does not continue these epochs is of an abandoned history, or is false.
+    for proofs in [target.epoch_proofs, &backup.stored_proofs] {
+        _ = proofs.iter().try_for_each(|proof| epochs.append_proof(proof.clone()));
+    }
+    let (source, data_directory) = (&backup.directory, &target.storage.directory);
+    let first_height = target.heights.get_first_height().unwrap_or(0);
+    let log = TargetLog {
+        blocks: &StoredLog::new(target.reader.clone()),
+        heights: &target.heights,
+        first_root_height: first_height.saturating_sub(target.storage.get_pruned_summary_count()),
+        epochs: &epochs,
+    };
+    let outcome = match policy {
+        UnverifiedPolicy::Refuse => copy_proven_results(source, data_directory, log),
+        UnverifiedPolicy::Allow => copy_trusted_results(source, data_directory, log),
+    };
+    let ResultCopyReport { copied_block_count, mut loss, mut omissions } =
+        outcome.add_context("copy the results in", source)?;
+    // A damaged entry shows only that something is lost. The description has the exact indexes.
+    loss.result_indexes =
+        loss.result_indexes.compute_intersection(&backup.inspect_contents()?.result_indexes.stored);
+    loss.add_loss(&backup.inspect_contents()?.lost_results);
+    if !loss.is_empty() {
+        loss.remove_held_results(
+            &inspect_results(data_directory).add_context("read the results in", data_directory)?.indexes,
+        );
+    }
+    omissions.unproven_indexes = omissions.unproven_indexes.compute_difference(&loss.proof_indexes);
+    Ok(ResultReport {
+        result_block_count: copied_block_count,
+        omitted_results: omissions,
+        lost_results: loss,
+    })
+}
+
+/// Adds the proven results of `sources` to the backup that is being created in `storage`. Returns their losses.
 pub(crate) fn collect_proven_results(
     sources: &[&Backup],
-    output_directory: &Path,
-    group_id: Digest,
-) -> Result<(), RecoveryError> {
-    let reader = open_copy(output_directory, group_id)?.reader;
-    sources.iter().try_for_each(|source| restore_proven_results(source, output_directory, &reader).map(drop))
+    storage: &StorageConfig,
+) -> Result<ResultLoss, RecoveryError> {
+    let (copy, mut loss) = (open_copy(&storage.directory, storage.group_id)?, ResultLoss::default());
+    let heights = copy.reader.get_held_ranges();
+    let target = ResultTarget { storage, reader: &copy.reader, heights, epoch_proofs: &copy.epoch_proofs };
+    for source in sources {
+        loss.add_loss(&restore_results(source, &target, UnverifiedPolicy::Refuse)?.lost_results);
+    }
+    // The output has roots only of its own results.
+    Ok(ResultLoss { root_files: BTreeSet::new(), ..loss })
 }

@@ -5,14 +5,15 @@ use std::{
     io::{self, Read, Seek},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use stockade_sync::{SNAPSHOT_CHUNK_BYTES, SnapshotCertification, SnapshotManifest};
-use stockade_types::{Checkpoint, EpochChain, MAX_MEMBERS, MemberSet};
+use stockade_types::{Checkpoint, EpochChain, MAX_MEMBERS, MemberSet, Membership, is_bug_planted};
 
 use crate::{RecoveryError, document::replace_file, error::IoContext};
 
-const SNAPSHOT_DIRECTORY: &str = "snapshots";
+pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 
 /// Returns the height and the path of each file named `HEIGHT-DIGEST.*`, in ascending order of height.
 fn list_files(data_directory: &Path) -> Result<Vec<(u64, PathBuf)>, RecoveryError> {
@@ -107,15 +108,38 @@ impl IntactSnapshot {
         SnapshotCertification::decode(&fs::read(self.manifest_path.with_extension("standing")).ok()?)
     }
 
-    /// Returns whether `f + 1` members of the snapshot's epoch or a later one have signed it.
-    pub fn is_certified(&self, epochs: &EpochChain) -> bool {
-        let Some(SnapshotCertification { offer, .. }) = self.read_certification() else { return false };
-        let (id, signatures) = (self.manifest.compute_id(), offer.signatures.iter().take(MAX_MEMBERS));
-        (self.manifest.epoch..=u64::MAX).map_while(|epoch| epochs.get_membership(epoch)).any(|membership| {
-            let valid = signatures
-                .clone()
+    /// Returns each epoch from that of the snapshot's height on, with its members that have signed the snapshot.
+    fn iter_signers<'a>(
+        &self,
+        epochs: &'a EpochChain,
+    ) -> impl Iterator<Item = (&'a Arc<Membership>, MemberSet)> {
+        let signatures =
+            self.read_certification().map(|certification| certification.offer.signatures).unwrap_or_default();
+        let id = self.manifest.compute_id();
+        // Whoever forges a manifest chooses its `epoch`.
+        let closed_count =
+            epochs.get_proofs().partition_point(|proof| proof.closing_header.height < id.height);
+        let numbers = self.manifest.epoch.max(closed_count as u64)..=u64::MAX;
+        numbers.map_while(|number| epochs.get_membership(number)).map(move |membership| {
+            let valid = (signatures.iter().take(MAX_MEMBERS))
                 .filter(|(signer, signature)| membership.verify_statement(*signer, &id, signature));
-            valid.map(|&(signer, _)| signer).collect::<MemberSet>().len() >= membership.thresholds.one_honest
+            (membership, valid.map(|&(signer, _)| signer).collect())
+        })
+    }
+
+    /// Returns whether `f + 1` members of the snapshot's epoch or a later one have signed it, possibly with retired keys.
+    pub fn is_signed(&self, epochs: &EpochChain) -> bool {
+        self.iter_signers(epochs)
+            .any(|(membership, signers)| signers.len() >= membership.thresholds.one_honest)
+    }
+
+    /// Returns whether retired keys and the hostile members of the newest epoch cannot have made its signatures.
+    pub fn is_certified(&self, epochs: &EpochChain) -> bool {
+        self.iter_signers(epochs).any(|(membership, signers)| {
+            let current_signers = signers - epochs.get_retired_members(membership.epoch.number);
+            signers.len() >= membership.thresholds.one_honest
+                && (current_signers.len() >= epochs.get_newest().thresholds.one_honest
+                    || is_bug_planted("snapshot_of_retired_keys"))
         })
     }
 

@@ -66,13 +66,18 @@ impl Candidates<'_> {
         ranks.max().map(|(_, _, index)| index)
     }
 
-    /// An archive may take no snapshots. Without any, a member that restores its log could never prune it.
+    /// Returns the backup whose confirmed snapshots are newer than those of the longest. A follower or an archive may have
+    /// none. Without them, no member could prune the recovered log, and each service would replay all of it.
     fn find_pruning_index(&self) -> Option<usize> {
-        let is_pruned_further = |(_, report): &(usize, &BackupReport)| {
-            report.first_height.min(report.find_prunable_height()) > self.reports[0].find_prunable_height()
+        let rank_snapshots = |report: &BackupReport| {
+            let confirmed = report.usable_snapshots.iter().filter(|snapshot| snapshot.allows_pruning);
+            let heights = confirmed
+                .map(|snapshot| snapshot.id.height)
+                .filter(|&height| height <= report.certified_height);
+            (report.find_prunable_height(), heights.max())
         };
-        let reports = self.reports.iter().enumerate().filter(is_pruned_further);
-        reports.max_by_key(|(_, report)| report.find_prunable_height()).map(|(index, _)| index)
+        let ranks = self.reports.iter().map(rank_snapshots).enumerate().rev();
+        ranks.max_by_key(|&(_, rank)| rank).map(|(index, _)| index).filter(|&index| index > 0)
     }
 }
 

@@ -56,14 +56,17 @@ impl Backup {
     }
 
     /// Fails if no usable snapshot of this backup covers its pruned blocks, and the group may have a service: a manifest in
-    /// `backups` lists one, or all manifests are damaged.
+    /// `backups` lists one, all manifests are damaged, or one of them has results.
     pub fn check_service_snapshot(&self, backups: &[Self]) -> Result<(), RecoveryError> {
         let (report, mut manifests) = (self.verify()?, Vec::new());
+        let mut has_results = false;
         for backup in backups {
+            let contents = backup.inspect_contents()?;
+            has_results |= !contents.result_indexes.stored.is_empty() || !contents.lost_results.is_empty();
             manifests.extend(read_manifests(&backup.directory)?);
         }
         let has_service = manifests.iter().flatten().map(|manifest| manifest.service_bytes.is_some()).max();
-        if report.lacks_snapshot && has_service.unwrap_or(!manifests.is_empty()) {
+        if report.lacks_snapshot && (has_results || has_service.unwrap_or(!manifests.is_empty())) {
             return Err(RecoveryError::MissingServiceSnapshot { first_height: report.first_height });
         }
         Ok(())
@@ -119,8 +122,8 @@ impl Backup {
         self.copy_usable_snapshots(&import.staging.directory, last_height, |_| true)?;
         install_log(import, &log, &heights)?;
         let unread_ends = UnreadEnds { is_end_unread: false, ..self.unread_ends };
-        collect_proven_results(&[self], output_directory, target.group_id)?;
-        write_description(output_directory, target.group_id, None, unread_ends)?;
+        let loss = collect_proven_results(&[self], &target)?;
+        write_description(output_directory, target.group_id, None, unread_ends, loss)?;
         let get_rank =
             |epochs: &EpochChain| (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number);
         let source_epochs =

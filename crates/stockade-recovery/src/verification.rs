@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, path::Path, sync::Arc};
 
 use stockade_sync::MAX_HEADERS_PER_RESPONSE;
-use stockade_types::{BlockProof, DeliverySummary, FinalBlock, HeightRanges, LaneId};
+use stockade_types::{BlockProof, DeliverySummary, FinalBlock, HeightRanges, LaneId, Membership};
 
 use crate::{
     Backup, BackupReport, RecoveryError,
@@ -220,7 +220,12 @@ impl Backup {
     }
 
     pub(crate) fn is_snapshot_certified(&self, snapshot: &IntactSnapshot) -> bool {
-        [&self.epochs, &self.known_epochs].into_iter().any(|epochs| snapshot.is_certified(epochs))
+        match &self.planned_retired_heights {
+            Some(heights) => {
+                snapshot.is_certified(&self.epochs) && !heights.contains(&snapshot.manifest.height)
+            }
+            None => snapshot.is_certified(&self.merge_known_epochs()),
+        }
     }
 
     /// Earlier releases stored no signatures of snapshots. The certified headers show which release wrote a height.
@@ -236,7 +241,7 @@ impl Backup {
         blocks
             .find(|block| block.header.next_epoch.is_none())
             .is_some_and(|block| !block.header.states_version_2_rules())
-            || self.is_snapshot_certified(snapshot)
+            || snapshot.is_signed(&self.merge_known_epochs())
     }
 
     fn describe_snapshot(&self, snapshot: &IntactSnapshot) -> UsableSnapshot {
@@ -268,6 +273,11 @@ impl Backup {
         let mut snapshots: Vec<_> =
             intact_snapshots.filter(|snapshot| self.is_snapshot_usable(snapshot, 0)).collect();
         let usable_snapshots = snapshots.iter().map(|snapshot| self.describe_snapshot(snapshot)).collect();
+        let has_retired_keys = |snapshot: &&IntactSnapshot| {
+            snapshot.is_signed(&self.merge_known_epochs()) && !self.is_snapshot_certified(snapshot)
+        };
+        let retired_key_snapshot_heights =
+            snapshots.iter().filter(has_retired_keys).map(|snapshot| snapshot.manifest.height).collect();
         snapshots
             .retain(|snapshot| (first_height - 1..=certified_height).contains(&snapshot.manifest.height));
 
@@ -290,7 +300,10 @@ impl Backup {
             .is_ok_and(|proof| epochs.rests_on_retired_keys(&proof.certificate));
         let anchor = (!is_head_forgeable).then_some((head.height, head.summary));
         let log = ProvenLog::new([LogSource::Backup(self)], &epochs, anchor)?;
+        let Membership { epoch, members, thresholds, .. } = &**self.epochs.get_newest();
         Ok(BackupReport {
+            needs_retired_keys: (*members - epochs.get_retired_members(epoch.number)).len()
+                < thresholds.quorum,
             held_ranges: self.reader.get_held_ranges(),
             verified_ranges: findings.verified_heights,
             uncertified_ranges: findings.uncertified_heights,
@@ -301,13 +314,15 @@ impl Backup {
             first_index: self.reader.get_first_index(),
             end_index: head.message_count,
             timestamp_ms: head.timestamp_ms,
-            epoch: self.epochs.get_newest().epoch.number,
+            epoch: epoch.number,
             damaged_heights: findings.damaged_heights.iter_ranges().collect(),
             unsyncable_block_count: findings.unsyncable_block_count,
             is_start_unread: self.unread_ends.is_start_unread,
             is_end_unread: self.unread_ends.is_end_unread,
             snapshot_heights,
             damaged_snapshot_heights,
+            retired_key_snapshot_heights,
+            contents: self.inspect_contents()?.clone(),
             rebuilt_heights: self.rebuilt_blocks.keys().copied().collect(),
             lacks_snapshot: first_height > 1 && snapshots.is_empty(),
             is_state_verified: state_check == StateCheck::Verified,

@@ -329,6 +329,11 @@ impl AppendedSegments {
         self.sync_tail(&mut self.failure.lock())
     }
 
+    /// Returns the reason for which nothing more is stored until a restart. It waits for a running sync.
+    pub fn find_failure(&self) -> Option<String> {
+        self.failure.lock().clone()
+    }
+
     fn sync_tail(&self, failure: &mut Option<String>) -> io::Result<()> {
         if let Some(reason) = failure {
             return Err(io::Error::other(reason.clone()));

@@ -121,6 +121,22 @@ impl InsertedSegments {
         Ok(blocks)
     }
 
+    /// Returns the indexes that the file from `first_height` listed at [`Self::open`], and that its intact `blocks` lack.
+    pub fn list_lost_indexes(&self, first_height: u64, blocks: &[StoredBlock]) -> io::Result<HeightRanges> {
+        let mut indexes =
+            self.files.lock().get(&first_height).map(|file| file.indexes.clone()).unwrap_or_default();
+        blocks.iter().for_each(|block| indexes.remove_range(block.entry.get_indexes()));
+        let has_damaged_slot = match Segment::open(&self.directory, FileKind::Inserted, first_height, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+            result => result?.has_damaged_slot(0..SPAN_BLOCKS),
+        };
+        // Pruning erases the lowest entries before it updates the list.
+        if !has_damaged_slot {
+            indexes.remove_range(0..=blocks.first().map_or(u64::MAX, |block| block.entry.get_first_index()));
+        }
+        Ok(indexes)
+    }
+
     /// Writes and syncs the bodies of `blocks`, which are in ascending order. Each function gets a file and an offset.
     pub fn stage_blocks<W: FnOnce(&File, u64) -> io::Result<()>>(
         &self,

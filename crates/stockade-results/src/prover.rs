@@ -255,6 +255,31 @@ impl ResultProver {
         self.signatures.await_signatures(height, self.get_epochs().get_newest().thresholds.quorum)
     }
 
+    /// Stores a certificate from the recent signatures for each own block up to `max_height` that has none, and for each
+    /// whose signatures are about to be discarded. The peers that gave a client its proof may never sign again.
+    pub fn store_recent_proofs(&self, max_height: u64) -> io::Result<()> {
+        let epochs = self.get_epochs();
+        let membership = epochs.get_newest();
+        let heights = self.signatures.list_unstored_heights(max_height, membership.thresholds.one_honest);
+        for heights in heights.chunk_by(|left, right| get_window(*left).contains(right)) {
+            let is_listed = |height| heights.binary_search(&height).is_ok();
+            let blocks = self.select_own_blocks(heights[0]..=heights[heights.len() - 1], is_listed)?;
+            let (mut certificates, mut proven_heights) = (Vec::new(), Vec::new());
+            for block in blocks.iter().map(|stored| stored.entry.to_block_results()) {
+                let stored = self.find_certificate(block, &epochs)?;
+                if stored.is_none_or(|certified| certified.certificate.rests_on_retired_keys(&epochs)) {
+                    let recent = self.signatures.build_certificate(block, membership, SignerGoal::OneHonest);
+                    let Some((certificate, _)) = recent else { continue };
+                    certificates.push(Arc::new(CertifiedBlocks { blocks: vec![block], certificate }));
+                }
+                proven_heights.push(block.height);
+            }
+            self.store.add_certificates(&certificates)?;
+            proven_heights.into_iter().for_each(|height| self.signatures.mark_stored(height));
+        }
+        Ok(())
+    }
+
     fn get_cache_slot(&self, block: &DeliverySummary) -> (Arc<EpochChain>, CacheSlot) {
         let mut group = self.group.lock();
         let cached = group.cache.iter().rfind(|(summary, _)| summary == block).map(|(_, slot)| slot.clone());

@@ -20,11 +20,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use stockade_types::get_window_start;
 
-use crate::files::{self, FileKind};
+use crate::{
+    RESULT_DIRECTORY,
+    files::{self, FileKind},
+};
 
 pub(crate) const MAX_CACHED_FILES: usize = 4;
-/// Linux's `ENOENT`, `EIO`, `EBADMSG` and `EUCLEAN`: the file is missing, or the device or the file system has damaged it.
-const DAMAGE_ERROR_NUMBERS: [i32; 4] = [2, 5, 74, 117];
+/// Linux's `EIO`, `EBADMSG` and `EUCLEAN`: the device or the file system has damaged the file.
+const DAMAGE_ERROR_NUMBERS: [i32; 3] = [5, 74, 117];
 /// The unit in which a device loses data.
 const PAGE_BYTES: usize = 4 << 10;
 /// Above the size of any record. It bounds the work per byte of the search for a record after damage.
@@ -46,7 +49,6 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize + Eq {
 pub(crate) struct IntactRecords<T> {
     pub records: Vec<Arc<T>>,
     /// Whether the file has lost records, at unknown heights. A last record that is still being written is no damage.
-    #[allow(dead_code)]
     pub is_damaged: bool,
 }
 
@@ -149,6 +151,10 @@ impl<T: Record> RecordStore<T> {
             outcome => outcome,
         };
         let bytes = match outcome {
+            // It has just been pruned.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok(FileContent::decode_bytes(&[], first_height));
+            }
             Err(error) if is_damage_error(&error) => Vec::new(),
             outcome => outcome.map_err(|error| files::add_path(&error, &path))?,
         };
@@ -188,6 +194,16 @@ impl<T: Record> RecordStore<T> {
     /// Like [`Self::read_records`], for a caller that draws no conclusion from a missing record.
     pub fn list_records(&self, heights: &RangeInclusive<u64>) -> io::Result<Vec<Arc<T>>> {
         Ok(self.read_records(heights)?.records)
+    }
+
+    /// Returns the damaged files, relative to the data directory.
+    pub fn list_damaged_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for heights in self.list_spans() {
+            let path = files::get_path(Path::new(RESULT_DIRECTORY), T::FILE_KIND, *heights.start());
+            names.extend(self.load_file(*heights.start())?.is_damaged.then(|| path.display().to_string()));
+        }
+        Ok(names)
     }
 
     /// Durably adds those of `added` that are not superseded, and deletes the records that they supersede. They belong to

@@ -8,6 +8,7 @@
 //! Memory: that of two [`RecordStore`]s, and the roots of one window per call.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -95,6 +96,16 @@ impl RootStore {
 
     pub fn is_empty(&self) -> bool {
         self.roots.is_empty() && self.statements.is_empty()
+    }
+
+    /// Returns the damaged files, relative to the data directory.
+    pub fn list_damaged_files(&self) -> io::Result<BTreeSet<String>> {
+        Ok(self
+            .roots
+            .list_damaged_files()?
+            .into_iter()
+            .chain(self.statements.list_damaged_files()?)
+            .collect())
     }
 
     /// Returns the height up to which the statements were compared with the peers', or 0 if that is unknown.

@@ -71,12 +71,8 @@ impl Segment {
 
     pub fn open(directory: &Path, kind: FileKind, first_height: u64, is_writable: bool) -> io::Result<Self> {
         let path = files::get_path(directory, kind, first_height);
-        Ok(Self {
-            first_height,
-            file: File::options().read(true).write(is_writable).open(&path)?,
-            kind,
-            path,
-        })
+        let file = File::options().read(true).write(is_writable).open(&path);
+        Ok(Self { first_height, file: file.map_err(|error| files::add_path(&error, &path))?, kind, path })
     }
 
     pub fn is_inserted(&self) -> bool {
@@ -120,6 +116,21 @@ impl Segment {
         let content = self.read_slots(slots.clone());
         let written = slots.zip(content.chunks(SLOT_BYTES)).filter(|(_, bytes)| !is_unwritten(bytes));
         written.filter_map(|(slot, bytes)| Entry::decode_slot(bytes, self.get_address(slot))).collect()
+    }
+
+    /// Returns the entry of each slot up to the last written one, or `None` if it is not intact.
+    pub fn read_written_slots(&self) -> Vec<Option<Entry>> {
+        let content = self.read_slots(0..self.count_written_slots());
+        let slots = (0..).zip(content.chunks(SLOT_BYTES));
+        slots.map(|(slot, bytes)| Entry::decode_slot(bytes, self.get_address(slot))).collect()
+    }
+
+    /// Returns whether one of `slots` is written and not intact.
+    pub fn has_damaged_slot(&self, slots: Range<u32>) -> bool {
+        let content = self.read_slots(slots.clone());
+        (slots.zip(content.chunks(SLOT_BYTES))).any(|(slot, bytes)| {
+            !is_unwritten(bytes) && Entry::decode_slot(bytes, self.get_address(slot)).is_none()
+        })
     }
 
     /// Writes `value` in place of the slots from `first_slot` on, which must have space for it.

@@ -1,7 +1,7 @@
 //! The members' signatures of the newest blocks, which prove a result before a certificate is stored.
 //!
 //! Invariant: a member's signatures displace nobody else's, and each is verified at most twice, once a client asks for
-//! its block.
+//! its block or its proof is stored.
 //! Memory: one signature per member for each of [`PAST_BLOCKS`] and [`FUTURE_BLOCKS`] heights.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use stockade_types::{
 };
 
 /// Below and above the replica's delivered height.
-pub(crate) const PAST_BLOCKS: u64 = 256;
+pub(crate) const PAST_BLOCKS: u64 = 1_024;
 pub(crate) const FUTURE_BLOCKS: u64 = 64;
 
 #[derive(Default)]
@@ -21,6 +21,8 @@ struct BlockSignatures {
     signatures: Vec<(ReplicaId, Option<Signature>)>,
     /// How many a waiting client needs.
     awaited_count: Option<usize>,
+    /// Whether the store has a certificate of the block.
+    is_stored: bool,
 }
 
 impl BlockSignatures {
@@ -94,6 +96,21 @@ impl RecentSignatures {
     /// Returns whether the block at `height` has `count` signatures, and otherwise registers the wait for them.
     pub fn await_signatures(&self, height: u64, count: usize) -> bool {
         self.select_signatures(height, count, 0).is_some()
+    }
+
+    /// Returns the heights of the blocks with `count` signatures whose proofs may not be stored: those up to `max_height`,
+    /// and those in the oldest quarter of the table.
+    pub fn list_unstored_heights(&self, max_height: u64, count: usize) -> Vec<u64> {
+        let table = self.0.lock();
+        let max_height = max_height.max(table.delivered_height.saturating_sub(PAST_BLOCKS * 3 / 4));
+        let blocks = table.blocks.range(..=max_height);
+        let unstored =
+            blocks.filter(|(_, block)| !block.is_stored && block.iter_candidates().count() >= count);
+        unstored.map(|(&height, _)| height).collect()
+    }
+
+    pub fn mark_stored(&self, height: u64) {
+        self.0.lock().blocks.entry(height).and_modify(|block| block.is_stored = true);
     }
 
     fn has_invalid_signer(&self, signatures: &[(ReplicaId, Signature)]) -> bool {

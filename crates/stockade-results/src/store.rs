@@ -166,6 +166,11 @@ impl ResultStore {
         Ok(StoredIndexes { listed: listed.compute_union(&inserted), unlisted })
     }
 
+    /// Returns the failed sync after which nothing more is stored until the store is opened again.
+    pub fn find_sync_failure(&self) -> Option<String> {
+        self.appended.find_failure()
+    }
+
     /// Returns the entries at `heights`, of any history. Inserted ones come first, since they replace damaged ones.
     fn list_entries(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<StoredBlock>> {
         let mut blocks = self.inserted.list_blocks(heights.clone(), true)?;

@@ -10,10 +10,10 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_node::{NodeConfig, read_key_file};
 use stockade_recovery::{
-    Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, UnverifiedPolicy, create_backup,
-    mark_backup_complete, mark_backup_incomplete, restore_member_backup, restore_stateless_backup,
+    Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, ResultReport, UnverifiedPolicy,
+    create_backup, describe_losses, mark_backup_complete, mark_backup_incomplete, restore_member_backup,
+    restore_stateless_backup,
 };
-use stockade_results::count_damaged_blocks;
 use stockade_storage::StorageConfig;
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
@@ -187,10 +187,22 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
             .chain(rebuilt)
             .chain(snapshots)
             .chain(missing)
+            .chain(describe_losses(&report.contents.lost_results, &report.contents.missing_files))
             .collect::<Vec<_>>()
             .join(", "),
     )
     .filter(|text| !text.is_empty())
+}
+
+/// Returns `None` if the current keys can sign a recovery from the backup.
+pub fn describe_retired_keys(report: &BackupReport) -> Option<String> {
+    report.needs_retired_keys.then(|| {
+        format!(
+            "ends in epoch {}, of which fewer than a quorum's keys are still in use, so only retired keys can complete a \
+             recovery from it",
+            report.epoch
+        )
+    })
 }
 
 fn describe_content(directory: &Path, report: &BackupReport) -> String {
@@ -217,10 +229,47 @@ fn describe_content(directory: &Path, report: &BackupReport) -> String {
             report.uncertified_ranges, report.uncertified_message_count
         )
     }));
+    let contents = &report.contents;
+    let (stored, proven) = (&contents.result_indexes.stored, &contents.result_indexes.proven);
+    lines.extend((!stored.is_empty()).then(|| format!("It holds the results at indexes {stored}")));
+    let unproven = stored.compute_difference(proven);
+    lines.extend((!unproven.is_empty()).then(|| {
+        format!("Unproven: the results at indexes {unproven}; `restore` copies them only with --allow-unverified-state")
+    }));
+    lines.extend(report.retired_key_snapshot_heights.iter().map(|height| {
+        format!("Unverified: the snapshot at height {height}, whose signatures need retired keys; `restore` omits it")
+    }));
+    lines.extend((!contents.is_completeness_checked).then(|| {
+        "Unchecked: an earlier release created it, so a missing file of its results or snapshots can go unnoticed".to_owned()
+    }));
     lines.join("\n")
 }
 
-/// Prints the report, and fails if the backup is damaged, cannot prove one of its messages, or no replay yields its state.
+/// Returns one line for each cause for which a data directory lacks intact results of a backup.
+pub fn describe_omitted_results(report: &ResultReport) -> Vec<String> {
+    let omissions = &report.omitted_results;
+    let causes = [
+        (&omissions.unproven_indexes, "for which the backup has no proof"),
+        (&omissions.retired_key_indexes, "whose proofs need retired keys"),
+        (&omissions.unheld_indexes, "whose blocks this log lacks"),
+    ];
+    let causes = causes.into_iter().filter(|(indexes, _)| !indexes.is_empty());
+    let roots = (!omissions.root_heights.is_empty()).then(|| {
+        format!(
+            "Omitted: the digests of the pruned results at heights {}, which no signature covers. Unless f + 1 members have \
+             them, an archive's proofs of those results do not outlast a change of keys; add that archive's backup to the \
+             plan, or run `backup restore --allow-unverified-state` on f + 1 members",
+            omissions.root_heights
+        )
+    });
+    causes
+        .map(|(indexes, cause)| format!("Omitted: the results at indexes {indexes}, {cause}"))
+        .chain(roots)
+        .collect()
+}
+
+/// Prints the report, and fails if the backup is damaged, cannot prove one of its messages, no replay yields its state, or
+/// the current keys cannot recover it.
 fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) -> anyhow::Result<()> {
     let backup = open_backup(directory, epochs)?;
     let (report, unverified_parts) = (backup.verify()?, backup.list_unverified_restore_parts()?);
@@ -229,9 +278,6 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
         .map(|part| format!("\nUnverified: {part}; `restore` needs --allow-unverified-state"));
     let mut result = json!(report);
     result["unverified_parts"] = json!(unverified_parts);
-    let damaged_count = count_damaged_blocks(directory)
-        .with_context(|| format!("cannot read the results of backup {}", directory.display()))?;
-    result["damaged_result_block_count"] = damaged_count.into();
     format.print_result(&result, describe_content(directory, &report) + &String::from_iter(notes))?;
     let damage = describe_damage(&report).map(|damage| format!("is usable except for damage to {damage}"));
     let uncertified = (report.uncertified_message_count > 0).then(|| {
@@ -243,10 +289,9 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
     let unverified = (!report.is_state_replayed).then(|| {
         "has a checkpoint that no replay verifies, so `restore` needs --allow-unverified-state".to_owned()
     });
-    let result_damage = (damaged_count > 0)
-        .then(|| format!("is usable except for damage to the results of {damaged_count} blocks"));
+    let retired_keys = describe_retired_keys(&report).map(|cause| format!("{cause}; create a new backup"));
     let failures =
-        Vec::from_iter(damage.into_iter().chain(result_damage).chain(uncertified).chain(unverified));
+        Vec::from_iter(damage.into_iter().chain(uncertified).chain(unverified).chain(retired_keys));
     ensure!(failures.is_empty(), "backup {} {}", directory.display(), failures.join("; it "));
     Ok(())
 }
@@ -301,9 +346,10 @@ fn print_restore_report(
              without a proof; keep the backup"
         );
     }
-    if report.result_block_count > 0 {
-        text += &format!("\nCopied the results of {} blocks", report.result_block_count);
+    if report.results.result_block_count > 0 {
+        text += &format!("\nCopied the results of {} blocks", report.results.result_block_count);
     }
+    text.extend(describe_omitted_results(&report.results).iter().map(|line| format!("\n{line}")));
     let mut result = json!(report);
     (result["data_directory"], result["height"]) = (json!(directory), height.into());
     format.print_result(&result, text)
@@ -329,15 +375,8 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
     match arguments.command {
         BackupCommand::Create { config, data_directory, group, output_directory, format } => {
             let (source, epochs) = read_source(config, data_directory.zip(group))?;
-            let results =
-                fill_backup_directory(&output_directory, || Ok(create_backup(&source, &output_directory)?))?;
-            verify_backup(&output_directory, &epochs, format)?;
-            let (path, block_count) = (output_directory.display(), results.damaged_block_count);
-            ensure!(
-                block_count == 0,
-                "backup {path} is usable except for damage to the results of {block_count} blocks"
-            );
-            Ok(())
+            fill_backup_directory(&output_directory, || Ok(create_backup(&source, &output_directory)?))?;
+            verify_backup(&output_directory, &epochs, format)
         }
         BackupCommand::Verify { group, backup, format } => {
             verify_backup(&backup, &group.read_epochs()?, format)
@@ -346,7 +385,16 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
             let (_, member) = load_member(&config)?;
             let policy = select_unverified_policy(allow_unverified_state);
             let report = restore_member(&member, &backup, allow_pruned, policy)?;
-            print_restore_report(&member.storage.directory, &report, format)
+            print_restore_report(&member.storage.directory, &report, format)?;
+            let losses = describe_losses(&report.results.lost_results, &report.missing_files);
+            ensure!(
+                losses.is_empty(),
+                "backup {} lacks {}. The rest is restored, and the replica can start; repeat the restore with another \
+                 copy or backup unless the members have what it lacks",
+                backup.display(),
+                losses.join(", ")
+            );
+            Ok(())
         }
     }
 }

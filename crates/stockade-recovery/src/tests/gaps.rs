@@ -42,7 +42,7 @@ fn write_verifiable_disk(fixture: &Fixture, index: usize, chain: &[TestBlock]) -
     _ = std::fs::remove_dir_all(fixture.get_backup_directory(index));
     let directory = fixture.write_pruned_disk(index, chain, 6).directory;
     for directory in [directory, fixture.get_member(index).storage.directory] {
-        fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..6]), 2);
+        fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..6]), 3);
     }
     fixture.open_backup(index)
 }

@@ -598,6 +598,6 @@ fn backs_up_the_results_and_restores_them_only_from_a_trusted_backup() {
         (fixture.write_disk(0, list_records(&chain, &[]), None), read_result(&source.directory));
     restore_backup(&backup, &target).unwrap();
     assert_ne!(read_result(&target.directory), expected);
-    assert_eq!(restore_trusted_backup(&backup, &target).unwrap().result_block_count, 1);
+    assert_eq!(restore_trusted_backup(&backup, &target).unwrap().results.result_block_count, 1);
     assert_eq!(read_result(&target.directory), expected);
 }

@@ -1,6 +1,7 @@
 //! Recoveries from constructed disks. `crates/stockade/tests/processes/disaster.rs` uses running groups.
 
 mod backups;
+mod file_faults;
 mod fixture;
 mod gaps;
 mod imports;

@@ -206,3 +206,51 @@ fn merges_a_gap_and_no_damage_in_place_of_the_abandoned_blocks_of_a_backup() {
     let log = ProvenLog::new(sources, epochs, None).unwrap();
     assert_eq!(log.list_held_heights(), HeightRanges::from_iter([1..=3, 5..=5]));
 }
+
+/// Returns a fixture and a backup from after a recovery that has retired the key of member 0. The backup lacks
+/// the first blocks, and has a snapshot in their place, with the signatures of the first `signer_count` members of epoch 0.
+fn create_backup_after_key_change(signer_count: usize) -> (Fixture, Backup) {
+    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    let chain = fixture.build_expiring_chain(9);
+    let pruned = fixture.write_pruned_disk(0, &chain, 6);
+    fixture.certify_snapshot(&fixture.write_snapshot(&pruned.directory, &chain[..6]), signer_count);
+    let member = retire_first_keys(&fixture, fixture.open_backup(0), 1);
+    create_backup(&member.storage, &fixture.get_backup_directory(1)).unwrap();
+    let backup = Backup::open(&fixture.get_backup_directory(1), &member.known_epochs).unwrap();
+    (fixture, backup)
+}
+
+#[test]
+fn snapshot_is_verified_only_by_f_plus_one_keys_that_are_not_retired() {
+    for (signer_count, is_verified) in [(2, false), (3, true)] {
+        let (fixture, backup) = create_backup_after_key_change(signer_count);
+        let expected_heights = if is_verified { vec![] } else { vec![6] };
+        assert_eq!(backup.verify().unwrap().retired_key_snapshot_heights, expected_heights);
+        let parts = backup.list_unverified_plan_parts(&[]).unwrap();
+        assert_eq!(
+            parts.iter().any(|part| matches!(part, UnverifiedPart::Snapshot { height: 6, .. })),
+            !is_verified
+        );
+        let parts = list_refused_parts(restore_backup(&backup, &fixture.get_member(3).storage));
+        assert_eq!(parts.contains(&UnverifiedPart::Checkpoint), !is_verified, "{parts:?}");
+    }
+}
+
+#[test]
+fn keys_that_a_plan_retires_still_certify_the_snapshots_of_its_backup() {
+    let (fixture, recovered) = create_backup_after_key_change(2);
+    let backups = [fixture.open_backup(0)];
+    let plan = fixture.plan_verified_recovery(&backups).unwrap().0.get_plan().clone();
+    let backup = Backup::open_for_plan(&backups[0].directory, &recovered.known_epochs, &plan).unwrap();
+    assert!(backup.verify().unwrap().is_state_verified);
+}
+
+#[test]
+fn backup_needs_retired_keys_once_no_quorum_of_its_epoch_has_current_ones() {
+    for (key_count, expected) in [(1, false), (2, true)] {
+        let (fixture, _, pruned) = create_pruned_backup();
+        let known_epochs = retire_first_keys(&fixture, pruned, key_count).known_epochs;
+        let backup = Backup::open(&fixture.get_backup_directory(0), &known_epochs).unwrap();
+        assert_eq!(backup.verify().unwrap().needs_retired_keys, expected);
+    }
+}

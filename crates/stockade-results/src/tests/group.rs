@@ -547,7 +547,7 @@ fn fetched_results_are_compared_with_a_replay_copied_and_pruned() {
     let (fetching, mut copy) = (&mut group.members[0].replica, Replica::new());
     assert_eq!([1, 0].map(|rule| fetching.apply_block(9, rule)), [Recording::Mismatch, Recording::Accepted]);
     let report = copy_results(fetching.directory.path(), copy.directory.path(), u64::MAX).unwrap();
-    assert_eq!(report, ResultCopyReport { copied_block_count: 32, damaged_block_count: 0 });
+    assert_eq!(report, ResultCopyReport { copied_block_count: 32, ..ResultCopyReport::default() });
     copy.log.clone_from(&fetching.log);
     group.members[0] = group.start_member(0, copy);
     assert_eq!(group.list_proven_heights(0), list_result_heights());
@@ -582,7 +582,11 @@ fn untrusted_copy_has_only_the_results_that_a_certificate_proves() {
 
     group.members[0] = group.create_member(0, |_| None);
     let target = get_directory(&group, 0);
-    let copy_from = |source| copy_proven_results(source, &target, &*group.log, &group.keys.epochs).unwrap();
+    let copy_from = |source| {
+        copy_proven_results(source, &target, group.get_target_log(&(1..=u64::MAX).into()))
+            .unwrap()
+            .copied_block_count
+    };
     assert_eq!([&forged, &honest, &honest].map(|source| copy_from(source)), [0, 32, 0]);
     group.restart_members();
     assert_eq!(group.list_proven_heights(0), list_result_heights());

@@ -472,7 +472,7 @@ fn copy_adds_the_intact_results_below_and_above_those_of_the_target() {
     let path = &source.list_segment_paths()[1];
     edit_file(path, |content| content[FIRST_BODY_OFFSET as usize] ^= 1);
     let report = copy_results(source.directory.path(), target.directory.path(), 38).unwrap();
-    assert_eq!(report, ResultCopyReport { copied_block_count: 36, damaged_block_count: 1 });
+    assert_eq!((report.copied_block_count, report.loss.result_indexes.count_heights()), (36, 2));
     let repeated = copy_results(source.directory.path(), target.directory.path(), 38).unwrap();
     assert_eq!(repeated.copied_block_count, 0);
     target.reopen_store();

@@ -5,12 +5,12 @@ use std::{fs, path::Path};
 use anyhow::Context;
 use serde_json::json;
 use stockade_node::ABANDONED_FILE;
-use stockade_recovery::{ApplyOutcome, apply_plan};
+use stockade_recovery::{ApplyOutcome, apply_plan_with_report, describe_losses};
 use stockade_types::HeightRanges;
 
 use super::{PlanFiles, report::describe_loss};
 use crate::{
-    backup::{describe_damage, load_member},
+    backup::{describe_damage, describe_omitted_results, load_member},
     group_update::store_recovered_epochs,
 };
 
@@ -23,7 +23,7 @@ pub fn run_apply(
     member.has_service = member.has_service.or(has_embedded_service);
     let (backup, recovery) = files.resume_recovery(&member.known_epochs)?;
     let damage = describe_damage(&backup.verify()?);
-    let outcome = apply_plan(&recovery, &backup, &member)?;
+    let (outcome, results) = apply_plan_with_report(&recovery, &backup, &member)?;
     let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
     let epoch = epochs.get_newest().epoch.number;
     store_recovered_epochs(&config.group_file, &member.known_epochs, epochs)?;
@@ -49,7 +49,10 @@ pub fn run_apply(
              them only from a running archive or by `backup restore`, so keep every disk and backup that has them\n"
         )
     });
-    let notes: String = replacement_notes.chain(pruning_note).collect();
+    let lost_results =
+        describe_losses(&results.lost_results, &[]).into_iter().map(|loss| format!("Missing: {loss}"));
+    let result_notes = lost_results.chain(describe_omitted_results(&results)).map(|line| line + "\n");
+    let notes: String = replacement_notes.chain(pruning_note).chain(result_notes).collect();
     let service_step = format!(
         "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
     );
@@ -74,5 +77,7 @@ pub fn run_apply(
     result["replaced_logs"] = json!(replaced_logs);
     result["first_height"] = (missing_heights.get_last_height().unwrap_or(0) + 1).into();
     result["held_ranges"] = json!(held_ranges);
+    (result["omitted_results"], result["lost_results"]) =
+        (json!(results.omitted_results), json!(results.lost_results));
     files.format.print_result(&result, notes + &text)
 }

@@ -7,11 +7,12 @@ mod sign;
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use stockade_recovery::{Backup, Plan, Recovery};
 use stockade_types::EpochChain;
 
 use self::plan::PlanArguments;
-use crate::{backup::open_backup, client::TlsOptions, options::GroupOption, output::OutputFormat};
+use crate::{client::TlsOptions, options::GroupOption, output::OutputFormat};
 
 const EXAMPLE: &str = "Example, with every replica stopped:
   stockade recovery plan --group group.toml --backup backup-0 --backup backup-1 --plan recovery.plan
@@ -98,8 +99,10 @@ struct PlanFiles {
 
 impl PlanFiles {
     fn resume_recovery(&self, epochs: &EpochChain) -> anyhow::Result<(Backup, Recovery)> {
-        let backup = open_backup(&self.backup, epochs)?;
-        let recovery = Recovery::resume(&backup, Plan::read_from(&self.plan)?)?;
+        let plan = Plan::read_from(&self.plan)?;
+        let backup = Backup::open_for_plan(&self.backup, epochs, &plan)
+            .with_context(|| format!("--backup {}", self.backup.display()))?;
+        let recovery = Recovery::resume(&backup, plan)?;
         Ok((backup, recovery))
     }
 }

@@ -17,7 +17,7 @@ use stockade_types::{Change, EpochChain, HeightRanges};
 
 use super::report::describe_recovery;
 use crate::{
-    backup::{describe_damage, fill_backup_directory, select_unverified_policy},
+    backup::{describe_damage, describe_retired_keys, fill_backup_directory, select_unverified_policy},
     member::ChangeOptions,
     options::GroupOption,
     output::{OutputFormat, print_progress},
@@ -152,8 +152,12 @@ fn describe_plan(
     lines.extend(describe_damage(&backup_report).map(|damage| {
         format!("Damaged in that backup, and repaired only if a surviving disk has them: {damage}")
     }));
+    lines.extend(describe_retired_keys(&backup_report).map(|cause| format!("That backup {cause}")));
     lines.extend(backup.find_unappliable_height()?.map(|height| {
         format!("No service can apply block {height}. If the group has one that needs it, plan again with --damaged-blocks discard")
+    }));
+    lines.extend(backup_report.retired_key_snapshot_heights.iter().map(|height| {
+        format!("The snapshot at height {height} has signatures that need retired keys, and is kept only in place of missing blocks")
     }));
     for (directory, heights) in omissions {
         lines.push(format!(

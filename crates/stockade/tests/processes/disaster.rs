@@ -1023,3 +1023,34 @@ fn adopt_key_syncs_a_data_directory_that_already_has_the_key() {
     let inode = std::os::unix::fs::MetadataExt::ino(&fs::metadata(path.join("replica-0/data")).unwrap());
     assert!(text.contains(&format!("synced inode {inode}\n")), "the data directory is not synced: {text}");
 }
+
+#[test]
+fn no_command_succeeds_with_a_backup_that_has_lost_a_file() {
+    let mut group = Group::start("--set snapshots.interval_blocks=16");
+    let path = group.get_path().to_owned();
+    wait_until("a snapshot is certified", || {
+        group.save_message(0, &create_request(b"message"));
+        group.get(0, "/v1/status").1["certified_snapshot_height"].as_u64() > Some(0)
+    });
+    stop_all(&mut group);
+    back_up_replica(&group, 0, "backup");
+    fs::remove_dir_all(path.join("backup/snapshots")).unwrap();
+    let missing_file = "the missing or truncated file snapshots/";
+    assert_command_fails(&path, "backup verify --group group.toml --backup backup", missing_file);
+    delete_data(&group, 1);
+    assert_command_fails(
+        &path,
+        "backup restore --config replica-1/config.toml --backup backup",
+        missing_file,
+    );
+
+    let name = format!("results/{:020}.statements", 1);
+    fs::create_dir(path.join("replica-0/data/results")).unwrap();
+    fs::write(path.join("replica-0/data").join(&name), [1; 100]).unwrap();
+    assert_command_fails(
+        &path,
+        "backup create --config replica-0/config.toml --output-directory second",
+        &name,
+    );
+    assert_command_fails(&path, "backup verify --group group.toml --backup second", &name);
+}

@@ -317,7 +317,7 @@ fn restored_results_keep_their_roots_although_they_are_pruned_at_once() {
     let mut group = Group::with_proven_results();
     group.members[1] = group.create_member(1, |_| None);
     let [source, target] = [0, 1].map(|index| group.members[index].replica.directory.path());
-    copy_proven_results(source, target, &*group.log, &group.keys.epochs).unwrap();
+    copy_proven_results(source, target, group.get_target_log(&(1..=u64::MAX).into())).unwrap();
     group.restart_members();
     group.prune_members(1..2, Remainder::Statements);
     assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
@@ -432,4 +432,78 @@ fn results_and_roots_of_a_quorum_are_accepted_without_a_new_block() {
     group.run_for(5);
     assert_eq!(group.list_proven_heights(0), list_result_heights());
     assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
+}
+
+impl Group {
+    pub(super) fn get_target_log<'a>(&'a self, heights: &'a HeightRanges) -> TargetLog<'a> {
+        TargetLog { blocks: &*self.log, heights, first_root_height: 0, epochs: &self.keys.epochs }
+    }
+}
+
+#[test]
+fn proven_copy_keeps_the_roots_or_statements_of_the_results_that_it_omits() {
+    for first_root_height in [0, 25] {
+        let mut group = Group::with_proven_results();
+        group.members[1] = group.create_member(1, |_| None);
+        let [source, target] = [0, 1].map(|index| group.members[index].replica.directory.path());
+        let heights = (33..=BLOCK_COUNT).into();
+        let report = copy_proven_results(
+            source,
+            target,
+            TargetLog { first_root_height, ..group.get_target_log(&heights) },
+        );
+        assert!(report.unwrap().omissions.root_heights.is_empty());
+        group.restart_members();
+        assert!(group.list_proven_heights(1).iter().all(|&height| height >= 33));
+        assert_eq!(group.list_signed_heights(1, 0), list_result_heights());
+    }
+}
+
+/// Returns the heights that a new disk signs after it got the backup of a member that has pruned all results.
+fn copy_pruned_member() -> (Vec<u64>, ResultCopyReport) {
+    let mut group = Group::with_proven_results();
+    group.prune_members(0..1, Remainder::Statements);
+    group.members[1] = group.create_member(1, |_| None);
+    let [source, target] = [0, 1].map(|index| group.members[index].replica.directory.path());
+    let report =
+        copy_proven_results(source, target, group.get_target_log(&(1..=BLOCK_COUNT).into())).unwrap();
+    group.restart_members();
+    (group.list_signed_heights(1, 0), report)
+}
+
+#[test]
+fn proven_copy_names_the_statements_that_nothing_proves() {
+    assert_eq!(copy_pruned_member().1.omissions.root_heights, (1..=BLOCK_COUNT).into());
+}
+
+#[test]
+#[should_panic(expected = "the statements of pruned results are lost")]
+fn recovery_from_one_pruned_member_keeps_its_statements() {
+    assert_eq!(copy_pruned_member().0, list_result_heights(), "the statements of pruned results are lost");
+}
+
+#[test]
+fn trusted_copy_omits_the_certificates_and_results_of_an_abandoned_history() {
+    let (group, mut abandoned) = (Group::with_proven_results(), Replica::new());
+    // Its certificates have the same blocks, a later epoch, and the signatures of another history.
+    let store = &group.members[0].replica.store;
+    for window in iter_windows(1..=BLOCK_COUNT) {
+        for certified in store.list_certificates(&window).unwrap() {
+            let mut forged = (*certified).clone();
+            let signers = (0..MEMBER_COUNT).map(ReplicaId::from_index);
+            forged.certificate.signatures =
+                signers.map(|signer| (signer, stockade_types::Signature([1; 64]))).collect();
+            forged.certificate.epoch += 1;
+            abandoned.store.add_certificates(&[forged.into()]).unwrap();
+        }
+    }
+    abandoned.extend_log(7, 2);
+    abandoned.apply_block(1, 0);
+    let (heights, target) = ((1..=BLOCK_COUNT).into(), group.members[0].replica.directory.path());
+    let report =
+        copy_trusted_results(abandoned.directory.path(), target, group.get_target_log(&heights)).unwrap();
+    assert_eq!((report.copied_block_count, report.omissions.unheld_indexes), (0, (0..=1).into()));
+    let mut group = group;
+    group.restart_members();
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
 }
