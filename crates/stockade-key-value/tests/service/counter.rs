@@ -21,6 +21,8 @@ pub struct CounterState {
     pub omits_results: bool,
     /// The service keeps its newest results, and returns them again.
     pub is_repeatable: bool,
+    /// It states this number of repeatable blocks, and fails to repeat any.
+    pub false_repeatable_count: u64,
     pub last_results: Vec<Bytes>,
     /// The next block with messages is applied, and its call fails.
     pub loses_response: bool,
@@ -82,7 +84,8 @@ impl Application for Counter {
     }
 
     fn count_repeatable_blocks(&self) -> u64 {
-        self.lock_state().is_repeatable.into()
+        let state = self.lock_state();
+        state.false_repeatable_count.max(state.is_repeatable.into())
     }
 
     fn get_runtime_version(&self) -> Option<String> {

@@ -24,6 +24,7 @@ use stockade_types::ResultProof;
 use crate::{
     counter::CounterGroup,
     harness::{enable_retention, wait_until},
+    retention::recover_group,
 };
 
 impl CounterGroup {
@@ -236,4 +237,45 @@ fn read_of_a_damaged_result_repairs_it_from_the_peers() {
     let (status, reply) = counters.group.get(3, &format!("/v1/results/{index}"));
     assert_eq!((status, &reply["result"]), (200, &Value::from("MQ==")), "{reply}");
     assert!(!counters.list_result_files(3, "inserted").is_empty(), "the test has damaged another result");
+}
+
+#[test]
+fn result_that_every_service_fails_to_repeat_is_recomputed_from_an_earlier_state() {
+    let mut counters = CounterGroup::create(|_| {});
+    counters.services.iter().for_each(|service| service.lock_state().false_repeatable_count = 64);
+    (0..4).for_each(|replica| counters.start_node(replica));
+    let index = counters.save_with_result(0..4);
+    (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
+    counters.services.iter().for_each(|service| service.lock_state().loses_response = true);
+    let index = counters.group.save_message(0, "add")["index"].clone();
+    (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
+    assert_eq!(counters.group.wait_for_result(0, &index), "2");
+}
+
+/// The only surviving disk has crashed before it stored the proofs of its last 80 blocks, and the services keep their states.
+#[test]
+fn recovery_recomputes_the_results_whose_proofs_the_survivor_has_not_stored() {
+    let (mut counters, _) = CounterGroup::start_with_old_result();
+    counters.nodes = Default::default();
+    counters.group.configs.iter_mut().for_each(|config| config.snapshots.interval_blocks = Some(1 << 20));
+    let path = counters.list_result_files(0, "certificates").remove(0);
+    let certificates = fs::read(&path).unwrap();
+    (0..4).for_each(|replica| counters.start_node(replica));
+    let index = counters.save_with_result(0..4);
+    let expected = counters.group.wait_for_result(0, &index);
+    (0..80).for_each(|_| _ = counters.save_with_result(0..1));
+    counters.save_with_result(0..4);
+    counters.services.iter().for_each(|service| service.lock_state().is_down = true);
+    let height = counters.services.iter().map(|service| service.lock_state().height).max();
+    wait_until("the survivor has each applied block", || {
+        counters.group.get_status(0)["height"].as_u64() > height
+    });
+    counters.nodes = Default::default();
+    fs::write(path, certificates).unwrap();
+    recover_group(&counters.group, 1, |_| {});
+
+    counters.services.iter().for_each(|service| service.lock_state().is_down = false);
+    (0..4).for_each(|replica| counters.start_node(replica));
+    (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
+    assert_eq!(counters.group.wait_for_result(3, &index), expected);
 }

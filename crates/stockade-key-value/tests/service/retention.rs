@@ -159,6 +159,11 @@ fn member_with_free_space_replies_busy_while_f_plus_one_peers_have_little() {
 
 /// Deletes all disks but the first `kept_count`, and recovers the stopped group from backups without snapshots.
 fn recover_without_snapshots(group: &Group, kept_count: usize) {
+    recover_group(group, kept_count, |backup| fs::remove_dir_all(backup.join("snapshots")).unwrap());
+}
+
+/// Like [`recover_without_snapshots`], but passes the directory of each backup to `edit_backup`.
+pub fn recover_group(group: &Group, kept_count: usize, edit_backup: impl Fn(&std::path::Path)) {
     let load_member = |config: &NodeConfig| {
         let (key, known_epochs) = load_identity(config).unwrap();
         LocalMember {
@@ -176,7 +181,7 @@ fn recover_without_snapshots(group: &Group, kept_count: usize) {
     let back_up_member = |LocalMember { storage, replica, .. }: &LocalMember| {
         let backup_directory = storage.directory.with_file_name(format!("backup-{replica}"));
         create_backup(storage, &backup_directory).unwrap();
-        fs::remove_dir_all(backup_directory.join("snapshots")).unwrap();
+        edit_backup(&backup_directory);
         Backup::open(&backup_directory, known_epochs).unwrap()
     };
     let backups: Vec<_> = members[..kept_count.max(1)].iter().map(back_up_member).collect();

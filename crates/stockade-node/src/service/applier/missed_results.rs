@@ -1,4 +1,5 @@
-//! Recovers the results of blocks that a service with a durable state applied while its replica crashed.
+//! Recovers the results of blocks that a service with a durable state applied while its replica crashed, or on a disk
+//! that a recovery has replaced.
 //!
 //! Invariant: the service gets no later block until those results are stored, or neither the service, the peers nor a
 //! snapshot can supply them. The store only appends, so a later replay could not add them.
@@ -6,6 +7,7 @@
 
 use std::{
     fs,
+    ops::RangeInclusive,
     path::PathBuf,
     sync::Arc,
     thread,
@@ -13,14 +15,14 @@ use std::{
 };
 
 use stockade_results::MAX_UNSYNCED_BLOCKS;
-use stockade_types::DeliverySummary;
+use stockade_types::{DeliverySummary, HeightRanges};
 
 use super::{
     Applier, RETRY_DELAY,
     blocks::{describe_store_failure, read_service_block},
 };
 use crate::service::{
-    ServiceState,
+    ServiceState, lock,
     snapshots::{ServiceReader, SnapshotStore},
     state::Outage,
 };
@@ -40,10 +42,23 @@ impl Applier {
         }
         let block_count =
             self.application.count_repeatable_blocks().min(MAX_UNSYNCED_BLOCKS).min(applied_height);
-        let started_at = Instant::now();
-        while let Some(height) =
-            self.find_missed_height(applied_height)?.filter(|height| height + block_count <= applied_height)
-        {
+        let mut first_repeated_height = applied_height - block_count + 1;
+        let is_unsupported = |height: &u64| self.check_version(*height).is_err();
+        if let Some(height) = (first_repeated_height..=applied_height).rfind(is_unsupported) {
+            first_repeated_height = height + 1;
+        }
+        let (mut waiting_since, mut lost_height) = (None, 0);
+        loop {
+            let missed_height = self.find_missed_height(applied_height)?;
+            let Some(height) =
+                missed_height.filter(|height| (lost_height + 1..first_repeated_height).contains(height))
+            else {
+                match self.repeat_blocks(first_repeated_height..=applied_height)? {
+                    Some(failed_height) => first_repeated_height = failed_height + 1,
+                    None => return Ok(()),
+                }
+                continue;
+            };
             if !self.results.has_quorum_claims() || !self.progress.is_running() {
                 let message = format!(
                     "the service has applied the block at height {height}, whose results this replica missed in a crash; \
@@ -51,6 +66,7 @@ impl Applier {
                 );
                 return Err(Outage::new(ServiceState::Restoring, message));
             }
+            let started_at = *waiting_since.get_or_insert_with(Instant::now);
             self.results.wait_for_demand(height);
             if self.find_missed_height(applied_height)? != Some(height) {
                 continue;
@@ -60,43 +76,61 @@ impl Applier {
                 return Ok(());
             } else {
                 tracing::warn!(height, "no peer has a block's results, and no snapshot can recompute them");
-                break;
+                lost_height = height;
             }
         }
-        self.repeat_blocks(applied_height, block_count)
     }
 
-    /// Returns the first of the newest blocks whose messages directly follow a stored result, or start the log, and have none.
-    fn find_missed_height(&self, applied_height: u64) -> Result<Option<u64>, Outage> {
-        let store = &self.results.store;
-        let stored_indexes = store.list_stored_indexes(1).map_err(describe_store_failure)?;
-        let is_missed = |block: &DeliverySummary| {
-            // A follower fetches what it has missed, and signs nothing.
-            self.results.prover.get_signer().is_some()
-                && block.message_count > 0
-                && !stored_indexes.contains_height(block.first_index)
-                && block.first_index.checked_sub(1).is_none_or(|index| stored_indexes.contains_height(index))
-                && !store.is_withdrawn(block.height)
+    /// Returns the height up to which the results are stored here, or can be fetched with their proofs.
+    fn find_covered_height(&self, applied_height: u64) -> u64 {
+        let recovery_height = {
+            let epochs = lock(&self.epochs);
+            let closed_epoch =
+                epochs.get_newest().last_recovery.and_then(|recovery| recovery.epoch.checked_sub(1));
+            closed_epoch
+                .and_then(|number| Some(epochs.get_proofs().get(number as usize)?.closing_header.height))
         };
-        let last_height = applied_height.saturating_sub(MAX_UNSYNCED_BLOCKS).max(store.get_last_height());
-        Ok((last_height + 1..=applied_height)
-            .find(|&height| self.reader.read_block(height).is_ok_and(|block| is_missed(&block.summary))))
+        let mut height = applied_height.saturating_sub(MAX_UNSYNCED_BLOCKS);
+        // A recovery leaves no quorum with the results after the last stored proof. Those up to a snapshot have theirs.
+        if recovery_height >= Some(applied_height) {
+            let snapshot_heights = self.store.list_ids().into_iter().map(|id| id.height);
+            height = snapshot_heights.filter(|&snapshot_height| snapshot_height <= height).max().unwrap_or(0);
+        }
+        height.max(self.results.store.get_last_height())
     }
 
-    /// Asks the service again for the results of its newest `block_count` blocks.
-    fn repeat_blocks(&mut self, applied_height: u64, block_count: u64) -> Result<(), Outage> {
-        for height in applied_height - block_count + 1..=applied_height {
+    /// Returns the first block above the covered height whose messages directly follow a stored result, or start the log,
+    /// and have none.
+    fn find_missed_height(&self, applied_height: u64) -> Result<Option<u64>, Outage> {
+        // A follower fetches what it has missed, and signs nothing.
+        if self.results.prover.get_signer().is_none() {
+            return Ok(None);
+        }
+        let (store, heights) =
+            (&self.results.store, self.find_covered_height(applied_height) + 1..=applied_height);
+        let stored_indexes = store.list_stored_indexes(1).map_err(describe_store_failure)?;
+        let gaps = HeightRanges::from(0..=u64::MAX).compute_difference(&stored_indexes);
+        let mut first_heights =
+            gaps.iter_ranges().filter_map(|gap| self.reader.find_height(*gap.start()).ok());
+        Ok(first_heights.find(|&height| heights.contains(&height) && !store.is_withdrawn(height)))
+    }
+
+    /// Asks the service again for the results of its blocks at `heights`. Stops at the first that fails, and returns its height.
+    fn repeat_blocks(&mut self, heights: RangeInclusive<u64>) -> Result<Option<u64>, Outage> {
+        for height in heights {
             let Ok(block) = read_service_block(&self.reader, height, self.find_membership(height)) else {
-                continue;
+                return Ok(Some(height));
             };
             match self.execute_block(&block) {
                 Err(outage) if outage.state == ServiceState::Diverged => return Err(outage),
-                // A service that cannot keep its promise loses these results, but still applies later blocks.
-                Err(outage) => tracing::warn!("{}, which it stated to be repeatable", outage.message),
+                Err(outage) => {
+                    tracing::warn!("{}, which it stated to be repeatable", outage.message);
+                    return Ok(Some(height));
+                }
                 Ok(_) => {}
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns whether the service now has a state from which it replays the block at `height`.
@@ -136,7 +170,6 @@ impl Applier {
         let is_needed = block.first_index == 0
             && self.results.prover.get_signer().is_some()
             && block.message_count > 0
-            && self.application.count_repeatable_blocks() < MAX_UNSYNCED_BLOCKS
             && !self.has_service_snapshot(0);
         // The failure may close the connection, after which this block is attempted again.
         if !is_needed || std::mem::replace(&mut self.result_history.has_attempted_initial_state, true) {

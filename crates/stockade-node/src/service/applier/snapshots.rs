@@ -59,7 +59,7 @@ impl Applier {
         let open_state = || {
             let state = self.application.create_snapshot(height)?;
             let barrier = ProofBarrier { results: self.results.clone(), heights };
-            // The members of a recovery have each restored or replayed its results.
+            // Each member of a recovery has restored, fetched or recomputed its results; see `missed_results`.
             Ok::<_, ServiceError>(Some(if is_required || is_bug_planted("snapshot_precedes_result_proofs") {
                 state
             } else {

@@ -75,6 +75,8 @@ struct DurableService {
     applied_height: u64,
     progress: Arc<Progress>,
     snapshot_heights: Mutex<Vec<u64>>,
+    repeatable_block_count: Mutex<u64>,
+    block_heights: Mutex<Vec<u64>>,
 }
 
 impl Application for DurableService {
@@ -83,10 +85,15 @@ impl Application for DurableService {
     }
 
     fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+        lock(&self.block_heights).push(block.height);
         if block.height == 2 {
             self.progress.stop_applier();
         }
         Ok(())
+    }
+
+    fn count_repeatable_blocks(&self) -> u64 {
+        *lock(&self.repeatable_block_count)
     }
 
     fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
@@ -121,6 +128,8 @@ fn create_applier(
         applied_height,
         progress: progress.clone(),
         snapshot_heights: Mutex::default(),
+        repeatable_block_count: Mutex::default(),
+        block_heights: Mutex::default(),
     });
     let store = Arc::new(SnapshotStore::open(directory.path().join("snapshots")).unwrap());
     let notifier =
@@ -191,6 +200,20 @@ fn service_gets_no_block_of_a_version_that_it_lacks() {
     let outage = applier.attach_service().and_then(|()| applier.apply_blocks()).unwrap_err();
     assert_eq!((outage.state, applier.progress.get_applied_height()), (ServiceState::UnsupportedVersion, 0));
     assert!(outage.message.contains("height 1 has service_version 2, but the service supports only [1]"));
+}
+
+#[test]
+fn service_repeats_no_block_of_a_version_that_it_lacks() {
+    for (service_version, expected_heights) in [(1, vec![1]), (2, vec![])] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut applier, service, _writer) = create_applier(&directory, create_second_block(), 1, false);
+        assert!(applier.reader.wait_for_height(2, Duration::from_secs(60)));
+        let parameters = stockade_types::Parameters { service_version, ..Default::default() };
+        *lock(&applier.epochs) = TestGroup::with_parameters(4, parameters).epochs;
+        *lock(&service.repeatable_block_count) = 64;
+        assert_eq!(applier.attach_service().is_ok(), service_version == 1);
+        assert_eq!(*lock(&service.block_heights), expected_heights);
+    }
 }
 
 #[test]
