@@ -37,6 +37,8 @@ pub enum NodeError {
     Thread(#[from] io::Error),
     #[error("stopping, because a replica must not vote after a failed write or sync: {0}")]
     StorageFailed(StorageError),
+    #[error("stopping, because no result can be stored until a restart: {0}")]
+    ResultSyncFailed(String),
     #[error(
         "f + 1 members know a recovery that abandoned this replica's log or the newest epochs of its group file; move \
          the data directory away, reset a service that stores its state, and copy a recovered member's group file, and the replica rejoins. To use the \

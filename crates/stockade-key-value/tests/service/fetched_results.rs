@@ -279,3 +279,55 @@ fn recovery_recomputes_the_results_whose_proofs_the_survivor_has_not_stored() {
     (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
     assert_eq!(counters.group.wait_for_result(3, &index), expected);
 }
+
+/// The other members stop before the periodic certification, which is due 4 s after the first one.
+#[test]
+fn survivor_stores_the_proof_that_it_has_served_after_a_delay_or_at_its_stop() {
+    for is_stopped in [false, true] {
+        let mut counters = CounterGroup::start(|_| {});
+        counters.save_with_result(0..4);
+        wait_until("replica 0 has stored a certificate", || {
+            !counters.list_result_files(0, "certificates").is_empty()
+        });
+        let index = counters.save_with_result(0..4).as_u64().unwrap();
+        (usize::from(!is_stopped)..4).rev().for_each(|replica| counters.nodes[replica] = None);
+        wait_until("the proof is stored", || {
+            let inspection = stockade_results::inspect_results(&counters.group.configs[0].data_directory);
+            inspection.unwrap().indexes.proven.contains_height(index)
+        });
+    }
+}
+
+#[test]
+fn failed_sync_of_results_stops_the_replica() {
+    let mut counters = CounterGroup::start(|_| {});
+    counters.wait_for_state(3, "current");
+    // `fdatasync` fails on this device, whichever height starts the first segment.
+    let directory = counters.group.configs[3].data_directory.join("results");
+    fs::create_dir_all(&directory).unwrap();
+    for height in 1..10_000 {
+        std::os::unix::fs::symlink("/dev/null", directory.join(format!("{height:020}.results"))).unwrap();
+    }
+    counters.save_with_result(0..3);
+    let thread = counters.nodes[3].as_mut().unwrap().thread.as_mut().unwrap();
+    wait_until("the replica has stopped", || thread.is_finished());
+    let error = std::mem::replace(thread, std::thread::spawn(|| Ok(()))).join().unwrap().unwrap_err();
+    assert!(error.to_string().contains("no result can be stored until a restart"), "{error}");
+}
+
+#[test]
+fn member_prunes_no_result_whose_root_it_cannot_keep() {
+    let mut counters = CounterGroup::create(enable_retention);
+    // The link makes `open` fail, as a lack of file descriptors would.
+    let path = counters.group.configs[3].data_directory.join(format!("results/{:020}.roots", 1));
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    (0..4).for_each(|replica| counters.start_node(replica));
+    let index = counters.save_with_result(0..4).as_u64().unwrap();
+    counters.group.write_until_pruned(0..3, index);
+    let first_index = counters.group.get_status(0)["first_index"].as_u64().unwrap();
+    counters.group.write_until_pruned(0..3, first_index);
+    assert_eq!(counters.group.get_status(3)["first_index"], 0);
+    fs::remove_file(path).unwrap();
+    counters.group.write_until_pruned(0..4, index);
+}

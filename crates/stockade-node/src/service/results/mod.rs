@@ -8,6 +8,7 @@ mod fetch_queue;
 mod fetching;
 mod missing;
 mod reads;
+mod recent_proofs;
 mod start;
 mod waiting;
 
@@ -39,9 +40,13 @@ pub(crate) use self::{
     reads::{ResultQuery, ResultSection, ResultState},
 };
 use super::{HeldResults, ProofNeed, ServiceState, lock, progress::Progress};
-use crate::notifier::Notifier;
+use crate::{
+    NodeError,
+    notifier::{Notification, Notifier},
+};
 use fetch_queue::{FetchEvent, FetchQueue, PeerState};
 use missing::MissingResults;
+use recent_proofs::RecentProofs;
 
 /// Of pruning, and of the listing of the stored results.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -123,8 +128,17 @@ impl HeldResults {
 impl Results {
     fn run_until_stopped(&self, requests: &mpsc::Receiver<Request>, mut stated_indexes: HeightRanges) {
         let (mut is_failing, mut is_stopped, mut maintenance_due_at) = (false, false, Instant::now());
+        let mut recent_proofs = RecentProofs::default();
         loop {
             let mut outcome = self.sign_new_blocks();
+            if let Some(cause) = outcome.is_err().then(|| self.store.find_sync_failure()).flatten() {
+                return self
+                    .notifier
+                    .send_notification(Notification::Stop(Err(NodeError::ResultSyncFailed(cause))));
+            }
+            if is_stopped || Instant::now() >= maintenance_due_at {
+                outcome = outcome.and(recent_proofs.store_due_proofs(self, is_stopped));
+            }
             if Instant::now() >= maintenance_due_at {
                 outcome = outcome
                     .and(self.prune_store())
@@ -134,7 +148,7 @@ impl Results {
                 maintenance_due_at = Instant::now() + MAINTENANCE_INTERVAL;
             }
             if let (Err(error), false) = (&outcome, is_failing) {
-                tracing::error!(%error, "cannot sync, prune or list the service's results");
+                tracing::error!(%error, "cannot sync, prove, prune or list the service's results");
             }
             if is_stopped {
                 return;
@@ -350,19 +364,23 @@ impl Results {
     }
 
     /// Blocks on the disk, and keeps the roots of the results at `heights`. Returns whether the log may now prune those
-    /// blocks, which it may also after a failure, since the disk may be full.
+    /// blocks, which it may after a failure only while space is low.
     pub fn prepare_pruning(&self, heights: Range<u64>) -> bool {
         if self.prover.get_signer().is_none() {
             return true;
         } else if !self.prover.has_signing_id() {
             return false;
         }
-        let first_height = heights.start.max(self.kept_root_height.fetch_max(heights.end, Ordering::Relaxed));
+        let first_height = heights.start.max(self.kept_root_height.load(Ordering::Relaxed));
         let is_diverged = self.progress.is_disputed()
             || self.progress.find_outage().is_some_and(|outage| outage.state == ServiceState::Diverged);
         if !is_diverged && let Err(error) = self.prover.keep_pruned_roots(first_height..=heights.end - 1) {
             tracing::error!(%error, "cannot keep the roots of the results that are pruned");
+            if !self.reader.get_disk_usage().is_space_low {
+                return false;
+            }
         }
+        self.kept_root_height.fetch_max(heights.end, Ordering::Relaxed);
         true
     }
 
