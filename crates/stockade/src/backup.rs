@@ -176,6 +176,7 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
             report.certified_height
         )
     });
+    let block_count = report.contents.damaged_result_block_count;
     let certificates = (report.unsyncable_block_count > 0).then(|| {
         format!("the certificates of {} blocks (no replica can fetch them)", report.unsyncable_block_count)
     });
@@ -187,6 +188,7 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
             .chain(rebuilt)
             .chain(snapshots)
             .chain(missing)
+            .chain((block_count > 0).then(|| format!("the results of {block_count} blocks")))
             .chain(describe_losses(&report.contents.lost_results, &report.contents.missing_files))
             .collect::<Vec<_>>()
             .join(", "),
