@@ -31,7 +31,7 @@ pub enum FailureKind {
     Behind,
     /// The replica's answer has no proof, and too few other members give it.
     Unconfirmed,
-    /// The replica serves a block whose certificate needs retired keys, and no other evidence has proved it yet.
+    /// The replica serves a block whose certificate needs retired keys or precedes a growth of the group, and no other evidence has proved it yet.
     Unproven,
 }
 

@@ -1,6 +1,6 @@
-//! Confirms blocks whose certificates retired keys could have forged.
+//! Confirms blocks whose certificates retired keys, or the hostile members of a group that has grown, could have forged.
 //!
-//! Invariant: if a certificate has a quorum, or more than `f` attesters, only with retired keys, the client accepts its
+//! Invariant: if a certificate has a quorum, or more than `f` attesters, only with such keys, the client accepts its
 //! summary only with further evidence that the block is final. Either `f + 1` current members return the summary, or, for
 //! history that a quorum has pruned, a chain of summaries leads from it to the epoch's closing block or to a distant
 //! descendant that a correct member has attested. Each part of that chain may come from any member or follower.
@@ -83,7 +83,7 @@ impl Group {
             return Ok(());
         }
         let detail = format!(
-            "the certificate of height {} rests on retired keys of epoch {}, and fewer than {} current members confirm its block. \
+            "the certificate of height {} rests on retired keys or on the smaller group of epoch {}, and fewer than {} current members confirm its block. \
              Unless its descendants link it to the end of that epoch, only this replica's GET /v1/messages returns its \
              messages, unverified",
             summary.height,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, MemberSet, Membership, PublicKey,
-    ReceiptError, ReplicaId, is_bug_planted,
+    ReceiptError, ReplicaId, Thresholds, is_bug_planted,
 };
 
 /// The lowest view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
@@ -157,26 +157,35 @@ impl EpochChain {
             .collect()
     }
 
-    /// Returns whether retired keys and the hostile members alone could have attested the summary of `certificate`.
-    pub fn rests_on_retired_keys(&self, certificate: &Certificate) -> bool {
-        let (epoch, newest) = (certificate.block.epoch, self.get_newest());
-        let Some(membership) = self.get_membership(epoch).filter(|_| epoch < newest.epoch.number) else {
-            return false;
-        };
-        let attesters = certificate.signatures.iter().filter(|vote| vote.attests_summary);
-        let current =
-            attesters.map(|vote| vote.signer).collect::<MemberSet>() - self.get_retired_members(epoch);
-        current.len() <= membership.thresholds.max_faulty
+    /// Returns the thresholds of the closed `epoch`, and how many of `signers` are certainly correct. Retired keys may have
+    /// leaked, and all hostile members of the newest epoch may have been members of `epoch`, even if it tolerated fewer.
+    fn count_correct_signers(&self, epoch: u64, signers: MemberSet) -> Option<(Thresholds, usize)> {
+        let newest = self.get_newest();
+        let thresholds = self.get_membership(epoch).filter(|_| epoch < newest.epoch.number)?.thresholds;
+        let hostile_count = thresholds.max_faulty.max(newest.thresholds.max_faulty);
+        let current_count = (signers - self.get_retired_members(epoch)).len();
+        Some((thresholds, current_count.saturating_sub(hostile_count)))
     }
 
-    /// Returns whether `certificate` has a quorum only with retired keys. They could have completed the commit votes for a
-    /// block that a view change dropped.
+    /// Returns whether `epoch` is closed, and retired keys and the hostile members alone could be all of `signers`.
+    pub fn may_lack_correct_signer(&self, epoch: u64, signers: MemberSet) -> bool {
+        self.count_correct_signers(epoch, signers).is_some_and(|(_, correct_count)| correct_count == 0)
+    }
+
+    /// Returns whether retired keys and the hostile members alone could have attested the summary of `certificate`.
+    /// After the group has grown, that can hold without any retired key.
+    pub fn rests_on_retired_keys(&self, certificate: &Certificate) -> bool {
+        let attesters = certificate.signatures.iter().filter(|vote| vote.attests_summary);
+        self.may_lack_correct_signer(certificate.block.epoch, attesters.map(|vote| vote.signer).collect())
+    }
+
+    /// Returns whether retired keys, or the further hostile members that a grown group tolerates, could have completed the
+    /// commit votes for a block that a view change dropped. A block is final once `q - f` correct members have voted.
     pub fn needs_retired_keys(&self, certificate: &Certificate) -> bool {
-        let epoch = certificate.block.epoch;
-        let closed_membership = self.get_membership(epoch).filter(|_| epoch < self.get_newest().epoch.number);
-        closed_membership.is_some_and(|membership| {
-            let signers: MemberSet = certificate.signatures.iter().map(|vote| vote.signer).collect();
-            (signers - self.get_retired_members(epoch)).len() < membership.thresholds.quorum
+        let (epoch, signers) =
+            (certificate.block.epoch, certificate.signatures.iter().map(|vote| vote.signer));
+        self.count_correct_signers(epoch, signers.collect()).is_some_and(|(thresholds, correct_count)| {
+            correct_count < thresholds.quorum - thresholds.max_faulty
         })
     }
 

@@ -1,4 +1,4 @@
-//! A group of 13 removes one member at every tenth height, until the removed keys are a quorum of epoch 0.
+//! A group of 13 removes one member at every tenth height, until the removed keys are a quorum of epoch 0. Others grow.
 
 use std::sync::Arc;
 
@@ -85,4 +85,29 @@ fn ignores_known_proofs_and_rejects_gaps_and_substituted_epochs() {
         assert_eq!(epochs.append_proof(proofs[0].clone()), Ok(()));
     }
     assert_eq!(epochs.get_proofs(), &proofs[..1]);
+}
+
+/// Returns the fewest signatures with which a certificate of a group that has since grown neither rests on nor needs
+/// retired keys.
+fn count_required_signatures(old_count: usize, new_count: usize) -> [Option<usize>; 2] {
+    let (group, grown) = (TestGroup::new(old_count), TestGroup::new(new_count));
+    let mut epochs = group.epochs.clone();
+    let epoch =
+        Epoch { number: 1, previous: group.membership.epoch_digest, ..grown.membership.epoch.clone() };
+    epochs.append_proof(group.create_epoch_proof(epoch).into()).unwrap();
+    let block = BlockRef { epoch: 0, view: 0, height: 1, digest: Digest::ZERO };
+    [EpochChain::rests_on_retired_keys, EpochChain::needs_retired_keys].map(|is_weak| {
+        (1..=old_count)
+            .find(|&count| !is_weak(&epochs, &sign_certificate(&group, 0..count, block, Digest::ZERO)))
+    })
+}
+
+#[test]
+fn certificate_of_a_closed_epoch_must_outweigh_the_hostile_members_of_the_grown_group() {
+    assert_eq!(count_required_signatures(4, 6), [Some(2), Some(3)]);
+    assert_eq!(count_required_signatures(4, 7), [Some(3), Some(4)]);
+    assert_eq!(count_required_signatures(4, 10), [Some(4), None]);
+    assert_eq!(count_required_signatures(13, 16), [Some(6), Some(10)]);
+    assert_eq!(count_required_signatures(13, 28), [Some(10), None]);
+    assert_eq!(count_required_signatures(13, 40), [None, None]);
 }

@@ -1,7 +1,7 @@
 //! `verify --confirm`: asks the current members whether their log has what a verified document states.
 //!
-//! Invariant: a confirmation rests on a correct current member, so neither retired keys nor a history that a recovery
-//! has abandoned yield one.
+//! Invariant: a confirmation rests on a correct current member, so neither retired keys, nor a quorum of an earlier and
+//! smaller epoch, nor a history that a recovery has abandoned yield one.
 
 use anyhow::{Context, bail, ensure};
 use stockade_accountability::EvidenceReport;
@@ -20,7 +20,11 @@ pub enum Claim {
         root: Digest,
         rests_on_retired_keys: bool,
     },
-    Sanction(Verdict),
+    Sanction {
+        verdict: Verdict,
+        /// The accused is a current member, and the hostile members of the grown group could be all of its accusers.
+        may_frame_member: bool,
+    },
 }
 
 /// Returns whether `report` lists a sanction of the same key, incarnation and class as `expected`. The log may have ordered
@@ -61,7 +65,7 @@ async fn confirm_sanction(client: &Client, verdict: &Verdict) -> anyhow::Result<
 /// members, or with a chain of summaries to a closing block.
 pub async fn confirm_claim(client: &Client, claim: Claim) -> anyhow::Result<()> {
     match claim {
-        Claim::Sanction(verdict) => confirm_sanction(client, &verdict).await,
+        Claim::Sanction { verdict, .. } => confirm_sanction(client, &verdict).await,
         Claim::Result { index, summary, root, .. } => {
             let current = client.wait_for_proven_result(index).await?.proof.proof;
             ensure!(

@@ -40,14 +40,24 @@ pub(super) fn decode_field(name: &str, text: &str) -> anyhow::Result<Vec<u8>> {
     BASE64_STANDARD.decode(text).with_context(|| format!("{name} is not base64"))
 }
 
-pub(super) fn describe_retired_signers(signers: &[ReplicaId]) -> String {
-    if signers.is_empty() {
-        return String::new();
+/// Returns why valid signatures do not prove a document, or nothing unless it `needs_confirmation`.
+pub(super) fn describe_weak_signatures(
+    needs_confirmation: bool,
+    retired_signers: &[ReplicaId],
+    epochs: &EpochChain,
+) -> String {
+    match retired_signers {
+        _ if !needs_confirmation => String::new(),
+        [] => format!(
+            "\nIt is unverified: the group has grown since, and now tolerates {} hostile members, who could have made it; \
+             --confirm excludes that.",
+            epochs.get_newest().thresholds.max_faulty
+        ),
+        _ => format!(
+            "\nIt rests on the retired keys of replicas {}. Whoever has obtained them since could have made it; --confirm excludes that.",
+            format_ids(retired_signers)
+        ),
     }
-    format!(
-        "\nIt rests on the retired keys of replicas {}. Whoever has obtained them since could have made it; --confirm excludes that.",
-        format_ids(signers)
-    )
 }
 
 pub(super) fn check_field<T: PartialEq + std::fmt::Display>(

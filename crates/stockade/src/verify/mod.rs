@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use stockade_client::Client;
 use stockade_types::{
     EpochChain, EpochProof, Evidence, EvidenceDocument, MAX_PAYLOAD_BYTES, MemberSet, Receipt, ReceiptError,
-    ReplicaId, Verdict,
+    Verdict,
 };
 
 use self::{
@@ -33,7 +33,7 @@ use crate::{
 };
 use document::{
     MessageDocument, UNKNOWN_EPOCH_HINT, VerifiedDocument, check_field, decode_field,
-    describe_retired_signers,
+    describe_weak_signatures,
 };
 
 const MAX_DOCUMENT_BYTES: usize = 64 << 20;
@@ -106,11 +106,18 @@ pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
         // Unlike a receipt, such a proof can be forged with `f` hostile members and a single leaked key.
         ensure!(
             !matches!(claim, Claim::Result { rests_on_retired_keys: true, .. }),
-            "result_proof rests on retired keys: the newest epoch {} has the keys of fewer than {} of its signers; read \
-             the result again, or pass --confirm",
+            "result_proof rests on retired keys, or the group has grown: the newest epoch {} has the keys of fewer than {} \
+             of its signers; read the result again, or pass --confirm",
             epochs.get_newest().epoch.number,
             epochs.get_newest().thresholds.one_honest
         );
+        if let Claim::Sanction { verdict: Verdict { replica, epoch, .. }, may_frame_member: true } = claim {
+            bail!(
+                "the signatures are valid, but they prove nothing against the current replica {replica}: the group has grown \
+                 since epoch {epoch}, and tolerates {} hostile members, who could be all of its accusers; pass --confirm",
+                epochs.get_newest().thresholds.max_faulty
+            );
+        }
         return arguments.format.print_result(&result, text);
     }
     block_on(async {
@@ -152,16 +159,22 @@ fn verify_document(
     let evidence = serde_path_to_error::deserialize::<_, EvidenceDocument>(evidence)?;
     let verdict = evidence.verify(epochs)?;
     let Verdict { replica, public_key, epoch, class, reason, .. } = &verdict;
-    let retired_signers = list_retired_signers(&evidence.evidence, epochs);
+    let (signers, is_member) =
+        (list_signers(&evidence.evidence), epochs.get_newest().members.contains(*replica));
+    let retired_signers = Vec::from_iter((signers & epochs.get_retired_members(*epoch)).iter());
+    // A proof needs no correct signer, since only the accused can make it.
+    let may_lack_correct_accuser = matches!(evidence.evidence, Evidence::ComplaintCertificate(_))
+        && epochs.may_lack_correct_signer(*epoch, signers);
+    let needs_confirmation = may_lack_correct_accuser || !retired_signers.is_empty();
     ensure!(
-        retired_signers.is_empty() || !epochs.get_newest().members.contains(*replica),
+        retired_signers.is_empty() || !is_member,
         "the signatures are valid, but they prove nothing against the current replica {replica}: the keys that replicas {} had in \
          epoch {epoch} are retired, and may have signed later",
         format_ids(&retired_signers)
     );
     let text = format!(
         "Valid evidence against replica {replica} (public key {public_key}) in epoch {epoch}: {reason} ({class:?}){}",
-        describe_retired_signers(&retired_signers)
+        describe_weak_signatures(needs_confirmation, &retired_signers, epochs)
     );
     let mut result = serde_json::to_value(&verdict)?;
     for (name, proven) in result.as_object().into_iter().flatten() {
@@ -171,18 +184,18 @@ fn verify_document(
     }
     (result["valid"], result["kind"]) = (true.into(), "evidence".into());
     result["retired_signers"] = json!(retired_signers);
-    Ok(VerifiedDocument { result, text, claim: Claim::Sanction(verdict) })
+    result["needs_confirmation"] = needs_confirmation.into();
+    let claim = Claim::Sanction { verdict, may_frame_member: may_lack_correct_accuser && is_member };
+    Ok(VerifiedDocument { result, text, claim })
 }
 
-/// Returns the signers of verified `evidence` whose keys the newest epoch does not have.
-fn list_retired_signers(evidence: &Evidence, epochs: &EpochChain) -> Vec<ReplicaId> {
-    let signers: MemberSet = match evidence {
+fn list_signers(evidence: &Evidence) -> MemberSet {
+    match evidence {
         Evidence::Proof(proof) => MemberSet::EMPTY.with(proof.get_culprit()),
         Evidence::ComplaintCertificate(certificate) => {
             certificate.complaints.iter().map(|complaint| complaint.statement.accuser).collect()
         }
-    };
-    (signers & epochs.get_retired_members(evidence.get_epoch())).iter().collect()
+    }
 }
 
 fn verify_receipt(
@@ -211,21 +224,21 @@ fn verify_receipt(
         true => "Payload, nonce and expiry match the message id.",
     };
     let certificate = &receipt.proof.certificate;
+    let needs_confirmation =
+        epochs.rests_on_retired_keys(certificate) || epochs.needs_retired_keys(certificate);
     let retired_signers: Vec<_> = (certificate.signatures.iter().map(|vote| vote.signer))
-        .filter(|&signer| {
-            (epochs.rests_on_retired_keys(certificate) || epochs.needs_retired_keys(certificate))
-                && epochs.get_retired_members(epoch).contains(signer)
-        })
+        .filter(|&signer| needs_confirmation && epochs.get_retired_members(epoch).contains(signer))
         .collect();
     let text = format!(
         "Valid receipt: message {message_id} has index {index} at height {height}, \
          signed by {signature_count} members of epoch {epoch}.\n{payload_note}{}",
-        describe_retired_signers(&retired_signers)
+        describe_weak_signatures(needs_confirmation, &retired_signers, epochs)
     );
     let result = json!({
         "valid": true, "kind": "receipt", "message_id": message_id, "index": index, "height": height, "epoch": epoch,
         "timestamp_ms": summary.timestamp_ms, "signature_count": signature_count,
         "is_payload_checked": is_payload_checked, "retired_signers": retired_signers,
+        "needs_confirmation": needs_confirmation,
     });
     Ok(VerifiedDocument { result, text, claim: Claim::Block(*summary) })
 }

@@ -7,7 +7,7 @@ use stockade_types::{EpochChain, MAX_RESULT_BYTES, ReceiptError, ResultProof, Re
 
 use super::{
     MessageDocument, UNKNOWN_EPOCH_HINT, VerifiedDocument, check_field, confirmation::Claim, decode_field,
-    describe_retired_signers,
+    describe_weak_signatures,
 };
 use crate::output::format_preview;
 
@@ -66,6 +66,7 @@ pub(super) fn verify_result(
     fields["result"] = BASE64_STANDARD.encode(&result).into();
     fields["result_epoch"] = epoch.into();
     fields["result_signature_count"] = signature_count.into();
+    fields["needs_confirmation"] = (is_weak || fields["needs_confirmation"] == true).into();
     let listed = fields["retired_signers"].as_array_mut().context("retired_signers is a list")?;
     listed.extend(Vec::from_iter(
         retired_signers.iter().map(|signer| json!(signer)).filter(|signer| !listed.contains(signer)),
@@ -74,7 +75,7 @@ pub(super) fn verify_result(
         "{prefix}Valid result of message {} at index {index}, signed by {signature_count} members of epoch {epoch}: {}{}",
         inclusion.message_id,
         format_preview(&result),
-        describe_retired_signers(&retired_signers)
+        describe_weak_signatures(is_weak, &retired_signers, epochs)
     );
     Ok(VerifiedDocument {
         result: fields,

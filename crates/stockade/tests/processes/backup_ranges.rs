@@ -2,7 +2,6 @@
 
 use std::{fs, os::unix::process::ExitStatusExt, process::Command, sync::Arc};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use stockade_node::read_key_file;
@@ -16,6 +15,7 @@ use crate::{
     harness::*,
     recovery::damage_pattern,
     retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_large_message},
+    retired_keys::growth::forge_receipt,
 };
 
 pub const ARCHIVE: usize = 3;
@@ -349,23 +349,7 @@ fn confirms_no_receipt_that_a_quorum_of_retired_keys_has_forged() {
     }
     group.start_all();
 
-    let mut receipt: Receipt =
-        borsh::from_slice(&BASE64_STANDARD.decode(reply["receipt"].as_str().unwrap()).unwrap()).unwrap();
-    let message_id = Digest([7; 32]);
-    let root = MerkleTree::from_leaves(vec![message_id]).get_root();
-    let summary = DeliverySummary { root, message_count: 1, ..receipt.proof.summaries[0] };
-    let block = BlockRef { epoch: 0, view: 0, height: summary.height, digest: summary.block };
-    let statement = CommitStatement { block, summary: Some(summary.compute_digest()) };
-    let signing_id = group.read_epochs().get_genesis().signing_id;
-    let signatures = Vec::from_iter(retired_keys.iter().enumerate().map(|(index, key)| CommitSignature {
-        signer: ReplicaId::from_index(index),
-        attests_summary: true,
-        signature: key.sign_statement(signing_id, &statement),
-    }));
-    let certificate = Certificate { block, summary: summary.compute_digest(), signatures };
-    receipt.proof = BlockProof { summaries: vec![summary], certificate }.into();
-    receipt.inclusion = Inclusion { message_id, index: summary.first_index, path: Vec::new() };
-    let forged = json!({"receipt": BASE64_STANDARD.encode(encode(&receipt))});
+    let forged = forge_receipt(&group, &retired_keys, &reply);
     for (name, document) in [("forged.json", forged), ("saved.json", reply)] {
         fs::write(path.join(name), document.to_string()).unwrap();
     }

@@ -1,5 +1,7 @@
 //! Reads of the blocks below a gap of the only archive, after the keys of their certificates have been replaced.
 
+pub mod growth;
+
 use std::fs;
 
 use nix::sys::signal::Signal;

@@ -416,7 +416,7 @@ class Connections:
                 break
         raise ReplicaError(
             "unproven",
-            f"the certificate of height {summary.height} rests on retired keys, "
+            f"the certificate of height {summary.height} rests on retired keys or on a smaller group, "
             f"and only {confirmation_count} members of epoch {epoch.number} confirm its block. Unless its descendants "
             "link it to the end of its epoch, only this replica's GET /v1/messages returns its messages, unverified",
         )

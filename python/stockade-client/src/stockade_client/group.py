@@ -222,20 +222,33 @@ class Group:
         headers = self._closing_headers[epoch_number : epoch_number + 1]
         return (headers[0].height, self._closing_summaries[headers[0].digest]) if headers else None
 
+    def _count_correct_signers(self, epoch: Epoch, signers: set[int]) -> int:
+        """Return how many of `signers`, members of the closed `epoch`, are certainly correct.
+
+        Retired keys may have leaked, and all hostile members of the newest epoch may have been members of `epoch`, even
+        if it tolerated fewer.
+        """
+        hostile_count = max(epoch.get_max_faulty(), self.get_newest_epoch().get_max_faulty())
+        return max(0, len(signers & self.list_members_with_current_keys(epoch)) - hostile_count)
+
     def rests_on_retired_keys(self, certificate: Certificate) -> bool:
-        """Return whether retired keys and the hostile members alone could have attested the certificate's summary."""
+        """Return whether retired keys and the hostile members alone could have attested the certificate's summary.
+
+        After the group has grown, that can hold without any retired key.
+        """
         if certificate.epoch >= self.get_newest_epoch().number:
             return False
-        epoch = self._epochs[certificate.epoch][0]
         attesters = {signer for signer, attests_summary, _ in certificate.votes if attests_summary}
-        return len(attesters & self.list_members_with_current_keys(epoch)) <= epoch.get_max_faulty()
+        return self._count_correct_signers(self._epochs[certificate.epoch][0], attesters) == 0
 
     def needs_retired_keys(self, certificate: Certificate) -> bool:
-        """Return whether retired keys complete the quorum, as they could for a block that a view change dropped."""
+        """Return whether retired keys, or the further hostile members that a grown group tolerates, could have
+        completed the quorum of a block that a view change dropped.
+        """
         if certificate.epoch >= self.get_newest_epoch().number:
             return False
         epoch, signers = self._epochs[certificate.epoch][0], {signer for signer, _, _ in certificate.votes}
-        return len(signers & self.list_members_with_current_keys(epoch)) < epoch.get_quorum()
+        return self._count_correct_signers(epoch, signers) < epoch.get_quorum() - epoch.get_max_faulty()
 
     def list_members_with_current_keys(self, epoch: Epoch) -> set[int]:
         current_keys = {member.public_key for member in self.get_newest_epoch().members}

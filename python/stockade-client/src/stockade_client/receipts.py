@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from .codec import FORMAT_VERSION, Decoder, Summary
 from .errors import VerificationError
-from .group import Group
+from .group import Group, decode_block_proof
 from .hashing import DIGEST_BYTES, TreeLevels, extract_path, verify_multiproof
 from .messages import Message
 
@@ -29,6 +29,9 @@ class Receipt:
     index: int
     height: int
     _block: ProvenBlock = field(repr=False, compare=False)
+    # Set by `verify_receipt` if retired keys, or the hostile members of a group that has grown, could have forged it.
+    # `Client.lookup_message` then shows whether the message is saved.
+    needs_confirmation: bool = field(default=False, repr=False, compare=False)
 
     def to_bytes(self) -> bytes:
         """Return the standalone encoding, which `verify_receipt` accepts. The JSON API has its base64."""
@@ -39,7 +42,10 @@ class Receipt:
 
 def verify_receipt(group: Group, encoding: bytes, message: Message | None = None) -> Receipt:
     """Verify an encoded receipt offline. Without `message`, the caller must check the result's `message_id`."""
-    return decode_receipt(group.group_id, encoding, message, lambda proof: (group.verify_block_proof(proof), proof))
+    receipt = decode_receipt(group.group_id, encoding, message, lambda proof: (group.verify_block_proof(proof), proof))
+    _, certificate = decode_block_proof(receipt._block.block_proof)
+    receipt.needs_confirmation = group.rests_on_retired_keys(certificate) or group.needs_retired_keys(certificate)
+    return receipt
 
 
 def decode_receipt(group_id: bytes, encoding: bytes, message: Message | None, verify_proof: ProofVerifier) -> Receipt:
