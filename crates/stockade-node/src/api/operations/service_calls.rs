@@ -6,6 +6,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_proto::{ErrorCode, MAX_RESULT_INDEXES};
+use stockade_replica::BusyCause;
 use stockade_types::ResultProof;
 
 use super::{
@@ -27,7 +28,9 @@ impl From<ServiceCallError> for ApiError {
             ServiceCallError::Unsupported(_) => ErrorCode::NotFound,
             ServiceCallError::ResultMissing { .. } => ErrorCode::Pruned,
             ServiceCallError::TooLarge { .. } => ErrorCode::TooLarge,
-            ServiceCallError::QueueFull { .. } | ServiceCallError::HeightPassed { .. } => ErrorCode::Busy,
+            ServiceCallError::QueueFull { .. } | ServiceCallError::HeightPassed { .. } => {
+                return Self::new(ErrorCode::Busy, error).with_cause(BusyCause::Service.get_name());
+            }
             ServiceCallError::InvalidQuery(_) => ErrorCode::Invalid,
         };
         Self::new(code, error)
@@ -176,5 +179,20 @@ impl ServiceCalls {
         let answer = gateway.query_state(query, min_height.max(log_height), min_height >= log_height).await?;
         client.unsent_bytes.check_shared_capacity(answer.result.len())?;
         client.unsent_bytes.check_capacity(0, 100).map(|()| answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn query_that_the_service_has_no_time_for_is_busy_with_a_cause() {
+        for error in
+            [ServiceCallError::QueueFull { limit: 1 }, ServiceCallError::HeightPassed { min_height: 1 }]
+        {
+            let ApiError { code, details, .. } = error.into();
+            assert_eq!((code, details), (ErrorCode::Busy, vec![("cause", "service".into())]));
+        }
     }
 }
