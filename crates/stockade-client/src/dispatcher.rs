@@ -692,10 +692,18 @@ impl Dispatcher {
 
     fn find_final_error(&self, pending: &Pending) -> Option<ClientError> {
         let error = pending.refusals.find_final_error(&self.membership, &pending.submission.message)?;
-        let others = self.membership.members - pending.refusals.list_claimants(self.membership.epoch.number);
-        // A member that has not refused the message may be an archive, whatever its failure.
-        let may_be_retained = matches!(error, ClientError::Pruned(_)) && !others.is_empty();
-        (!may_be_retained).then_some(error)
+        let member_count = self.membership.members.len();
+        if !matches!(&error, ClientError::Pruned(refusals) if refusals.iter().len() < member_count) {
+            return Some(error);
+        }
+        // Any other member may be an archive. Until it refuses the message, it may return a receipt, and its refusal
+        // alone establishes nothing.
+        let claims = pending.refusals.get_claims(self.membership.epoch.number)?;
+        (claims.iter().len() == member_count).then(|| ClientError::OutcomeUnknown {
+            message_id: pending.submission.message.get_id(),
+            timeout: self.group.config.submit_timeout,
+            failures: claims.clone(),
+        })
     }
 
     fn handle_final_refusal(&mut self, pending: Pending, error: &ClientError) {
@@ -711,7 +719,7 @@ impl Dispatcher {
 
     /// A rejection says nothing about a copy that another replica has admitted, and that may still be saved.
     fn is_conclusive(pending: &Pending, error: &ClientError) -> bool {
-        pending.is_unadmitted() || matches!(error, ClientError::Expired { .. } | ClientError::Pruned(_))
+        pending.is_unadmitted() || !matches!(error, ClientError::Invalid(_) | ClientError::TooLarge(_))
     }
 
     /// If the message's expiry suits only an earlier `max_lifetime_ms`, returns the time until it suits the current one,

@@ -375,8 +375,7 @@ async fn ask_members<Q: Query>(
                 if let Some(error) = Q::REFUSAL_CODES.iter().find_map(find_refusal) {
                     let may_be_retained = Q::HAS_PROOFS
                         && matches!(error, ClientError::Pruned(_))
-                        && failures.count_refusals(ErrorCode::Pruned) + claims.len()
-                            < thresholds.member_count;
+                        && failures.count_refusals(ErrorCode::Pruned) < thresholds.member_count;
                     if may_be_retained
                         && failures.count_refusals(ErrorCode::Busy) > 0
                         && started_at.elapsed() < timeout

@@ -76,7 +76,7 @@ impl Refusals {
             .collect()
     }
 
-    fn get_claims(&self, epoch: u64) -> Option<&Failures> {
+    pub fn get_claims(&self, epoch: u64) -> Option<&Failures> {
         self.claims.as_deref().filter(|(claim_epoch, _)| *claim_epoch == epoch).map(|(_, claims)| claims)
     }
 

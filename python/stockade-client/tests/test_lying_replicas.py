@@ -344,9 +344,15 @@ def test_resubmission_gets_the_receipt_of_the_only_archive(create_mocked_client,
     expected = client.submit_message(message := client.create_message(b"archived"))
     handlers = create_refusing_handler(pb.ERROR_CODE_PRUNED)
     assert create_mocked_client(handlers, replicas=range(3)).submit_message(message) == expected
-    for last_code in (pb.ERROR_CODE_PRUNED, pb.ERROR_CODE_EXPIRED):
-        with pytest.raises(PrunedError):
+    for last_code, error_type in [(pb.ERROR_CODE_PRUNED, PrunedError), (pb.ERROR_CODE_EXPIRED, OutcomeUnknownError)]:
+        with pytest.raises(error_type, match="replied pruned"):
             create_mocked_client({**handlers, 3: create_refusing_handler(last_code)}, range(4)).submit_message(message)
+
+
+def test_negative_lookup_of_the_only_archive_does_not_count_as_pruned(create_mocked_client):
+    client = create_mocked_client({"Lookup": report_pruned}, range(3))
+    with pytest.raises(UnavailableError, match="possible archive"):
+        client.lookup_message(client.create_message(b"unsaved"))
 
 
 def withhold_response(forward, request, context):

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup};
-use stockade_types::Message;
+use stockade_client::{ClientConfig, ClientError, ErrorCode, FailureKind, Lookup};
+use stockade_types::{Digest, Message};
 
 use crate::{
     mock::{Behavior, MockGroup, create_refusing_address},
@@ -82,6 +82,22 @@ async fn one_member_cannot_name_the_cause_of_an_outage() {
         let result = group.create_client(ClientConfig::default()).read_messages(0, 1).await;
         assert!(matches!(result, Err(ClientError::Unavailable(_))), "{code:?}: {result:?}");
     }
+}
+
+/// One member cannot establish `expired` or `unknown`, but it has not said that it lacks the history.
+#[tokio::test(start_paused = true)]
+async fn negative_answer_of_the_only_archive_does_not_count_as_pruned() {
+    let (group, _) = start_with_message(&[PRUNED; 3]);
+    let client = group.create_client(ClientConfig::default());
+    let result = client.lookup_message(Digest([7; 32]), None).await;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+
+    group.lock_log().behaviors[3] = Behavior::Refuse(ErrorCode::Expired);
+    let result = submit_to_first_replica(&client).await.result;
+    let Err(ClientError::OutcomeUnknown { failures, .. }) = result else { panic!("{result:?}") };
+    let codes = Vec::from_iter(failures.iter().map(|failure| failure.kind));
+    assert!(codes.contains(&FailureKind::Refused(ErrorCode::Expired)), "{failures}");
+    assert_eq!(group.lock_log().submission_counts[..4], [1; 4]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -247,9 +247,8 @@ class QueryRun(Generic[T, Claim]):
             if is_refusal_established(failures, code, negative_count, epoch):
                 if code == "pruned" and list_claimants(failures, "unproven"):
                     return Established(UnavailableError(self._describe_outcome("served without sufficient proof")))
-                answer_count = len(list_claimants(failures, code)) + negative_count
-                if code == "pruned" and query.HAS_PROOFS and answer_count < len(epoch.members):
-                    error = UnavailableError(self._describe_outcome("a possible archive has failed"))
+                if code == "pruned" and query.HAS_PROOFS and len(list_claimants(failures, code)) < len(epoch.members):
+                    error = UnavailableError(self._describe_outcome("a possible archive has failed or has no proof"))
                     return None if list_claimants(failures, "busy") else Established(error)
                 return Established(error_type(self._describe_outcome(code)))
         return None

@@ -356,7 +356,10 @@ class ChunkSubmission:
         for tag, code in established:
             claimants = self._claimants.pop((tag, code))
             if is_confirmed and tag in self._pending and not (is_deferred and code == "invalid"):
-                self._fail_message(tag, FINAL_ERRORS[code], f"replicas {sorted(claimants)} replied {code}")
+                # Any other member may be an archive, whose refusal alone establishes nothing.
+                is_disputed = code == "pruned" and len(claimants) < len(epoch.members)
+                error_type = OutcomeUnknownError if is_disputed else FINAL_ERRORS[code]
+                self._fail_message(tag, error_type, f"replicas {sorted(claimants)} replied {code}")
 
     def _compute_lifetime_delay_s(self) -> float:
         """Return the time for which all pending expiries suit only an earlier `max_lifetime_ms`, or else 0.
