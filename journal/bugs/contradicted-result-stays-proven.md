@@ -10,6 +10,8 @@ or with a reset, after which both sides of a split served their proven results a
 **Fix.** Each stored result that no quorum has signed is [compared with the other members' roots](../contradicted-results.md). The finding is stored, and ends only
 with a withdrawal or a quorum's explicit answers. The findings' directory is now synced too.
 
+The first version refused every result while the finding stood, also the earlier ones that a quorum had signed. It now refuses those from the first contradicted block on.
+
 **Cost.** None while a quorum signs. After an even split, the right side answers only once the other side has withdrawn its results; a reset alone no longer suffices.
 
 **Tests.** `contradictions::` in `stockade-key-value` and in `stockade-results`, with two planted bugs. `even_split_of_the_results_is_diverged_and_withdraws_none` required that

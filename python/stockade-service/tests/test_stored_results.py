@@ -127,7 +127,9 @@ def test_changed_rule_and_reset_do_not_change_a_result(group):
     assert group.read_results(9) == ["10"] * 4
     for replica in (0, 1):
         group.restart_service(replica, increment=2, deletes_state=False)
-    assert group.save_message() == 10
+    receipt = json.loads(run_command("submit", "--group", group.group_file, "--json", "add"))
+    height = receipt["height"]
+    assert receipt["index"] == 10
     for replica in REPLICAS:
         group.wait_for_service(replica, "diverged")
 
@@ -144,7 +146,6 @@ def test_changed_rule_and_reset_do_not_change_a_result(group):
     # Replicas 0 and 1 have stored a result of the changed rule.
     for replica in REPLICAS:
         group.restart_service(replica, increment=1, deletes_state=True)
-    height = wait_until("replica 2 answers", lambda: group.call_api(2, "/v1/results/10")[1].get("height"))
     for replica in (0, 1):
         group.wait_for_service(replica, "diverged", f"block at height {height} differ")
         command = ["replica", "withdraw-results", "--config", group.get_config_path(replica), "--from-height", height]

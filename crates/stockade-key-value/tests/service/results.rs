@@ -120,7 +120,7 @@ fn results_that_a_quorum_refutes_are_never_served_again_or_replaced() {
 #[test]
 fn even_split_of_the_results_is_diverged_and_withdraws_none() {
     let mut counters = CounterGroup::start(|_| {});
-    counters.save_with_result(0..4);
+    let earlier_index = counters.save_with_result(0..4);
     counters.services[2..].iter().for_each(|service| service.lock_state().offset = 9);
     let saved = counters.group.save_message(0, "add");
     (0..4).for_each(|replica| counters.wait_for_error(replica, CONTRADICTION));
@@ -130,6 +130,7 @@ fn even_split_of_the_results_is_diverged_and_withdraws_none() {
     (2..4).for_each(|replica| counters.wait_for_error(replica, MISMATCH));
     (0..2).for_each(|replica| counters.reset_service(replica, 0));
     for replica in 0..4 {
+        assert_eq!(counters.group.wait_for_result(replica, &earlier_index), "1");
         assert_eq!(counters.group.get(replica, &format!("/v1/results/{}", saved["index"])).0, 503);
         let files = counters.group.configs[replica].data_directory.join("results").read_dir().unwrap();
         assert!(

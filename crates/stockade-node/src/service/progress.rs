@@ -53,7 +53,7 @@ impl Health {
     /// Returns a height at which `f + 1` members had another state than the one from which the service's state derives.
     pub fn get_disputed_height(&self) -> Option<u64> {
         let is_relevant = |height: &u64| Some(*height) != self.obsolete_snapshot_height;
-        self.get_diverged_height().or(self.catch_up.disputed_snapshot_height.filter(is_relevant))
+        self.catch_up.diverged_height.or(self.catch_up.disputed_snapshot_height.filter(is_relevant))
     }
 
     /// Returns a height at which `f + 1` members had another state digest or other results.
@@ -163,7 +163,7 @@ impl Progress {
         if let (None, Some(Contradiction { first_height, .. })) = (previous, contradiction) {
             tracing::error!(
                 height = first_height,
-                "f + 1 members have other results, so the service answers nothing"
+                "f + 1 members have other results, so the service is diverged"
             );
         }
     }
@@ -173,10 +173,12 @@ impl Progress {
         lock(&self.health).contradiction.is_some_and(|found| found.first_height <= height)
     }
 
-    /// Returns whether the service's state is foreign, or `f + 1` members contradict it.
+    /// Returns whether the service's state is foreign, or `f + 1` members contradict it or its stored results.
     pub fn is_disputed(&self) -> bool {
         let health = lock(&self.health);
-        health.get_disputed_height().is_some() || health.foreign_height.is_some()
+        health.get_disputed_height().is_some()
+            || health.foreign_height.is_some()
+            || health.contradiction.is_some()
     }
 
     pub fn is_running(&self) -> bool {

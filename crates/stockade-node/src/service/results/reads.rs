@@ -146,6 +146,10 @@ impl Results {
     ) -> std::io::Result<ResultState> {
         let (height, index) = (block.height, query.indexes.start);
         let indexes = index..query.indexes.end.min(block.get_end_index());
+        if self.progress.has_contradiction_up_to(height) {
+            let cause = "f + 1 members contradict its results from that block or an earlier one";
+            return Ok(ResultState::Answered(Err(describe_failure(index, cause))));
+        }
         let report_damage = || {
             ResultState::Damaged(
                 height,
