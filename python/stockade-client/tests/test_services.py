@@ -4,13 +4,14 @@ import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from test_lying_replicas import abort_call
 
 from stockade_client import NotFoundError, UnavailableError, queries
 from stockade_client import stockade_pb2 as pb
-from stockade_client.services import StateQuery
+from stockade_client.services import QueryResult, StateQuery
 
 
 def create_service(result=None, applied_height=0, ignores_min_height=False):
@@ -121,6 +122,17 @@ def test_busy_exact_round_is_not_followed_by_a_round_at_any_height(create_mocked
     handlers[3] = {"Query": lambda _forward, _request, context: abort_call(context, "unavailable", "stopped")}
     create_mocked_client(handlers, range(4)).query_service(b"height")
     assert requested_heights.count(0) == 1, requested_heights
+
+
+def test_late_call_of_the_first_round_asks_for_no_exact_height(client):
+    query = StateQuery(b"key", 5, is_default_height=False)
+    query.prepare_retry(
+        [QueryResult(b"%d" % height, height) for height in (10, 11, 12)], client.group.get_newest_epoch()
+    )
+    requests = []
+    connections = SimpleNamespace(call_method=lambda *call: requests.append(call[2]) or pb.QueryResponse(height=99))
+    query.ask_replica(connections, 0, 1)
+    assert [request.min_height for request in requests] == [5]
 
 
 def test_at_most_eight_queries_ask_for_an_exact_height_at_a_time(create_mocked_client, monkeypatch):

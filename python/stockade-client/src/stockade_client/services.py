@@ -42,18 +42,20 @@ class StateQuery(Query[QueryResult, QueryResult]):
         self.description = f"service query at min_height {min_height}"
         self._query, self._min_height, self._is_default_height = query, min_height, is_default_height
         self._requested_height, self._height_margin = min_height, MIN_HEIGHT_MARGIN
+        # A call of the previous round can start late, so `_requested_height` gets this value only with a permit.
+        self._next_height = min_height
         self._busy_count = 0
         self._permit: threading.Semaphore | None = None
 
     def wait_for_turn(self, connections: Connections, timeout_s: float) -> None:
         """A service answers few queries at one height, so more rounds at once would all fail."""
-        if self._permit or self._requested_height == self._min_height:
-            return
-        permits = connections.exact_query_permits
-        if not (is_acquired := permits.acquire(blocking=False)):
-            # The height is outdated after the wait.
-            is_acquired, self._requested_height = permits.acquire(timeout=timeout_s), self._min_height
-        self._permit = permits if is_acquired else None
+        if not self._permit and self._next_height != self._min_height:
+            permits = connections.exact_query_permits
+            if not (is_acquired := permits.acquire(blocking=False)):
+                # The height is outdated after the wait.
+                is_acquired, self._next_height = permits.acquire(timeout=timeout_s), self._min_height
+            self._permit = permits if is_acquired else None
+        self._requested_height = self._next_height
 
     def release_permit(self) -> None:
         if self._permit:
@@ -88,23 +90,23 @@ class StateQuery(Query[QueryResult, QueryResult]):
         """A recovery discards the verified blocks, and the log may now end below their height."""
         verified_height = summary.height if (summary := connections.newest_summary) else 0
         if self._is_default_height and verified_height < self._min_height:
-            self._min_height = self._requested_height = verified_height
+            self._min_height = self._requested_height = self._next_height = verified_height
 
     def prepare_retry(self, claims: list[QueryResult], epoch: Epoch) -> float:
         """A value that changes often differs between heights. Services below min_height answer at exactly it."""
         heights = sorted(claim.height for claim in claims)
         is_exact = self._requested_height > self._min_height
         if is_exact and len(heights) < epoch.get_quorum() <= len(heights) + self._busy_count:
-            self._requested_height += random.randint(*BUSY_HEIGHT_DELAYS)
+            self._next_height += random.randint(*BUSY_HEIGHT_DELAYS)
             return 0
         if len(heights) < epoch.get_quorum():
-            self._requested_height = self._min_height
+            self._next_height = self._min_height
             return super().prepare_retry(claims, epoch)
         reached_height = heights[-1 - epoch.get_max_faulty()]
         if is_exact:
             round_block_count = self._height_margin + reached_height - self._requested_height
             self._height_margin = min(2 * round_block_count, MAX_HEIGHT_MARGIN)
-        self._requested_height = reached_height + self._height_margin
+        self._next_height = reached_height + self._height_margin
         return 0
 
 
