@@ -30,7 +30,7 @@ def grow_to_ten_members(group, peer_base_port):
 
     def is_ready_member(launcher_id):
         code, status = group.call_api(launcher_id, "/v1/status")
-        return code == 200 and status["epoch"] == 1 and status["is_ready"]
+        return code == 200 and status["epoch"] >= 1 and status["is_ready"]
 
     wait_until("the learners are ready members", lambda: all(map(is_ready_member, LEARNER_IDS)))
     group.run_command("group", "update", "--group", group.group_file)

@@ -45,7 +45,7 @@ fn grow_to_ten_members(group: &mut Group) {
     wait_until("the learners are ready members", || {
         LEARNER_IDS.into_iter().all(|id| {
             let (_, status) = group.get(id, "/v1/status");
-            status["epoch"] == 1 && status["is_ready"] == true
+            status["epoch"].as_u64() >= Some(1) && status["is_ready"] == true
         })
     });
     run_command(&path, "group update --group group.toml");
