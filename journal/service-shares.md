@@ -25,7 +25,7 @@ Options without a figure were compared by reasoning.
 | | The leader states its rate | A member cannot check it: the only safe bound is the lowest stated rate, which the leader can state itself |
 | | Members repeat the rate that they derive, and use three quantiles | **Chosen.** A unit test checks their order in 5,000 random groups |
 | Transport | A frame of its own | A further packet per peer and change |
-| | 7 to 20 bytes in the statuses that carry no slice | **Chosen.** No further packet, and no byte in a group without services |
+| | About 12 bytes in the statuses that carry no slice | **Chosen.** No further packet, and no byte in a group without services |
 
 ## Steps
 
@@ -37,6 +37,8 @@ The first two rows are simulated, with round trips of 100 ms.
 | Two liars made the group follow one lagging service, which stated 25% of its rate: 68 of 750 honest messages were refused | It states at least 40%. Queries may take half of a service's time, so 50% would not always drain a backlog | 21 refused. That load exceeds an equal share of 32% of the slowest service's rate |
 | On real processes, a step from 25 to 4,000 messages/s, near the rate of Python counters on four busy cores, had 888 to 3,215 refusals in four runs, and none before. Blocks of one message had measured 2 to 10 ms of jitter as its cost | The capacity is also stated at each submission, instead of every 200 ms | 0 to 3,083 |
 | The first large blocks diluted that estimate only slowly: 1,018, 611 and 444 µs against the true 200 | Blocks are weighted by their messages, unless the service is behind | 0, 0, 0 and 1,014 |
+| In the simulator, one member restarted beside filler, and the view rose from 0 to 4. The filler always waits, so that member's count of it would stay too low for ever | Members state whom they excuse, and `f + 1` statements count. Counts also fade over 30 s | Still view 4, with a lag of 17.5 s |
+| That was the second cause. The first: the starting member and the filler both stated no limit, so no quorum stated one, and the leader ordered all filler | The leader's quantile counts absent members as faulty | No view change, lag 3.9 s |
 
 ## Results
 

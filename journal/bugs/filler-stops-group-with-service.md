@@ -10,4 +10,4 @@ The same case now saves every honest message.
 
 **Tests.** `filler_uses_only_its_share_of_nearly_equal_services`, `leader_that_orders_its_filler_beyond_the_share_is_replaced` and the others in the simulator's `service_shares.rs`. Its expected failures show what remains.
 
-**Cost.** Up to 20 bytes in the statuses without a slice, in groups with a service, and more `busy` at the start of a burst.
+**Cost.** About 12 bytes in the statuses without a slice, in groups with a service, and more `busy` at the start of a burst.

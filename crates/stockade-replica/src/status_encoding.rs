@@ -99,8 +99,9 @@ impl BorshSerialize for Status {
         acknowledged.iter().flatten().try_for_each(|sequence| write_varint(sequence, writer))?;
         batch.iter().try_for_each(|batch| batch.serialize(writer))?;
         (services.iter().flat_map(|statement| [statement.own, statement.group]))
-            .flat_map(|capacity| [capacity.message_time_ns, capacity.max_wait_ms])
+            .flat_map(|capacity| [capacity.message_time_ns, capacity.max_wait_ms.into()])
             .try_for_each(|value| write_varint(&value, writer))?;
+        services.iter().try_for_each(|statement| write_varint(&statement.excused_members, writer))?;
         votes.iter().try_for_each(|vote| write_vote(vote, height, writer))
     }
 }
@@ -163,7 +164,11 @@ impl BorshDeserialize for Status {
             },
             batch: read_optional(has_batch, reader)?,
             services: match has_services {
-                true => Some(ServiceStatement { own: read_capacity(reader)?, group: read_capacity(reader)? }),
+                true => Some(ServiceStatement {
+                    own: read_capacity(reader)?,
+                    group: read_capacity(reader)?,
+                    excused_members: read_varint(reader)?,
+                }),
                 false => None,
             },
             votes: (0..vote_count).map(|_| read_vote(position.height, reader)).collect::<Result<_, _>>()?,

@@ -183,7 +183,7 @@ mod tests {
     #[test]
     fn largest_status_fits_a_datagram() {
         let (digest, signature) = (Digest::ZERO, Signature([0; 64]));
-        let capacity = crate::ServiceCapacity { message_time_ns: u32::MAX, max_wait_ms: u32::MAX };
+        let capacity = crate::ServiceCapacity { message_time_ns: u32::MAX, max_wait_ms: u16::MAX };
         let status = Status {
             position: PeerState {
                 last_recovery: Some(RecoveryId { timestamp_ms: u64::MAX, epoch: u64::MAX }),
@@ -191,7 +191,11 @@ mod tests {
             },
             echo_ms: Some(0),
             acknowledged: Some([u64::MAX; 2]),
-            services: Some(ServiceStatement { own: capacity, group: capacity }),
+            services: Some(ServiceStatement {
+                own: capacity,
+                group: capacity,
+                excused_members: u128::MAX.into(),
+            }),
             votes: [(Phase::Prepare, None), (Phase::Commit, Some(digest))]
                 .map(|(phase, summary)| Vote { phase, height: 1 << 63, digest, summary, signature })
                 .repeat(VOTES_PER_PHASE),
@@ -202,9 +206,7 @@ mod tests {
             ..Status::default()
         };
         let credit = CreditHeader::from_grants([Grant { spent: u64::MAX, granted: u64::MAX }; 4]);
-        assert!(
-            Frame::Control { credit, body: Control::Status(status) }.encode().len()
-                <= MAX_DUPLICATED_FRAME_BYTES
-        );
+        let frame_bytes = Frame::Control { credit, body: Control::Status(status) }.encode().len();
+        assert!(frame_bytes <= MAX_DUPLICATED_FRAME_BYTES, "frame_bytes={frame_bytes}");
     }
 }

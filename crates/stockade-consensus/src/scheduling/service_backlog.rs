@@ -22,6 +22,8 @@ const FORGETTING_DURATION: Duration = Duration::from_secs(10);
 const LAG_PER_WAIT: u32 = 4;
 /// A shorter wait would not cover the time in which the members learn of a block.
 const MIN_WAIT: Duration = Duration::from_millis(500);
+/// With a longer one, the shares would forget more messages than a lower stated rate makes up for.
+const MAX_WAIT: Duration = Duration::from_secs(10);
 /// Between these fractions of the longest lag, the stated rate falls linearly. A steeper fall would oscillate.
 const SLOWING_LAG_FRACTIONS: [f64; 2] = [0.125, 0.5];
 /// Queries take up to half of a service's time. `f` liars can make the group follow one service that is catching up, so
@@ -150,7 +152,7 @@ impl ServiceBacklog {
 }
 
 fn create_capacity(message_time_s: f64, max_lag: Duration) -> ServiceCapacity {
-    let max_wait_ms = (max_lag / LAG_PER_WAIT).max(MIN_WAIT).as_millis().try_into().unwrap_or(u32::MAX);
+    let max_wait_ms = (max_lag / LAG_PER_WAIT).clamp(MIN_WAIT, MAX_WAIT).as_millis() as u16;
     ServiceCapacity { message_time_ns: (message_time_s * 1e9) as u32, max_wait_ms }
 }
 

@@ -10,7 +10,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use stockade_types::Thresholds;
+use stockade_types::{MemberSet, Thresholds};
 
 use crate::select_largest;
 
@@ -24,13 +24,13 @@ pub struct ServiceCapacity {
     /// The reciprocal of its rate, or 0 for no limit.
     pub message_time_ns: u32,
     /// How long an admitted message may wait for it.
-    pub max_wait_ms: u32,
+    pub max_wait_ms: u16,
 }
 
 /// That of a member without a service.
 impl Default for ServiceCapacity {
     fn default() -> Self {
-        Self { message_time_ns: 0, max_wait_ms: u32::MAX }
+        Self { message_time_ns: 0, max_wait_ms: u16::MAX }
     }
 }
 
@@ -70,16 +70,19 @@ pub struct ServiceStatement {
     pub own: ServiceCapacity,
     /// What it derives from all members' `own`.
     pub group: ServiceCapacity,
+    /// The members that exceed their shares, by its own count of their messages.
+    pub excused_members: MemberSet,
 }
 
 impl ServiceStatement {
+    /// Returns a statement that excuses no member.
     pub(super) fn derive(own: ServiceCapacity, peer_statements: &[Self], thresholds: Thresholds) -> Self {
         let capacities = peer_statements.iter().map(|statement| statement.own).chain([own]);
         let mut group = ServiceCapacity::select_lowest(capacities.clone(), thresholds.one_honest);
         let max_time_ns = u64::from(group.message_time_ns) * 100 / MIN_RATE_PERCENT;
         let slowest_time_ns = ServiceCapacity::select_lowest(capacities, 1).message_time_ns;
         group.message_time_ns = u64::from(slowest_time_ns).min(max_time_ns) as u32;
-        Self { own, group }
+        Self { own, group, excused_members: MemberSet::EMPTY }
     }
 
     pub(super) fn is_limited(self) -> bool {
@@ -99,9 +102,11 @@ pub(super) struct GroupCapacities {
 }
 
 impl GroupCapacities {
+    /// `absent_count` members are down or starting. They count as faulty, so the others that state no limit cannot lift it.
     pub fn derive(
         own: ServiceStatement,
         peer_statements: &[ServiceStatement],
+        absent_count: usize,
         thresholds: Thresholds,
     ) -> Self {
         let statements = peer_statements.iter().chain([&own]);
@@ -111,7 +116,9 @@ impl GroupCapacities {
         Self {
             // At most `f` services are still protected from their own members' clients.
             guaranteed: if guaranteed.is_limited() { guaranteed } else { own.own },
-            enforced: select_capacity(thresholds.quorum),
+            enforced: select_capacity(
+                thresholds.quorum.saturating_sub(absent_count).max(thresholds.one_honest),
+            ),
             tolerated: ServiceCapacity::select_lowest(
                 statements.map(|statement| statement.own),
                 thresholds.quorum,
@@ -129,7 +136,7 @@ mod tests {
             0 => ServiceCapacity::default(),
             1 => ServiceCapacity { message_time_ns: u32::MAX, max_wait_ms: 0 },
             _ => {
-                ServiceCapacity { message_time_ns: random.u32(1..10_000), max_wait_ms: random.u32(..10_000) }
+                ServiceCapacity { message_time_ns: random.u32(1..10_000), max_wait_ms: random.u16(..10_000) }
             }
         }
     }
@@ -141,8 +148,11 @@ mod tests {
         receiver: usize,
         hostile_count: usize,
     ) -> Vec<ServiceStatement> {
-        let draw_statement =
-            |_| ServiceStatement { own: draw_capacity(random), group: draw_capacity(random) };
+        let draw_statement = |_| ServiceStatement {
+            own: draw_capacity(random),
+            group: draw_capacity(random),
+            ..Default::default()
+        };
         let hostile: Vec<_> = (0..hostile_count).map(draw_statement).collect();
         [&correct[..receiver], &correct[receiver + 1..], &hostile].concat()
     }
@@ -160,7 +170,7 @@ mod tests {
             let create_statement = |_| {
                 let own = ServiceCapacity {
                     message_time_ns: random.u32(1..10_000),
-                    max_wait_ms: random.u32(..10_000),
+                    max_wait_ms: random.u16(..10_000),
                 };
                 ServiceStatement { own, ..ServiceStatement::default() }
             };
@@ -171,7 +181,13 @@ mod tests {
             }
             let derive_capacities = |index| {
                 let heard = list_heard_statements(random, &correct, index, hostile_count);
-                GroupCapacities::derive(correct[index], &heard, thresholds)
+                let absent_count = random.usize(..=hostile_count);
+                GroupCapacities::derive(
+                    correct[index],
+                    &heard[..heard.len() - absent_count],
+                    absent_count,
+                    thresholds,
+                )
             };
             let capacities: Vec<_> = (0..correct.len()).map(derive_capacities).collect();
             let select_correct =

@@ -1,7 +1,10 @@
 //! Models a service that divides its time equally among the members whose messages wait (processor sharing).
 //!
-//! Invariant: a member's *wait*, the time until its messages are applied if no others arrive, rises with each count and
-//! with the time per message. So replicas that assume a slower service never compute a shorter one.
+//! Invariants:
+//! - A member's *wait*, the time until its messages are applied if no others arrive, rises with each count and with the
+//!   time per message. So replicas that assume a slower service never compute a shorter one.
+//! - The counts of a replica that has missed messages approach the others', even those of members that always wait.
+//!
 //! Memory: one value per replica id.
 
 use std::time::Duration;
@@ -9,6 +12,10 @@ use std::time::Duration;
 use stockade_types::{MAX_MEMBERS, ReplicaId};
 
 use super::ServiceCapacity;
+
+/// The time constant with which waiting messages are forgotten. With the default wait, this lets up to 12% more through,
+/// which the services' backlog corrects.
+const FORGETTING_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub(super) struct ServiceQueue {
@@ -49,7 +56,8 @@ impl ServiceQueue {
 
     pub fn apply_messages(&mut self, elapsed: Duration) {
         let share = find_equal_share(self.counts, self.capacity.count_messages(elapsed));
-        self.counts = self.counts.map(|count| (count - share).max(0.0));
+        let decay = (-elapsed.div_duration_f64(FORGETTING_DURATION)).exp();
+        self.counts = self.counts.map(|count| (count - share).max(0.0) * decay);
     }
 
     /// Returns the wait of `member` with `added_count` further messages, as a multiple of the capacity's longest wait.

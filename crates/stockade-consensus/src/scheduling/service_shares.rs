@@ -27,7 +27,7 @@ use super::{
     LaneQueue, ServiceCapacity, ServiceStatement, service_capacity::GroupCapacities,
     service_queue::ServiceQueue,
 };
-use crate::{Context, tuning::PROGRESS_TIMEOUT};
+use crate::{Context, Peer, tuning::PROGRESS_TIMEOUT};
 
 /// The gaps between these cover that the members learn of blocks and capacities at different times.
 const EXCUSED_WAIT: f64 = 1.25;
@@ -151,12 +151,22 @@ impl ServiceShares {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let statements: Vec<_> =
             context.peers.iter().filter_map(|peer| peer.get_service_statement(now)).collect();
-        if statements.is_empty() && !self.statement.is_limited() && !self.has_limit() {
+        if statements.is_empty()
+            && self.excused_members.is_empty()
+            && !self.statement.is_limited()
+            && !self.has_limit()
+        {
             return;
         }
         self.statement = ServiceStatement::derive(self.statement.own, &statements, thresholds);
+        let is_present = |peer: &&Peer| {
+            (peer.is_responsive(now) && peer.position.is_voter)
+                || peer.get_service_statement(now).is_some_and(|statement| statement.group.is_limited())
+        };
+        let absent_count =
+            thresholds.member_count.saturating_sub(1 + context.peers.iter().filter(is_present).count());
         let GroupCapacities { guaranteed, enforced, tolerated } =
-            GroupCapacities::derive(self.statement, &statements, thresholds);
+            GroupCapacities::derive(self.statement, &statements, absent_count, thresholds);
         for (queue, capacity) in [
             (&mut self.guaranteed, guaranteed),
             (&mut self.enforced, enforced),
@@ -171,8 +181,15 @@ impl ServiceShares {
             let members = context.membership.members.iter().filter(|&member| queue.get_count(member) > 0.0);
             members.filter(|&member| queue.get_relative_wait(member, 0) > min_wait).collect()
         };
-        self.excused_members =
+        self.statement.excused_members =
             select_members(&add_batches(&self.guaranteed, unfinalized_batches), EXCUSED_WAIT);
+        // A replica that has restarted or lagged has counted too few messages.
+        let is_excused_by_peers = |&member: &ReplicaId| {
+            statements.iter().filter(|statement| statement.excused_members.contains(member)).count()
+                >= thresholds.one_honest
+        };
+        self.excused_members = self.statement.excused_members
+            | context.membership.members.iter().filter(is_excused_by_peers).collect();
         let exceeding_members = select_members(&self.tolerated, TOLERATED_WAIT);
         self.record_excesses(
             now,

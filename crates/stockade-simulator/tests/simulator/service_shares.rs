@@ -3,13 +3,13 @@
 //! A hostile member runs the correct code, but hears no statement about the services. So it admits all of its filler,
 //! and as the leader orders it.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use stockade_replica::{
     Admission, BusyCause, ServiceBacklog, ServiceCapacity,
     wire::{Frame, ServiceStatement},
 };
-use stockade_simulator::{HostId, Simulation};
+use stockade_simulator::{Fault, HostId, Simulation};
 use stockade_types::{FinalBlock, MAX_INLINE_MESSAGE_BYTES};
 
 use crate::script::*;
@@ -70,6 +70,8 @@ struct ServiceGroup {
     services: Vec<Option<SimulatedService>>,
     /// The multiple of a service's `message_time` that a hostile member's message takes.
     filler_cost: u32,
+    /// Whether host 0 ignores the batches of all other hosts.
+    is_leader_censoring: Rc<Cell<bool>>,
 }
 
 /// What happened to the honest members' clients and services during a run.
@@ -99,11 +101,14 @@ impl ServiceGroup {
         group
     }
 
-    /// A time of 0 makes a member hostile. It states `get_claim(receiver)` both as its own and as the group's capacity.
+    /// A time of 0 makes a member hostile. It states `get_claim(receiver)` both as its own and as the group's capacity,
+    /// and that every member exceeds its share.
     fn start_unmeasured(message_times_us: &[u64], get_claim: fn(HostId) -> ServiceCapacity) -> Self {
         let mut simulation = start_steady_group(create_wide_area_config(message_times_us.len())).unwrap();
         let is_hostile: Vec<_> = message_times_us.iter().map(|&time_us| time_us == 0).collect();
         (0..is_hostile.len()).filter(|&host| is_hostile[host]).for_each(|host| simulation.mark_hostile(host));
+        let is_leader_censoring = Rc::new(Cell::new(false));
+        let is_censoring = is_leader_censoring.clone();
         simulation.set_frame_filter(move |envelope| {
             let mut frame = Frame::decode(envelope.frame.clone()).unwrap();
             if let Some(status) = get_status_mut(&mut frame) {
@@ -111,18 +116,24 @@ impl ServiceGroup {
                 if is_hostile[envelope.receiver] {
                     status.services = None;
                 } else if is_hostile[envelope.sender] {
-                    status.services = Some(ServiceStatement { own: claim, group: claim });
+                    status.services = Some(ServiceStatement {
+                        own: claim,
+                        group: claim,
+                        excused_members: u128::MAX.into(),
+                    });
                 }
                 envelope.frame = frame.encode();
             }
-            true
+            !(is_censoring.get()
+                && envelope.receiver == 0
+                && matches!(frame, Frame::Batch(_) | Frame::OverdueBatch(_)))
         });
         let create_service = |&time_us: &u64| {
             let message_time = Duration::from_micros(time_us);
             (time_us > 0).then(|| SimulatedService { message_time, ..SimulatedService::default() })
         };
         let services = message_times_us.iter().map(create_service).collect();
-        Self { simulation, services, filler_cost: 1 }
+        Self { simulation, services, filler_cost: 1, is_leader_censoring }
     }
 
     fn run_services(&mut self, is_report_due: bool) {
@@ -218,6 +229,45 @@ fn filler_leaves_more_than_f_unequal_services_current_whatever_the_leader_is_tol
         let mut group = ServiceGroup::start(&[500, 1_000, 2_000, 4_000, 6_000, 0, 0], get_claim);
         group.assert_harmless_filler(&[create_loads(0..5, 7), create_loads(5..7, 1_500)], 3);
     }
+}
+
+/// Meanwhile fewer than a quorum state a limit. Afterwards it has not counted the filler's earlier messages, and
+/// the filler shows it the batches that the leader omits.
+#[test]
+fn member_that_restarts_beside_filler_keeps_the_leader() {
+    let mut group = ServiceGroup::start(&[10_000, 10_000, 10_000, 0], claim_no_service);
+    let loads = [create_loads(0..2, 5), create_loads([3], 1_000)].concat();
+    group.run_loads(&loads, 10);
+    group.simulation.apply_fault(Fault::Crash(2)).unwrap();
+    group.assert_harmless_filler(std::slice::from_ref(&loads), 3);
+    group.simulation.apply_fault(Fault::Restart(2)).unwrap();
+    group.assert_harmless_filler(&[loads], 3);
+}
+
+#[test]
+fn members_that_have_restarted_in_turn_beside_filler_agree_on_a_leader_again() {
+    let mut group = ServiceGroup::start(&[10_000, 10_000, 10_000, 10_000, 10_000, 0, 0], claim_no_service);
+    let filler = create_loads(5..7, 200);
+    for host in (0..5).rev() {
+        group.run_loads(&filler, 4);
+        group.simulation.apply_fault(Fault::Crash(host)).unwrap();
+        group.simulation.apply_fault(Fault::Restart(host)).unwrap();
+    }
+    group.run_loads(&filler, 30);
+    let view = get_highest_view(&group.simulation);
+    let outcome = group.run_loads(&[filler, create_loads(0..5, 5)].concat(), 20);
+    outcome.assert_current_services(5);
+    assert_eq!((outcome.refused_count, get_highest_view(&group.simulation)), (0, view));
+}
+
+/// The leader omits a lane that is within its share, and claims that it is not.
+#[test]
+fn leader_cannot_excuse_its_omission_of_a_lane_within_the_share() {
+    let mut group = ServiceGroup::start(&[0, 2_000, 2_000, 2_000], claim_slowest_service);
+    group.is_leader_censoring.set(true);
+    let outcome = group.run_loads(&create_loads([1], 50), 5);
+    assert!(outcome.refused_count == 0 && outcome.max_latency < Duration::from_secs(3), "{outcome:?}");
+    assert!(get_highest_view(&group.simulation) > 0);
 }
 
 #[test]
