@@ -103,6 +103,7 @@ fn list_warnings(node_status: &NodeStatus) -> Vec<String> {
             "other members' services have another state at height {height}, so nothing is pruned"
         ));
     }
+    warnings.extend(node_status.service.snapshot_store.as_ref().and_then(|store| store.get_creation_error()));
     if node_status.status.clock_offset_ms.unsigned_abs() > MAX_SILENT_CLOCK_OFFSET_MS {
         warnings.push(describe_clock_offset(node_status.status.clock_offset_ms));
     }

@@ -276,7 +276,8 @@ impl Application for RemoteApplication {
     fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
         let response = self
             .runtime
-            .block_on(self.get_client()?.create_snapshot(proto::CreateSnapshotRequest { height }))?;
+            .block_on(self.get_client()?.create_snapshot(proto::CreateSnapshotRequest { height }))
+            .map_err(describe_status)?;
         let mut reader = SnapshotReader {
             runtime: self.runtime.clone(),
             chunks: response.into_inner(),
@@ -345,8 +346,8 @@ struct SnapshotReader {
 
 impl SnapshotReader {
     /// Returns `false` at the end of the stream.
-    fn receive_chunk(&mut self) -> Result<bool, Status> {
-        let chunk = self.runtime.block_on(self.chunks.message())?;
+    fn receive_chunk(&mut self) -> Result<bool, String> {
+        let chunk = self.runtime.block_on(self.chunks.message()).map_err(describe_status)?;
         Ok(chunk.map(|chunk| self.unread = chunk.data).is_some())
     }
 }

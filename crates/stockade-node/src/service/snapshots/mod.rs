@@ -1,7 +1,7 @@
 //! The thread that writes and deletes snapshots.
 //!
-//! Invariant: a failure loses only derived data, so it is logged and the replica continues. A snapshot's signatures
-//! cannot be derived, so their write is repeated until it succeeds.
+//! Invariant: a failure loses only derived data, so it is logged and the replica continues. A failed creation is a
+//! warning until one succeeds. A snapshot's signatures cannot be derived, so their write is repeated until it succeeds.
 //! Memory: one snapshot in creation, a certification per held snapshot, and the replica's window of downloaded chunks.
 
 mod retention;
@@ -11,6 +11,7 @@ mod store;
 
 use std::{
     collections::BTreeMap,
+    fmt::Display,
     io::{self, Read},
     sync::{
         Arc, Mutex,
@@ -47,6 +48,7 @@ enum Job {
 #[derive(Clone)]
 pub(super) struct SnapshotJobs {
     sender: mpsc::Sender<Job>,
+    store: Arc<SnapshotStore>,
     /// The snapshots that are queued or being written.
     pending_count: Arc<AtomicUsize>,
     pub schedule: Arc<Mutex<SnapshotSchedule>>,
@@ -61,7 +63,7 @@ impl SnapshotJobs {
         let ((sender, jobs), pending_count) = (mpsc::channel(), Arc::<AtomicUsize>::default());
         let (schedule, is_stopping) = (Arc::<Mutex<_>>::default(), Arc::<AtomicBool>::default());
         let worker = Worker {
-            store,
+            store: store.clone(),
             reader,
             notifier: notifier.clone(),
             schedule: schedule.clone(),
@@ -73,6 +75,7 @@ impl SnapshotJobs {
         let thread = spawn_thread("snapshots", move || worker.run_jobs(&jobs, &shared_count))?;
         Ok(Self {
             sender,
+            store,
             pending_count,
             schedule,
             notifier,
@@ -94,7 +97,7 @@ impl SnapshotJobs {
 
     /// Skips a snapshot that is not required if the previous one is still being written. Only one thread calls it.
     /// The peers learn of the snapshot before `open_service_state` is called, which can take most of the time.
-    pub fn create_snapshot<E>(
+    pub fn create_snapshot<E: Display>(
         &self,
         source: Arc<SnapshotSource>,
         open_service_state: impl FnOnce() -> Result<ServiceBytes, E>,
@@ -103,7 +106,10 @@ impl SnapshotJobs {
             let report_height =
                 |height| self.notifier.send_storage_input(StorageInput::SnapshotInProgress(height));
             report_height(Some(source.height));
-            let service_state = open_service_state().inspect_err(|_| report_height(None))?;
+            let service_state = open_service_state().inspect_err(|error| {
+                self.store.record_creation_error(source.height, error);
+                report_height(None);
+            })?;
             self.pending_count.fetch_add(1, Ordering::Relaxed);
             self.sender.send(Job::Create(source, service_state)).ok();
         }
@@ -132,6 +138,7 @@ impl Worker {
                 Job::Create(source, service_state) => {
                     if let Err(error) = self.create_snapshot(&source, service_state) {
                         tracing::warn!(height = source.height, %error, "cannot create a snapshot");
+                        self.store.record_creation_error(source.height, &error);
                     }
                     self.notifier.send_storage_input(StorageInput::SnapshotInProgress(None));
                     pending_count.fetch_sub(1, Ordering::Relaxed);

@@ -7,6 +7,7 @@
 
 use std::{
     collections::BTreeMap,
+    fmt::Display,
     fs::{self, File},
     io::{self, Read, Write},
     num::NonZeroU64,
@@ -40,6 +41,7 @@ pub struct SnapshotStore {
     manifests: Mutex<BTreeMap<SnapshotId, Arc<SnapshotManifest>>>,
     /// Its files may be intact, so they are kept until a later snapshot is deleted.
     unreadable: Mutex<Option<UnreadableSnapshot>>,
+    creation_error: Mutex<Option<String>>,
 }
 
 /// A snapshot whose manifest or certification could not be read at the start.
@@ -172,7 +174,12 @@ impl SnapshotStore {
     /// that of one snapshot beside another that has a certification.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
-        let store = Self { directory, manifests: Mutex::default(), unreadable: Mutex::default() };
+        let store = Self {
+            directory,
+            creation_error: Mutex::default(),
+            manifests: Mutex::default(),
+            unreadable: Mutex::default(),
+        };
         let (mut failures, mut has_certification) = (Vec::new(), false);
         for entry in store.directory.read_dir()? {
             let path = entry?.path();
@@ -342,7 +349,19 @@ impl SnapshotStore {
             self.commit_snapshot(id, manifest.clone(), &output.file).map(|()| manifest)
         };
         // A partial file must not keep a full disk full.
-        write_snapshot().inspect_err(|_| drop(self.delete_other_files(None)))
+        let manifest = write_snapshot().inspect_err(|_| drop(self.delete_other_files(None)))?;
+        *lock(&self.creation_error) = None;
+        Ok(manifest)
+    }
+
+    pub fn record_creation_error(&self, height: u64, error: &impl Display) {
+        let message = format!("the snapshot at height {height} has failed, which can stop pruning: {error}");
+        *lock(&self.creation_error) = Some(message);
+    }
+
+    /// Returns why the newest attempt to create a snapshot has failed.
+    pub fn get_creation_error(&self) -> Option<String> {
+        lock(&self.creation_error).clone()
     }
 
     /// Returns how many bytes the file system lacks for the rest of a download.
