@@ -99,3 +99,109 @@ def generate_block(generator: random.Random, schema_change_share):
         generate_schema_change(generator) if generator.random() < schema_change_share else generate_write(generator)
         for _ in range(generator.choice([1, 3, 8]))
     ]
+
+
+class ExpressionService(SqlService):
+    """Has its own function and collation, which the messages of `generate_expression_block` use."""
+
+    def __init__(self, statements=(EVENTS_TABLE,)):
+        super().__init__(statements)
+
+    def answer_query(self, database, query):
+        create_definitions(database)
+        return super().answer_query(database, query)
+
+
+class PreparedService(SqlService):
+    """Equals `ExpressionService`, but has both on every connection."""
+
+    def __init__(self, statements=(EVENTS_TABLE,)):
+        super().__init__(statements)
+
+    def prepare_connection(self, database):
+        create_definitions(database)
+
+
+def create_definitions(database):
+    database.create_function("reverse_text", 1, lambda value: str(value)[::-1], deterministic=True)
+    database.create_collation("by_length", lambda first, second: len(first) - len(second))
+
+
+# A JSON function embeds the result of `json` differently from the same text in a stored row.
+VALUES = ["1", "2.0", "'text'", "'now'", "'[1]'", "json('[1]')", "json('{\"kind\":2}')", "-9223372036854775808", "NULL"]
+TOTAL_EXPRESSIONS = ["json_object('data', first)", "json_array(second)", "first || key", 'length("third")']
+# They fail for some of `VALUES`.
+PARTIAL_EXPRESSIONS = ["json_extract(first, '$.kind')", "abs(second)", "date(first)"]
+
+
+def generate_expression_table(generator: random.Random, name, expressions, collations):
+    choose = generator.choice
+    columns = [f"key {choose(collations)} PRIMARY KEY", f"first {choose(['', 'TEXT', *collations])}", "second"]
+    for column in generator.sample(["derived_0", "derived_1"], generator.randint(0, 2)):
+        clause = choose(["AS ({}) STORED", "GENERATED ALWAYS AS ({}) STORED", "AS ({})", "UNIQUE AS ({}) STORED"])
+        definition = f"{column} {choose(['', 'TEXT', 'REAL'])} {clause.format(choose(expressions))}"
+        columns.insert(generator.randint(0, len(columns)), definition)
+    check = choose(["", "", ", CHECK (\"third\" IS 'third')", f", CHECK ({choose(expressions)} IS NOT 1)"])
+    return f"CREATE TABLE {name} ({', '.join(columns)}{check}) WITHOUT ROWID"
+
+
+def generate_expression_block(generator: random.Random, uses_function, uses_collation):
+    """Return messages with generated columns, constraints that `ADD COLUMN` skips, and indexes on expressions."""
+    choose = generator.choice
+    expressions = TOTAL_EXPRESSIONS + ["reverse_text(first)"] * uses_function
+    collations = ["", "COLLATE NOCASE"] + ["COLLATE by_length"] * uses_collation
+
+    def generate_message():
+        table, key, index = choose(TABLES[:2]), choose(["1", "2", "'a'", "'bb'"]), f"index_{generator.randrange(2)}"
+        if generator.random() < 0.7:
+            replacement = (
+                f"REPLACE INTO {table} (key, first, second) VALUES ({key}, {choose(VALUES)}, {choose(VALUES)})"
+            )
+            update = f"UPDATE {table} SET {choose(COLUMNS[:2])} = {choose(VALUES)} WHERE key = {key}"
+            return choose([replacement, replacement, replacement, update, f"DELETE FROM {table} WHERE key = {key}"])
+        added_column = choose(
+            [
+                f"{choose(['', 'TEXT', 'NOT NULL'])} AS ({choose(expressions + 2 * PARTIAL_EXPRESSIONS)})",
+                f"NOT NULL {choose(['', 'ON CONFLICT IGNORE', 'ON CONFLICT ROLLBACK'])} DEFAULT (-NULL)",
+                choose(["DEFAULT 1", "TEXT DEFAULT TRUE"]),
+            ]
+        )
+        indexed = choose([*expressions, "derived_0", f"second {choose(collations)}"])
+        return choose(
+            [
+                f"ALTER TABLE {table} ADD COLUMN {choose(['third', 'fourth'])} {added_column}",
+                f"ALTER TABLE {table} ADD COLUMN {choose(['third', 'fourth'])} {added_column}",
+                f"CREATE {choose(['', 'UNIQUE '])}INDEX {index} ON {table} ({indexed})",
+                f"DROP INDEX {index}",
+                f"DROP TABLE {table}\n{generate_expression_table(generator, table, expressions, collations)}",
+            ]
+        )
+
+    tables = [generate_expression_table(generator, name, expressions, collations) for name in TABLES[:2]]
+    return [*tables, *(generate_message() for _ in range(6))]
+
+
+ITEMS_TABLE = "CREATE TABLE items (key PRIMARY KEY, value{}) WITHOUT ROWID"
+ENVELOPE_COLUMN = ", envelope TEXT AS (json_object('data', value)) STORED"
+INSERT_ITEMS = "INSERT INTO items (key, value) VALUES (1, '[1]'), (2, 'text')"
+READ_ITEMS = "SELECT * FROM items"
+# The histories of `data/expressions.tar.gz`. The last message of each reads the rows.
+RELEASED_BLOCKS = {
+    "stored": [[ITEMS_TABLE.format(ENVELOPE_COLUMN), INSERT_ITEMS], [READ_ITEMS]],
+    "partial": [[ITEMS_TABLE.format(ENVELOPE_COLUMN), INSERT_ITEMS], [READ_ITEMS]],
+    "subtype": [[ITEMS_TABLE.format(ENVELOPE_COLUMN), INSERT_ITEMS.replace("'[1]'", "json('[1]')")], [READ_ITEMS]],
+    "virtual": [
+        [ITEMS_TABLE.format(ENVELOPE_COLUMN), INSERT_ITEMS],
+        ["ALTER TABLE items ADD COLUMN kind AS (json_extract(value, '$.kind'))", "SELECT key, envelope FROM items"],
+    ],
+    "function": [
+        [ITEMS_TABLE.format(", reversed AS (reverse_text(value)) STORED"), INSERT_ITEMS],
+        ["CREATE INDEX by_text ON items (reverse_text(value))", READ_ITEMS],
+    ],
+}
+RELEASED_PARTIAL_BLOCK = [
+    "UPDATE items SET value = 'lost' WHERE key = 2",
+    "INSERT INTO items (key, value) VALUES (3, 'lost')",
+    ROLLBACK_CONFLICT,
+    STOP_PAYLOAD,
+]

@@ -1,4 +1,4 @@
-"""Opens the databases that earlier releases wrote. `data/create_histories.py` describes them."""
+"""Opens the databases that earlier releases wrote. The scripts in `data/` describe them."""
 
 import io
 import json
@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from sql_histories import SqlService, create_messages
+from sql_histories import RELEASED_BLOCKS, PreparedService, SqlService, create_messages
 from test_model import describe_state, dump_database
 from test_state import encode_snapshot
 
@@ -58,3 +58,24 @@ def test_unrecorded_change_opens_at_once_or_with_the_statements_of_the_refusal(h
     restored = State(service, tmp_path / "restored")
     restored.restore_snapshot(history["height"], io.BytesIO(encode_snapshot(upgraded)))
     assert describe_state(restored) == describe_state(upgraded)
+
+
+@pytest.mark.parametrize("name", RELEASED_BLOCKS)
+def test_expressions_of_0b23896e_keep_their_outcomes_and_snapshot(tmp_path, name):
+    shutil.unpack_archive(Path(__file__).parent / "data/expressions.tar.gz", tmp_path)
+    blocks, snapshot = RELEASED_BLOCKS[name], (tmp_path / f"{name}.snapshot").read_bytes()
+    upgraded, replayed, restored = (State(PreparedService(), tmp_path / own) for own in (f"{name}.db", "new", "reset"))
+    outcomes = json.loads((tmp_path / f"{name}.json").read_text())
+    for height, (block, expected) in enumerate(zip(blocks, outcomes, strict=True), 1):
+        results, digest, _ = replayed.apply_block(height, create_messages(block))
+        assert [[result.decode() for result in results], digest.hex()] == expected
+
+    restored.restore_snapshot(len(blocks), io.BytesIO(snapshot))
+    for state in (upgraded, replayed, restored):
+        outcome = state.apply_block(len(blocks) + 1, create_messages(blocks[-1][-1:]))
+        assert outcome.state_digest == digest
+        # That release's snapshot lacks the inserted value of the generated column.
+        is_corrected = name == "subtype" and state is not restored
+        assert (outcome.results == results[-1:]) == (name != "subtype" or is_corrected)
+        correction = b'["sqlite_generated_values", "items", 1, "[1]", "{\\"data\\":[1]}"]\n'
+        assert encode_snapshot(state) == snapshot + correction * is_corrected

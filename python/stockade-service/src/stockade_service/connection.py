@@ -35,6 +35,9 @@ TRIGGER_DEPTH_ERROR = "too many levels of trigger recursion"
 # The text of the same error in SQLite 3.54.
 NEWER_TRIGGER_DEPTH_ERROR = "triggers nested too deep"
 
+# The errors of a function or collation that a connection lacks.
+MISSING_DEFINITION_ERRORS = ("no such function", "unknown function", "no such collation")
+
 RESERVED_NAMES = {*LOCAL_TABLES, SCHEMA_TABLE, DIGEST_TABLE, WRITTEN_KEYS_TABLE, MESSAGE_SAVEPOINT}
 READ_ACTIONS = {
     sqlite3.SQLITE_FUNCTION,
@@ -79,6 +82,14 @@ def quote_name(name: str, quote: str = '"') -> str:
 def fold_name(name: str) -> str:
     """SQLite ignores only the case of ASCII letters. A service can override the SQL function `lower`."""
     return name.encode().lower().decode()
+
+
+def is_value_error(error: sqlite3.Error) -> bool:
+    """Return whether a constraint or an expression has refused a value, which happens on every replica alike."""
+    is_expression_error = getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_TOOBIG)
+    return isinstance(error, sqlite3.IntegrityError) or (
+        is_expression_error and not str(error).startswith(MISSING_DEFINITION_ERRORS)
+    )
 
 
 def describe_unsupported_action(action: int, first: str, second: str | None) -> str | None:

@@ -15,7 +15,17 @@ from collections.abc import Callable, Iterable, Iterator
 
 from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, WRITTEN_KEYS_TABLE, Connection, quote_name
 from .guards import format_guards, install_delete_tracking
-from .rows import encode_row, encode_table, format_expressions, format_text_cast, read_columns
+from .rows import (
+    encode_correction,
+    encode_row,
+    encode_table,
+    format_expressions,
+    format_text_cast,
+    read_columns,
+    read_key_collations,
+    read_stored_columns,
+    select_stored_rows,
+)
 
 DIGEST_BYTES = 32
 # Bounds the keys per table in memory. A table with more written keys is summed again.
@@ -40,15 +50,6 @@ def hash_row(encoded_row: bytes) -> int:
 
 def sum_hashes(hashes: Iterable[int]) -> bytes:
     return (sum(hashes) % (1 << 8 * DIGEST_BYTES)).to_bytes(DIGEST_BYTES)
-
-
-def read_key_collations(database: Connection, table: str) -> dict[str, str]:
-    """Return the collation of each column of the primary key. All names are quoted."""
-    query = """
-        SELECT info.name, coll FROM pragma_index_list(?, 'main') AS list, pragma_index_xinfo(list.name, 'main') AS info
-        WHERE origin = 'pk' AND key ORDER BY seqno
-    """
-    return {quote_name(name): quote_name(collation) for name, collation in database.run_statement(query, table)}
 
 
 def format_triggers(table: str, columns: list[str], key_columns: Iterable[str], has_foreign_keys: bool) -> set[str]:
@@ -152,13 +153,37 @@ def sum_rows(encoded_rows: Iterable[bytes], sign: int, log_row: RowLogger | None
     return sign * total
 
 
-def look_up_rows(database: Connection, lookup: str, keys: Iterable[tuple[object, ...]]) -> Iterator[bytes]:
+def look_up_rows(
+    database: Connection, lookup: str, keys: Iterable[tuple[object, ...]], encode: Callable[..., bytes] = encode_row
+) -> Iterator[bytes]:
     """Several keys can match one row, which is yielded once."""
     row_hashes = set()
-    for row in (encode_row(*row) for key in keys for row in database.run_statement(lookup, *key)):
+    for row in (encode(*row) for key in keys for row in database.run_statement(lookup, *key)):
         if (row_hash := hashlib.sha256(row).digest()) not in row_hashes:
             row_hashes.add(row_hash)
             yield row
+
+
+def log_corrections(
+    database: Connection, table: str, keys: list[tuple[object, ...]] | None, sign: int, log_row: RowLogger
+) -> None:
+    """Log the STORED generated values of the rows with `keys`, or of all rows. The digest omits those values."""
+    if not any((columns := read_stored_columns(database, table)).values()):
+        return
+    if keys is None:
+        rows: Iterator[bytes] = (encode_correction(table, *row) for row in select_stored_rows(database, table))
+    else:
+        lookup = format_lookup(table, list(columns), read_key_collations(database, table))
+        rows = look_up_rows(database, lookup, keys, encode_correction)
+    for row in rows:
+        log_row(row, sign)
+
+
+def log_table(database: Connection, table: str, columns: list[str], log_row: RowLogger) -> None:
+    """Log all rows as removed."""
+    for row in encode_table(database, table, columns):
+        log_row(row, -1)
+    log_corrections(database, table, None, -1, log_row)
 
 
 def log_replaced_tables(database: Connection, committed: Connection, tables: set[str], log_row: RowLogger) -> None:
@@ -167,8 +192,7 @@ def log_replaced_tables(database: Connection, committed: Connection, tables: set
     tables = tables.union(*set(committed.run_statement(query)).difference(database.run_statement(query)))
     columns = read_columns(committed) if tables else {}
     for table in tables & columns.keys():
-        for row in encode_table(committed, table, columns[table]):
-            log_row(row, -1)
+        log_table(committed, table, columns[table], log_row)
 
 
 def update_digest(database: Connection, committed: Connection, log_row: RowLogger | None = None) -> None:
@@ -195,10 +219,15 @@ def update_digest(database: Connection, committed: Connection, log_row: RowLogge
                 columns = columns or read_columns(database)
                 digest = sum_hashes([sum_rows(encode_table(database, table, columns[table]), 1, log_row)])
                 summed_tables.add(table)
+                if log_row:
+                    log_corrections(database, table, None, 1, log_row)
             else:
                 added = sum_rows(look_up_rows(database, lookup, keys), 1, log_row)
                 removed = sum_rows(look_up_rows(committed, lookup, keys), -1, log_row)
                 digest = sum_hashes([int.from_bytes(digest), added, removed])
+                if log_row:
+                    log_corrections(database, table, keys, 1, log_row)
+                    log_corrections(committed, table, keys, -1, log_row)
             database.run_statement(f"UPDATE {DIGEST_TABLE} SET digest = ? WHERE name = ?", digest, table)
         if log_row:
             log_replaced_tables(database, committed, summed_tables, log_row)

@@ -17,6 +17,9 @@ GUARD_ERROR_PREFIX = "stockade-service refuses this UPDATE: "
 # An upsert reports an index entry without a row with this text. A damaged page has the same code, and another text.
 UPSERT_INDEX_ERROR = "corrupt database"
 INDEX_ERROR_PATTERN = re.compile(r"(row \d+ missing from|non-unique entry in|wrong # of entries in) index ")
+PAGE_ERROR_PREFIX = "*** in database"
+# `integrity_check` of one table stops after this many errors.
+MAX_INTEGRITY_ERROR_COUNT = 100
 
 
 class CorruptIndexError(sqlite3.DatabaseError):
@@ -148,19 +151,52 @@ def list_corruptible_tables(database: Connection) -> set[str]:
     return {name for name in tables if list_boolean_columns(database, name) or can_keep_deleted_row(database, name)}
 
 
-def has_corrupt_index(database: Connection, table: str) -> bool:
+def check_integrity(database: Connection, table: str) -> list[str]:
+    """Return up to `MAX_INTEGRITY_ERROR_COUNT` errors of the table and its indexes, except violations of CHECK."""
     ignores_checks = database.read_pragma("ignore_check_constraints")
     database.run_statement("PRAGMA ignore_check_constraints = ON")
     try:
-        errors = database.run_statement(f"PRAGMA main.integrity_check({quote_name(table)})").fetchall()
-    except sqlite3.OperationalError as error:
-        # The table is absent, or an index calls a function that the service has not created on this connection.
-        if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:
-            raise
-        return False
+        return [text for (text,) in database.run_statement(f"PRAGMA main.integrity_check({quote_name(table)})")]
     finally:
         database.run_statement(f"PRAGMA ignore_check_constraints = {ignores_checks}")
-    return any(INDEX_ERROR_PATTERN.match(text) for (text,) in errors)
+
+
+def list_integrity_errors(database: Connection, table: str) -> list[str]:
+    try:
+        return check_integrity(database, table)
+    except sqlite3.OperationalError as error:
+        # The table is absent, an expression fails for a row, or this connection lacks a function of the service.
+        if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:
+            raise
+        return []
+
+
+def has_corrupt_index(database: Connection, table: str) -> bool:
+    return any(map(INDEX_ERROR_PATTERN.match, list_integrity_errors(database, table)))
+
+
+def list_computed_indexes(database: Connection, table: str) -> list[str]:
+    """Return the indexes with an expression, whose entries can differ from what the stored rows give.
+
+    For example, `json_array(value)` embeds an inserted `json('[1]')` as an array, and the stored text as a string.
+    """
+    query = """
+        SELECT DISTINCT list.name
+        FROM pragma_index_list(?1, 'main') AS list, pragma_index_info(list.name, 'main') AS info
+        WHERE partial OR cid < 0 OR cid IN (SELECT cid FROM pragma_table_xinfo(?1, 'main') WHERE hidden)
+    """
+    return [name for (name,) in database.run_statement(query, table)]
+
+
+def has_damaged_file(database: Connection) -> bool:
+    """Return whether it has an error that no statement can have caused, so that other replicas lack it."""
+    for table in list_tables(database):
+        computed_indexes = list_computed_indexes(database, table)
+        for text in list_integrity_errors(database, table):
+            match = INDEX_ERROR_PATTERN.match(text)
+            if text.startswith(PAGE_ERROR_PREFIX) or (match and text[match.end() :] not in computed_indexes):
+                return True
+    return False
 
 
 def find_corrupted_table(database: Connection, committed: Connection, tables: Iterable[str]) -> str | None:

@@ -29,6 +29,7 @@ def read_pragmas(service: Service) -> dict[str, str]:
         return sqlite3.SQLITE_OK
 
     with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        service.prepare_connection(database)
         database.set_authorizer(record_pragma)
         database.executescript(service.schema)
     return pragmas
@@ -39,14 +40,26 @@ def set_pragmas(database: Connection, pragmas: dict[str, str]) -> None:
         database.run_statement(f"PRAGMA {quote_name(name)} = {quote_name(value)}").fetchall()
 
 
-def configure_connection(database: Connection, pragmas: dict[str, str]) -> None:
+def configure_connection(
+    database: Connection, service: Service, pragmas: dict[str, str], journal_mode: str = "WAL"
+) -> None:
     # A power loss may undo the newest transactions; the replica then replays their blocks. Without recursive
     # triggers, a row that REPLACE deletes would stay in the digest. Queries and snapshots need other connections.
-    required = {"journal_mode": "WAL", "synchronous": "NORMAL", "recursive_triggers": "ON", "locking_mode": "NORMAL"}
+    required = dict(journal_mode=journal_mode, synchronous="NORMAL", recursive_triggers="ON", locking_mode="NORMAL")
     set_pragmas(database, required | {name: value for name, value in pragmas.items() if name not in STORED_PRAGMAS})
     for name, expected in [("journal_mode", "wal"), ("recursive_triggers", 1), ("locking_mode", "normal")]:
         if name in pragmas and database.read_pragma(name) != expected:
             raise ValueError(f"`schema` sets PRAGMA {name} = {pragmas[name]}, but the library needs {required[name]}")
+    with database.restrict_to_service():
+        service.prepare_connection(database)
+
+
+def open_temporary_database(path: str, service: Service, pragmas: dict[str, str]) -> Connection:
+    """The connection creates no file beside `path`, so the caller may unlink it."""
+    database = Connection(path)
+    own_pragmas = {name: value for name, value in pragmas.items() if name != "journal_mode"}
+    configure_connection(database, service, own_pragmas, journal_mode="MEMORY")
+    return database
 
 
 def store_pragmas(database: Connection, pragmas: dict[str, str]) -> None:

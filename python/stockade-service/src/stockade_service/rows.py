@@ -6,6 +6,11 @@ from collections.abc import Iterator
 from .connection import LOCAL_TABLES, SCHEMA_TABLE, Connection, quote_name
 
 Value = int | float | str | bytes | None
+# The values of `hidden` in `pragma_table_xinfo` for generated columns.
+VIRTUAL_COLUMN, STORED_COLUMN = 2, 3
+# A row with this name corrects the STORED generated columns of an earlier row, which a restore has computed again.
+# It has the name of the table, and the values of all its stored columns. No table can have this name.
+CORRECTION_NAME = "sqlite_generated_values"
 
 
 def read_columns(database: Connection) -> dict[str, list[str]]:
@@ -20,6 +25,21 @@ def read_columns(database: Connection) -> dict[str, list[str]]:
         names = database.run_statement("SELECT name FROM pragma_table_info(?, 'main')", table)
         columns[table] = [quote_name(name) for (name,) in names]
     return columns
+
+
+def read_stored_columns(database: Connection, table: str) -> dict[str, bool]:
+    """Return the quoted name of each column that is not virtual, and whether it is generated."""
+    query = "SELECT name, hidden FROM pragma_table_xinfo(?, 'main') WHERE hidden != ?"
+    return {quote_name(name): bool(hidden) for name, hidden in database.run_statement(query, table, VIRTUAL_COLUMN)}
+
+
+def read_key_collations(database: Connection, table: str) -> dict[str, str]:
+    """Return the collation of each column of the primary key. All names are quoted."""
+    query = """
+        SELECT info.name, coll FROM pragma_index_list(?, 'main') AS list, pragma_index_xinfo(list.name, 'main') AS info
+        WHERE origin = 'pk' AND key ORDER BY seqno
+    """
+    return {quote_name(name): quote_name(collation) for name, collation in database.run_statement(query, table)}
 
 
 def format_expressions(columns: list[str], row_name: str) -> str:
@@ -47,6 +67,18 @@ def encode_row(table: str, *values: Value) -> bytes:
     return json.dumps([table, *map(convert_value, values)]).encode()
 
 
+def encode_correction(table: str, *values: Value) -> bytes:
+    """`values` are the results of `format_expressions` for `read_stored_columns`."""
+    return json.dumps([CORRECTION_NAME, table, *map(convert_value, values)]).encode()
+
+
+def select_stored_rows(database: Connection, table: str) -> Iterator[tuple[Value, ...]]:
+    """Return the arguments of `encode_correction` for all rows, in the order of the primary key."""
+    expressions = format_expressions(list(read_stored_columns(database, table)), "source")
+    order = ", ".join(f"source.{name} COLLATE {own}" for name, own in read_key_collations(database, table).items())
+    return database.run_statement(f"SELECT {expressions} FROM main.{quote_name(table)} AS source ORDER BY {order}")
+
+
 def encode_table(database: Connection, table: str, columns: list[str]) -> Iterator[bytes]:
     """Sorts the rows, since the database file itself differs between replicas."""
     query = (
@@ -66,7 +98,15 @@ def decode_text(database: Connection, value: Value) -> str:
     return str(value).encode(errors="surrogateescape").decode(str(database.read_pragma("encoding")))
 
 
+def format_placeholders(values: list[Value]) -> list[str]:
+    return [format_text_cast("?") if isinstance(value, str) else "?" for value in values]
+
+
+def list_parameters(values: list[Value]) -> list[Value]:
+    return [value.encode(errors="surrogateescape") if isinstance(value, str) else value for value in values]
+
+
 def insert_row(database: Connection, table: str, values: list[Value]) -> None:
-    placeholders = ", ".join(format_text_cast("?") if isinstance(value, str) else "?" for value in values)
-    parameters = (value.encode(errors="surrogateescape") if isinstance(value, str) else value for value in values)
-    database.run_statement(f"INSERT INTO main.{quote_name(table)} VALUES ({placeholders})", *parameters)
+    """ABORT overrides the table's conflict clauses, which could skip the row or end the transaction."""
+    statement = f"INSERT OR ABORT INTO main.{quote_name(table)} VALUES ({', '.join(format_placeholders(values))})"
+    database.run_statement(statement, *list_parameters(values))

@@ -11,7 +11,7 @@ import contextlib
 from collections.abc import Collection, Iterator, Sequence
 
 from .connection import LOCAL_TABLES, SCHEMA_TABLE, Connection, quote_name
-from .pragmas import configure_connection, store_pragmas
+from .pragmas import open_temporary_database, store_pragmas
 from .service import Service
 from .tokens import normalize_whitespace
 
@@ -39,8 +39,7 @@ def create_initial_database(service: Service, pragmas: dict[str, str], expected:
 
     `initialize_state` can be slow or import a file, so it runs only if `schema` alone does not create `expected`.
     """
-    database = Connection("")
-    configure_connection(database, {name: value for name, value in pragmas.items() if name != "journal_mode"})
+    database = open_temporary_database("", service, pragmas)
     store_pragmas(database, pragmas)
     database.create_sequence_table()
     database.run_statement("BEGIN")

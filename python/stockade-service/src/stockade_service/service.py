@@ -54,6 +54,12 @@ class Service(ABC):
     supported_versions: Sequence[int] = (INITIAL_VERSION,)
     """The values of `Message.service_version` that `apply_message` handles. It gets no other message."""
 
+    def prepare_connection(self, database: sqlite3.Connection) -> None:  # noqa: B027
+        """Create the SQL functions and collations that tables and indexes use, and run no statement.
+
+        It receives every connection of the library, on any thread. No snapshot completes while one of them is missing.
+        """
+
     def initialize_state(self, database: sqlite3.Connection) -> None:  # noqa: B027
         """Insert the rows that exist before the first block.
 

@@ -10,7 +10,6 @@ A part that corrupts an index runs once more to find the message, which is then 
 import contextlib
 import functools
 import hashlib
-import itertools
 import json
 import marshal
 import operator
@@ -24,7 +23,7 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from . import schema
-from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
+from .column_defaults import KEPT_INTEGERS_ROW, store_boolean_defaults
 from .connection import (
     MESSAGE_SAVEPOINT,
     OUTCOME_TABLE,
@@ -41,6 +40,7 @@ from .digest import (
     drop_digest_triggers,
     get_digest,
     install_digest,
+    log_table,
     refresh_digest,
     reset_last_row_id,
     update_digest,
@@ -49,24 +49,24 @@ from .guards import (
     GUARD_ERROR_PREFIX,
     CorruptIndexError,
     find_corrupted_table,
+    has_damaged_file,
     is_corrupt_index_error,
     list_corruptible_tables,
     list_unguarded_tables,
 )
 from .outcomes import BlockOutcome, count_outcomes, find_outcome, store_outcome
 from .pragmas import configure_connection, read_answer_settings, read_pragmas
-from .rows import decode_row, decode_text, encode_row, encode_table, read_columns
+from .restore import Restorer
+from .rows import CORRECTION_NAME, encode_row, read_columns
 from .schema_checks import check_schema
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
+from .snapshots import MARSHAL_VERSION, SNAPSHOT_HEADER, stream_checked_rows
 
-SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
 MAX_RESULT_BYTES = 64 << 10
 # The replica sends one query at a time. The others are queries that it has abandoned, and that have not yet returned.
 MAX_QUERY_COUNT = 4
 MAX_SPILL_THRESHOLD_PAGES = (1 << 31) - 1
 CANCELLATION_INTERVAL_INSTRUCTIONS = 100_000
-# The bytes of a later version depend on the identity of the objects.
-MARSHAL_VERSION = 2
 
 get_message_fields = operator.attrgetter(*Message.__slots__)
 
@@ -96,6 +96,11 @@ def hash_message(message: Message) -> bytes:
 
 def read_schema_versions(database: Connection) -> tuple[object, object]:
     return database.read_pragma("schema_version"), database.read_pragma("temp.schema_version")
+
+
+def compute_row_range(table: str) -> tuple[bytes, bytes]:
+    """Return the bounds of the encoded rows of `table`."""
+    return encode_row(table).removesuffix(b"]"), encode_row(table)
 
 
 def clear_partial_block(database: Connection) -> None:
@@ -130,7 +135,7 @@ class State:
 
     def _open_connection(self, is_read_only: bool) -> Connection:
         database = Connection(self._path, is_read_only)
-        configure_connection(database, self._pragmas)
+        configure_connection(database, self._service, self._pragmas)
         if database.read_pragma("journal_mode") != "wal":
             raise ValueError(f"database_path {self._path} must be a file, because snapshots read it beside the writer")
         return database
@@ -184,14 +189,13 @@ class State:
             try:
                 # With every current row logged as removed, exactly the earlier rows have a negative sum.
                 for table, columns in read_columns(database).items():
-                    for row in encode_table(database, table, columns):
-                        self._log_row(row, -1)
+                    log_table(database, table, columns, self._log_row)
                 query = f"""
                     SELECT encoded_row FROM {UNDO_TABLE} GROUP BY encoded_row HAVING sum(sign) < 0
-                    ORDER BY encoded_row NOT BETWEEN ? AND ?, encoded_row
+                    ORDER BY encoded_row NOT BETWEEN ? AND ?, encoded_row BETWEEN ? AND ?, encoded_row
                 """
-                schema_range = encode_row(SCHEMA_TABLE).removesuffix(b"]"), encode_row(SCHEMA_TABLE)
-                snapshot.writelines(row + b"\n" for (row,) in database.run_statement(query, *schema_range))
+                bounds = *compute_row_range(SCHEMA_TABLE), *compute_row_range(CORRECTION_NAME)
+                snapshot.writelines(row + b"\n" for (row,) in database.run_statement(query, *bounds))
             finally:
                 database.rollback()
             snapshot.write(KEPT_INTEGERS_ROW)
@@ -308,8 +312,8 @@ class State:
         try:
             result = self._apply_message(message)
         except sqlite3.DatabaseError as error:
-            # If the committed state is intact, the cause is this transaction and not the disk.
-            if not is_corrupt_index_error(error) or self._committed.read_pragma("integrity_check") != "ok":
+            # Unless the disk is the cause, every replica has this error.
+            if not is_corrupt_index_error(error) or has_damaged_file(self._committed):
                 raise
             self._database.rollback()
             return RejectionError(f"{GUARD_ERROR_PREFIX}SQLite would corrupt an index")
@@ -383,16 +387,16 @@ class State:
             database.rollback()
 
     def stream_snapshot(self) -> Iterator[bytes]:
-        """Yield the header once the state is captured, and then one line per row. Blocks are applied meanwhile."""
+        """Yield the header once the state is captured, and then one line per row. Blocks are applied meanwhile.
+
+        Raises `UnrestorableStateError` instead of ending if the lines do not restore to an equal state.
+        """
         with contextlib.closing(self._open_connection(is_read_only=True)) as database:
             database.run_statement("BEGIN")
             check_complete_block(database)
-            columns = read_columns(database)
             yield SNAPSHOT_HEADER
-            for table in columns:
-                yield from (row + b"\n" for row in encode_table(database, table, columns[table]))
-            if has_kept_integers(database, columns):
-                yield KEPT_INTEGERS_ROW
+            directory = Path(self._path).parent
+            yield from stream_checked_rows(database, self._initial_objects, directory, self._service, self._pragmas)
 
     def restore_snapshot(self, height: int, snapshot: IO[bytes]) -> None:
         if (header := snapshot.readline(len(SNAPSHOT_HEADER))) != SNAPSHOT_HEADER:
@@ -411,23 +415,9 @@ class State:
                 self._database.run_statement(f"PRAGMA foreign_keys = {int(self._has_foreign_keys)}")
 
     def _restore_rows(self, snapshot: IO[bytes]) -> None:
-        database, rows = self._database, map(decode_row, snapshot)
-        leading_rows = []
-        for table, values in rows:
-            leading_rows.append((table, values))
-            if table != SCHEMA_TABLE:
-                break
-        record = sorted(row for table, row in leading_rows if table == SCHEMA_TABLE)
-        texts = ([decode_text(database, value) for value in row[1:]] for row in record)
-        changes = {(kind, name): statement for kind, name, statement in texts}
-        objects = [(kind, sql) for (kind, _), sql in schema.apply_changes(self._initial_objects, changes).items()]
-        drop_digest_triggers(database)
-        database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
-        # The snapshot already has the rows that the service's own triggers wrote.
-        schema.replace_schema(database, [statement for kind, statement in objects if kind != "trigger"])
-        insert_snapshot_rows(database, itertools.chain(leading_rows, rows))
-        for kind, statement in objects:
-            if kind == "trigger":
-                database.run_statement(statement)
-        schema.normalize_schema(database, self._initial_objects)
-        refresh_digest(database, self._has_foreign_keys)
+        drop_digest_triggers(self._database)
+        with contextlib.closing(Restorer(self._database, self._initial_objects)) as restorer:
+            for line in snapshot:
+                restorer.add_line(line)
+            restorer.finish_restore()
+        refresh_digest(self._database, self._has_foreign_keys)

@@ -50,11 +50,18 @@ def normalize_whitespace(statement: str) -> str:
     return "".join(parts)
 
 
-def find_column_type(statement: str, column_index: int) -> tuple[int, int]:
-    """Return the span of the token after the column's name in the CREATE TABLE `statement`."""
-    tokens, depth, separator_indexes = list_tokens(statement), 0, []
-    for index, token in enumerate(tokens):
-        depth += (token[0] == "(") - (token[0] == ")")
-        if depth == 1 and token[0] in ("(", ","):
-            separator_indexes.append(index)
-    return tokens[separator_indexes[column_index] + 2].span()
+def list_column_definitions(statement: str) -> list[list[re.Match[str]]]:
+    """Return the tokens of each column of the CREATE TABLE `statement`, and then those of its table constraints.
+
+    Of the text in parentheses, they have only the outer two.
+    """
+    definitions: list[list[re.Match[str]]] = []
+    depth = 0
+    for token in list_tokens(statement):
+        depth -= token[0] == ")"
+        if (depth, token[0]) in ((0, "("), (1, ",")):
+            definitions.append([])
+        elif depth == 1:
+            definitions[-1].append(token)
+        depth += token[0] == "("
+    return definitions
