@@ -17,7 +17,11 @@ use stockade_recovery::{
 use stockade_storage::StorageConfig;
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
-use crate::{files::lock_output_directory, options::GroupOption, output::OutputFormat};
+use crate::{
+    files::lock_output_directory,
+    options::GroupOption,
+    output::{OutputFormat, print_progress},
+};
 
 const CREATE_EXAMPLE: &str =
     "Example:\n  stockade backup create --config config.toml --output-directory backup-1";
@@ -311,7 +315,11 @@ fn restore_member(
             return Ok(restore_stateless_backup(backup, member, policy)?);
         }
     };
-    let first_height = backup.verify()?.first_height;
+    let report = backup.verify()?;
+    if let Some(damage) = describe_damage(&report) {
+        print_progress(format_args!("Damaged in the backup: {damage}"));
+    }
+    let first_height = report.first_height;
     // An empty replica fetches the history from one holder, but those below a stored log then stay unconfirmed.
     ensure!(
         first_height == 1

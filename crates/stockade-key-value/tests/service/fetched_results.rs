@@ -253,9 +253,8 @@ fn result_that_every_service_fails_to_repeat_is_recomputed_from_an_earlier_state
 }
 
 /// The only surviving disk has crashed before it stored the proofs of its last 80 blocks, and the services keep their states.
-#[test]
-fn recovery_recomputes_the_results_whose_proofs_the_survivor_has_not_stored() {
-    let (mut counters, _) = CounterGroup::start_with_old_result();
+/// Returns whether the new disks then recompute those results.
+fn recover_after_unstored_proofs(mut counters: CounterGroup) -> bool {
     counters.nodes = Default::default();
     counters.group.configs.iter_mut().for_each(|config| config.snapshots.interval_blocks = Some(1 << 20));
     let path = counters.list_result_files(0, "certificates").remove(0);
@@ -276,8 +275,30 @@ fn recovery_recomputes_the_results_whose_proofs_the_survivor_has_not_stored() {
 
     counters.services.iter().for_each(|service| service.lock_state().is_down = false);
     (0..4).for_each(|replica| counters.start_node(replica));
-    (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
-    assert_eq!(counters.group.wait_for_result(3, &index), expected);
+    counters.save_with_result(0..4);
+    let is_recomputed =
+        counters.services[1..].iter().any(|service| service.lock_state().restored_height.is_some());
+    if is_recomputed {
+        (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
+        assert_eq!(counters.group.wait_for_result(3, &index), expected);
+    }
+    is_recomputed
+}
+
+#[test]
+fn recovery_recomputes_the_results_whose_proofs_the_survivor_has_not_stored() {
+    assert!(recover_after_unstored_proofs(CounterGroup::start_with_old_result().0));
+}
+
+#[test]
+#[should_panic(expected = "the results need a reset of the services")]
+fn recovery_before_the_first_snapshot_recomputes_the_results_without_stored_proofs() {
+    let counters = CounterGroup::start(|config| config.snapshots.interval_blocks = Some(1 << 20));
+    counters.save_with_result(0..4);
+    wait_until("replica 0 has stored a certificate", || {
+        !counters.list_result_files(0, "certificates").is_empty()
+    });
+    assert!(recover_after_unstored_proofs(counters), "the results need a reset of the services");
 }
 
 /// The other members stop before the periodic certification, which is due 4 s after the first one.

@@ -22,7 +22,8 @@ pub fn run_apply(
     let (config, mut member) = load_member(config_path)?;
     member.has_service = member.has_service.or(has_embedded_service);
     let (backup, recovery) = files.resume_recovery(&member.known_epochs)?;
-    let damage = describe_damage(&backup.verify()?);
+    let backup_report = backup.verify()?;
+    let damage = describe_damage(&backup_report);
     let (outcome, results) = apply_plan_with_report(&recovery, &backup, &member)?;
     let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
     let epoch = epochs.get_newest().epoch.number;
@@ -53,9 +54,17 @@ pub fn run_apply(
         describe_losses(&results.lost_results, &[]).into_iter().map(|loss| format!("Missing: {loss}"));
     let result_notes = lost_results.chain(describe_omitted_results(&results)).map(|line| line + "\n");
     let notes: String = replacement_notes.chain(pruning_note).chain(result_notes).collect();
-    let service_step = format!(
-        "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
-    );
+    // With a snapshot, the replica recomputes them by itself. With a pruned log, a reset would lose the service's state.
+    let must_reset_service = !results.omitted_results.unproven_indexes.is_empty()
+        && backup_report.snapshot_heights.is_empty()
+        && missing_heights.is_empty()
+        && backup_report.damaged_heights.is_empty();
+    let service_step = match must_reset_service {
+        true => "Reset its service first, so that it recomputes the results without a proof".to_owned(),
+        false => format!(
+            "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
+        ),
+    };
     let text = match outcome {
         ApplyOutcome::Recovered => {
             format!("{loss}\nReplica {replica} is ready for epoch {epoch}; start it. {service_step}")
@@ -74,6 +83,7 @@ pub fn run_apply(
     let mut result = json!(report);
     (result["epoch"], result["is_changed"]) = (epoch.into(), (outcome != ApplyOutcome::Unchanged).into());
     result["must_rejoin"] = (outcome == ApplyOutcome::RecoveredWithoutSigningState).into();
+    result["must_reset_service"] = must_reset_service.into();
     result["replaced_logs"] = json!(replaced_logs);
     result["first_height"] = (missing_heights.get_last_height().unwrap_or(0) + 1).into();
     result["held_ranges"] = json!(held_ranges);
