@@ -1,11 +1,11 @@
 """Records how the archives in this directory were made. Each has the files of the release in its name; never regenerate one with later binaries.
 
-    python3 create_fixture.py BINARY_DIRECTORY OUTPUT_DIRECTORY pruned|backfilled|pending|recovered BASE_PORT
+    python3 create_fixture.py BINARY_DIRECTORY OUTPUT_DIRECTORY pruned|backfilled|pending|recovered|gap BASE_PORT
     tar -czSf RELEASE-SCENARIO.tar.gz --owner=0 --group=0 -C OUTPUT_DIRECTORY .
 
 Debian's libfaketime sets the clock back, so that the blocks are in the past everywhere. The keys are public.
-Every scenario ends by killing all four replicas under load, so they hold batches and proposals that are not final.
-A release with the command `backup` then backs up replica 1, or replica 3 of a backfilled group.
+Every scenario ends by killing the running replicas under load, so they hold batches and proposals that are not final.
+A release with the command `backup` then backs up replica 1, or replica 3 in the scenarios `backfilled` and `gap`.
 The configurations lose `retention_s`, because every block has expired when a test runs.
 
 pruned:     Replica 0 has the whole history, replicas 1 and 2 have pruned, and replica 3 has restored a snapshot and
@@ -16,6 +16,9 @@ pending:    The log has a quorum's approvals of epoch 1, but its closing block i
             Try values of KILL_DELAY_S until the kill falls into that interval, which the tests assert.
 recovered:  Replicas 2 and 3 lost their disks, and `recovery` started epoch 1. In storage version 2, replica 2 then
             rejoined in epoch 2.
+gap:        Replicas 1 and 2 have pruned, and keep roots and a window's statement. Replica 0 has the history until it
+            was stopped. Replica 3 is an archive that has skipped the pruned blocks. A follower at BASE_PORT + 9 has every
+            block. It and replica 1 are backed up too. `results.json` has the results and proofs before the last load.
 """
 
 import base64
@@ -34,6 +37,7 @@ from pathlib import Path
 from typing import Any
 
 SCENARIO, BASE_PORT = sys.argv[3], int(sys.argv[4])
+FOLLOWER = 9
 CLOCK_OFFSET_S = -1000 * 86_400
 os.environ["LD_PRELOAD"] = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
 os.environ |= {"FAKETIME": str(CLOCK_OFFSET_S), "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
@@ -220,6 +224,50 @@ def create_recovered_group() -> None:
     start_load()
 
 
+def save_results() -> None:
+    results = []
+    for message in saved_messages:
+        path = f"/v1/results/{message['index']}"
+        wait_until(lambda path=path: send_request(FOLLOWER, path))
+        results.append({"index": message["index"]} | send_request(FOLLOWER, path))
+    (output_directory / "results.json").write_text(json.dumps(results))
+
+
+def create_group_with_gap() -> None:
+    for index in range(4):
+        start_replica(index, has_retention=False)
+    arguments = f"follow --group group.toml --data-directory follower --listen 127.0.0.1:{BASE_PORT + FOLLOWER}"
+    processes[FOLLOWER] = subprocess.Popen(
+        [binary_directory / "stockade", *arguments.split()], cwd=output_directory
+    )
+    for index in list(range(4)) * 4:
+        wait_until(lambda replica=index: save_message(replica, 10, 1_000))
+    # The archive stores the proofs of its results within 5 s.
+    time.sleep(6)
+    stop_replica(3)
+    while saved_messages[-1]["height"] < 270:
+        wait_until(lambda: save_message(1, 10, 1_000))
+    for _ in range(12):
+        wait_until(lambda: save_message(1, 200_000, 1_000))
+    save_results()
+    for index in (1, 2):
+        stop_replica(index)
+        start_replica(index, has_retention=True)
+    wait_until(lambda: save_message(2, 10, 1_000) and has_pruned(1) and has_pruned(2))
+    # The members prune no block from this message on.
+    wait_until(lambda: save_message(0, 10, 60_000))
+    save_results()
+    time.sleep(6)
+    stop_replica(0)
+    start_replica(3, has_retention=False)
+    for index in (1, 2, 3) * 4:
+        wait_until(lambda replica=index: save_message(replica, 10, 60_000))
+    assert len(send_request(3, "/v1/status")["held_ranges"]) == 2
+    save_results()
+    time.sleep(6)
+    start_load()
+
+
 output_directory.mkdir()
 run_command(
     f"init --replicas 4 --output-directory . --base-port {BASE_PORT} --parameter block_interval_ms=10"
@@ -231,13 +279,19 @@ try:
         "backfilled": create_pruned_group,
         "pending": create_pending_group,
         "recovered": create_recovered_group,
+        "gap": create_group_with_gap,
     }[SCENARIO]()
 finally:
     kill_replicas()
 if "backup" in subprocess.check_output(
     [binary_directory / "stockade", "--help"], text=True
 ):
-    create_backup(3 if SCENARIO == "backfilled" else 1, "backup")
+    create_backup(3 if SCENARIO in ("backfilled", "gap") else 1, "backup")
+if SCENARIO == "gap":
+    create_backup(1, "pruned-backup")
+    run_command(
+        "backup create --group group.toml --data-directory follower --output-directory follower-backup"
+    )
 for replica_index in range(4):
     write_config(replica_index, has_retention=False)
 for path in [*output_directory.rglob("ballast"), *output_directory.rglob("*.sock")]:

@@ -1,5 +1,7 @@
 //! Opens groups that earlier releases wrote and left killed under load. `create_fixture.py` describes their content.
 
+mod results;
+
 use std::{
     fs,
     io::{BufRead, BufReader, Write},
@@ -30,6 +32,12 @@ struct Fixture {
 }
 
 impl Fixture {
+    fn reserve_ports(self) -> TcpListener {
+        wait_for_value_within(TIMEOUT, "the ports", || {
+            TcpListener::bind(("127.0.0.1", self.base_port + 8)).ok()
+        })
+    }
+
     fn is_pruned(self) -> bool {
         self.name.ends_with("pruned") || self.is_backfilled()
     }
@@ -165,6 +173,12 @@ fn reads_the_group_file_receipts_and_logs_of_storage_version_2() {
 struct ReplicaProcess(ChildProcess);
 
 impl ReplicaProcess {
+    fn start(directory: &Path, replica: u16) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_stockade-key-value"));
+        command.arg("--config").arg(get_config_path(directory, replica));
+        Self(ChildProcess::start(command.stdin(Stdio::piped()).stdout(Stdio::piped())))
+    }
+
     fn query_store(&mut self, query: &str) -> String {
         writeln!(self.0.stdin.as_mut().unwrap(), "{query}").unwrap();
         BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap()
@@ -223,15 +237,9 @@ fn continue_group(fixture: Fixture, restores_backup: bool) {
     let expected_epoch = fixture.epoch + u64::from(fixture.has_pending_epoch()) + u64::from(restores_backup);
     let send_request =
         |replica, path: &str, body: Option<&Value>| send_request(fixture.base_port + replica, path, body);
-    let _reservation = wait_for_value_within(TIMEOUT, "the ports", || {
-        TcpListener::bind(("127.0.0.1", fixture.base_port + 8)).ok()
-    });
-    let start_replica = |replica| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_stockade-key-value"));
-        command.arg("--config").arg(get_config_path(directory.path(), replica));
-        ReplicaProcess(ChildProcess::start(command.stdin(Stdio::piped()).stdout(Stdio::piped())))
-    };
-    let mut processes: Vec<_> = (0..4).map(start_replica).collect();
+    let _reservation = fixture.reserve_ports();
+    let mut processes: Vec<_> =
+        (0..4).map(|replica| ReplicaProcess::start(directory.path(), replica)).collect();
     // Each entry replica continues its old lane.
     for replica in 0..4 {
         let request = json!({"payload": BASE64_STANDARD.encode(format!("set upgraded-{replica} yes"))});
