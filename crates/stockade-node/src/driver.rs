@@ -419,6 +419,7 @@ impl<P: Protocol> Driver<P> {
         self.protocol
             .handle_input(now, Input::ServiceOutage(node_status.service.is_service_current == Some(false)));
         node_status.health = self.state.health.assess_health(now, &node_status);
+        node_status.health.load_reading = self.state.health.load_meter.newest_reading.clone();
         if let Some(waiting_share) = self.state.health.load_meter.get_new_waiting_share(now.instant) {
             self.protocol.handle_input(now, Input::CpuWait(waiting_share));
         }

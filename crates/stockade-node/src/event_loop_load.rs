@@ -4,7 +4,12 @@
 //! to the protocol's delays. The host's utilization and pressure also count work that does not delay it.
 //! Memory: one reading per [`READ_INTERVAL`] of [`WINDOW`].
 
-use std::{collections::VecDeque, fmt, time::Duration};
+use std::{
+    collections::VecDeque,
+    fmt, fs,
+    path::PathBuf,
+    time::{self, Duration},
+};
 
 use procfs::{FromRead, process::Schedstat};
 use serde::{Deserialize, Serialize};
@@ -18,7 +23,7 @@ const MIN_PERIOD: Duration = Duration::from_secs(3);
 /// A queue whose server is busy for this share of the time holds four inputs on average, and a burst does not drain.
 const MAX_BUSY_SHARE: f64 = 0.8;
 
-/// The field `event_loop` of `GET /v1/status`: shares of the last 10 s.
+/// The field `event_loop` of `GET /v1/status`: shares of the last 10 s, or of the time for which it is unresponsive.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EventLoopLoad {
     /// The event loop was on a core.
@@ -28,6 +33,14 @@ pub struct EventLoopLoad {
 }
 
 impl EventLoopLoad {
+    fn from_readings(first: &Schedstat, last: &Schedstat, period: Duration) -> Option<Self> {
+        let to_share = |duration_ns| Duration::from_nanos(duration_ns).div_duration_f64(period);
+        (period >= MIN_PERIOD).then(|| Self {
+            running_share: to_share(last.sum_exec_runtime.saturating_sub(first.sum_exec_runtime)),
+            waiting_share: to_share(last.run_delay.saturating_sub(first.run_delay)),
+        })
+    }
+
     /// Returns whether the event loop is idle too rarely to keep its delays short.
     pub fn is_saturated(&self) -> bool {
         self.running_share + self.waiting_share >= MAX_BUSY_SHARE
@@ -50,16 +63,41 @@ impl fmt::Display for EventLoopLoad {
     }
 }
 
+/// A thread's scheduler statistics, from which another thread can measure its load. One that gets almost no time on a
+/// core cannot do that itself.
+#[derive(Clone, Debug)]
+pub(crate) struct LoadReading {
+    path: PathBuf,
+    read_at: time::Instant,
+    statistics: Schedstat,
+}
+
+impl LoadReading {
+    pub fn read_current_thread() -> Option<Self> {
+        let path = fs::canonicalize("/proc/thread-self/schedstat").ok()?;
+        Some(Self { statistics: Schedstat::from_file(&path).ok()?, read_at: time::Instant::now(), path })
+    }
+
+    /// Returns the thread's load since this reading, or `None` within [`MIN_PERIOD`].
+    pub fn measure_later_load(&self) -> Option<EventLoopLoad> {
+        let last = Schedstat::from_file(&self.path).ok()?;
+        EventLoopLoad::from_readings(&self.statistics, &last, self.read_at.elapsed())
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
     readings: VecDeque<(Instant, Schedstat)>,
+    pub newest_reading: Option<LoadReading>,
 }
 
 impl LoadMeter {
     /// Returns the load of the calling thread, which must be the same in every call.
     pub fn measure_load(&mut self, now: Instant) -> Option<EventLoopLoad> {
         if self.readings.back().is_none_or(|(read_at, _)| now - *read_at >= READ_INTERVAL) {
-            self.add_reading(now, Schedstat::from_file("/proc/thread-self/schedstat").ok()?);
+            let reading = LoadReading::read_current_thread()?;
+            self.add_reading(now, reading.statistics.clone());
+            self.newest_reading = Some(reading);
         }
         self.compute_load()
     }
@@ -84,18 +122,23 @@ impl LoadMeter {
 
     fn compute_load(&self) -> Option<EventLoopLoad> {
         let ((started_at, first), (ended_at, last)) = (self.readings.front()?, self.readings.back()?);
-        let period = Some(*ended_at - *started_at).filter(|period| *period >= MIN_PERIOD)?;
-        let to_share = |duration_ns| Duration::from_nanos(duration_ns).div_duration_f64(period);
-        Some(EventLoopLoad {
-            running_share: to_share(last.sum_exec_runtime.saturating_sub(first.sum_exec_runtime)),
-            waiting_share: to_share(last.run_delay.saturating_sub(first.run_delay)),
-        })
+        EventLoopLoad::from_readings(first, last, *ended_at - *started_at)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn another_thread_measures_the_thread_that_made_the_reading() {
+        let mut reading = LoadReading::read_current_thread().unwrap();
+        let own_task = fs::read_link("/proc/thread-self").unwrap();
+        assert!(reading.path.ends_with(own_task.join("schedstat")), "{reading:?}");
+        reading.read_at -= MIN_PERIOD;
+        let load = std::thread::spawn(move || reading.measure_later_load()).join().unwrap();
+        assert!(load.is_some_and(|load| load.running_share < 1.0), "{load:?}");
+    }
 
     #[test]
     fn reports_the_shares_of_the_last_window() {

@@ -7,7 +7,7 @@ use serde::Serialize;
 use stockade_types::{HeightRanges, Now};
 
 use crate::{
-    event_loop_load::EventLoopLoad,
+    event_loop_load::{EventLoopLoad, LoadReading},
     problem::{Cause, Problem},
 };
 
@@ -41,6 +41,9 @@ pub(crate) struct Health {
     pub verdict: Verdict,
     /// `None` during the first seconds, and if the kernel keeps no scheduler statistics.
     pub event_loop: Option<EventLoopLoad>,
+    /// The newest reading behind `event_loop`.
+    #[serde(skip)]
+    pub load_reading: Option<LoadReading>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerStatus>,
 }

@@ -117,7 +117,11 @@ impl NodeStatus {
             format!("the replica has not processed input for {age_s} s: it was paused or is overloaded");
         let problem =
             Problem { cause: Cause::Unresponsive, message, since_unix_ms: self.observed_at.unix_ms };
-        Cow::Owned(Health::from_problem(problem, self.health.warnings.clone()))
+        let Health { problem, verdict, .. } = Health::from_problem(problem, Vec::new());
+        // The event loop's wait for a core may be the cause.
+        let later_load = self.health.load_reading.as_ref().and_then(|reading| reading.measure_later_load());
+        let event_loop = later_load.or(self.health.event_loop);
+        Cow::Owned(Health { problem, verdict, event_loop, ..self.health.clone() })
     }
 
     /// Returns the time since the newest block, if an idle group would have delivered another.

@@ -33,6 +33,19 @@ async fn outdated_node_status_supports_no_negative_answer_and_no_readiness() {
 }
 
 #[tokio::test]
+async fn unresponsive_replica_states_the_last_load_of_its_event_loop() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_paused = true;
+    let mut node_status = create_node_status(&TestGroup::new(4), true);
+    node_status.health.event_loop = Some(crate::EventLoopLoad { running_share: 0.125, waiting_share: 0.875 });
+    node_status.observed_at.unix_ms -= 5_000;
+    server.lock_replica().driver.set_node_status(node_status);
+    let status = server.call_json("GET /v1/status", "").await.1;
+    assert_eq!(status["problem"]["cause"], "unresponsive");
+    assert_eq!(status["event_loop"], json!({"running_share": 0.125, "waiting_share": 0.875}));
+}
+
+#[tokio::test]
 async fn negative_answer_needs_the_height_that_other_members_report() {
     let server = TestServer::start(ApiConfig::default());
     server.lock_replica().is_paused = true;
