@@ -11,7 +11,10 @@ use std::{
 };
 
 use nix::{
-    sys::{signal::Signal, statvfs::statvfs},
+    sys::{
+        signal::Signal,
+        statvfs::{FsFlags, statvfs},
+    },
     unistd::Pid,
 };
 use serde_json::Value;
@@ -39,11 +42,14 @@ impl Launcher {
         Self { base_port: ports.get_base_port(), replicas: BTreeMap::new(), directory, _ports: ports }
     }
 
-    /// Like [`Self::new`], but uses `/dev/shm` instead of `fallback_directory` if it has 4 GiB of free space.
+    /// Like [`Self::new`], but uses `/dev/shm` instead of `fallback_directory` if it has 4 GiB of free space and allows
+    /// the programs and libraries that tests write.
     pub fn new_in_memory(fallback_directory: &str) -> Self {
-        let has_space = statvfs(MEMORY_DIRECTORY)
-            .is_ok_and(|status| status.blocks_available() * status.fragment_size() >= MIN_FREE_MEMORY_BYTES);
-        Self::new(if has_space { MEMORY_DIRECTORY } else { fallback_directory })
+        let is_usable = statvfs(MEMORY_DIRECTORY).is_ok_and(|status| {
+            status.blocks_available() * status.fragment_size() >= MIN_FREE_MEMORY_BYTES
+                && !status.flags().contains(FsFlags::ST_NOEXEC)
+        });
+        Self::new(if is_usable { MEMORY_DIRECTORY } else { fallback_directory })
     }
 
     pub fn get_path(&self) -> &Path {

@@ -88,9 +88,10 @@ impl DerefMut for Group {
 }
 
 impl Group {
-    /// Returns a group without files.
+    /// Returns a group without files. They will be in memory, because a replica refuses messages if other programs delay
+    /// one of its syncs by seconds.
     pub fn new() -> Self {
-        Self { launcher: Launcher::new(env!("CARGO_TARGET_TMPDIR")), relay: None }
+        Self { launcher: Launcher::new_in_memory(env!("CARGO_TARGET_TMPDIR")), relay: None }
     }
 
     pub fn initialize(options: &str) -> Self {
