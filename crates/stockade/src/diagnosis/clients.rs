@@ -1,6 +1,6 @@
 //! Names the heaviest clients, and the limits behind `busy`. Both are each member's own claim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use stockade_node::{ClientLoad, HeaviestClients};
@@ -24,10 +24,15 @@ pub(super) struct GroupClientLoad {
 
 impl GroupClientLoad {
     /// `verb` is "writes" or "reads".
-    pub fn format_line(&self, verb: &str) -> String {
+    pub fn format_line(&self, verb: &str, busy_causes: &BTreeMap<ReplicaId, Vec<String>>) -> String {
         let Self { client, bytes_per_s, busy_per_s, replicas } = self;
-        let refusals =
-            if *busy_per_s > 0 { format!(", and gets {busy_per_s} busy replies/s") } else { String::new() };
+        let causes = replicas.iter().filter_map(|replica| busy_causes.get(replica)?.first());
+        let causes = Vec::from_iter(BTreeSet::from_iter(causes.map(String::as_str))).join(", ");
+        let refusals = match (busy_per_s, causes.as_str()) {
+            (0, _) => String::new(),
+            (_, "") => format!(", and gets {busy_per_s} busy replies/s"),
+            _ => format!(", and gets {busy_per_s} busy replies/s ({causes})"),
+        };
         format!("{client} {verb} {bytes_per_s} bytes/s at replicas {}{refusals}", format_ids(replicas))
     }
 }
@@ -66,16 +71,21 @@ pub(super) fn list_heaviest(
 }
 
 /// Returns the causes of each member's busy replies between the two views, the most frequent first.
+///
+/// A writer's `busy_per_s` covers a longer past, and a client library pauses its excess after a refusal. So a member
+/// that lists a refused writer and has refused nothing since `before` gets the cause of its last refusal.
 pub(super) fn list_busy_causes(before: &Views, after: &Views) -> BTreeMap<ReplicaId, Vec<String>> {
     let causes = after.iter().filter_map(|(&replica, new)| {
-        let old = &before.get(&replica)?.busy_counts;
+        let old = &before.get(&replica).unwrap_or(new).busy_counts;
         let mut increases: Vec<_> = (new.busy_counts.iter())
             .map(|(cause, count)| (count.saturating_sub(old.get(cause).copied().unwrap_or(0)), cause))
             .filter(|&(increase, _)| increase > 0)
             .collect();
         increases.sort_unstable();
-        let names = increases.iter().rev().take(MAX_LISTED_CAUSES).map(|(_, cause)| shorten_name(cause));
-        (!increases.is_empty()).then(|| (replica, names.collect()))
+        let last_cause = new.clients.last_busy_cause.as_ref().filter(|_| increases.is_empty());
+        let causes = increases.iter().rev().take(MAX_LISTED_CAUSES).map(|&(_, cause)| cause);
+        let names: Vec<_> = causes.chain(last_cause).map(|cause| shorten_name(cause)).collect();
+        (!names.is_empty()).then_some((replica, names))
     });
     causes.collect()
 }

@@ -37,7 +37,7 @@ pub(super) struct Diagnosis {
     pub ordered_bytes_per_s: BTreeMap<ReplicaId, u64>,
     /// What ready members say they refuse as busy, including retries.
     pub busy_per_s: BTreeMap<ReplicaId, u64>,
-    /// The limits behind those refusals.
+    /// The limits behind those refusals, and behind those of the heaviest writers.
     pub busy_causes: BTreeMap<ReplicaId, Vec<String>>,
     pub heaviest_writers: Vec<GroupClientLoad>,
     pub heaviest_readers: Vec<GroupClientLoad>,

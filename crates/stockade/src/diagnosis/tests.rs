@@ -291,6 +291,19 @@ fn names_the_members_that_refuse_load() {
 }
 
 #[test]
+fn names_the_cause_of_a_writers_refusals_that_precede_the_first_round() {
+    let add_refusals = |_, view: &mut Value| {
+        (view["busy_counts"], view["last_busy_cause"]) =
+            (json!({"late": 900, "lane_rate": 80}), json!("lane_rate"));
+        view["heaviest_writers"] = json!([{"client": "greedy", "bytes_per_s": 9000, "busy_per_s": 1}]);
+    };
+    let [before, after] = [10, 20].map(|height| create_views(0..MEMBER_COUNT, height, add_refusals));
+    let diagnosis = diagnose_group(TestGroup::new(MEMBER_COUNT).epochs.get_newest(), &before, &after);
+    assert_eq!(diagnosis.busy_causes.get(&ReplicaId::from_index(0)), Some(&vec!["lane_rate".into()]));
+    assert!(diagnosis.to_string().contains("busy replies/s (lane_rate)"), "{diagnosis}");
+}
+
+#[test]
 fn advises_other_parameters_only_if_f_plus_one_hosts_are_too_small() {
     for (small_count, expected) in [(0, false), (2, false), (3, true)] {
         let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {

@@ -110,8 +110,9 @@ impl fmt::Display for Diagnosis {
             let (total, capacity) = (sum_rates(&self.ordered_bytes_per_s), self.capacity_bytes_per_s);
             format!("the group orders {total} bytes/s, and capacity_bytes_per_s is {capacity}")
         });
-        let clients = (self.heaviest_writers.iter().map(|load| load.format_line("writes")))
-            .chain(self.heaviest_readers.iter().map(|load| load.format_line("reads")));
+        let clients =
+            (self.heaviest_writers.iter().map(|load| load.format_line("writes", &self.busy_causes)))
+                .chain(self.heaviest_readers.iter().map(|load| load.format_line("reads", &self.busy_causes)));
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         for (heading, lines) in [
             ("Confirmed by f + 1 members", describe_findings(true)),

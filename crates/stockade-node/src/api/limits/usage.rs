@@ -121,6 +121,8 @@ pub struct HeaviestClients {
     pub heaviest_writers: Vec<ClientLoad>,
     /// By the bytes of their responses.
     pub heaviest_readers: Vec<ClientLoad>,
+    /// The cause of the newest `busy`. It is set while a listed writer has a `busy_per_s`.
+    pub last_busy_cause: Option<String>,
 }
 
 #[derive(Default)]
@@ -132,6 +134,7 @@ pub struct UsageTable {
     /// again for each comparison, so a message ceases to count when it is refused.
     heaviest_submitter: Option<(Arc<ClientIdentity>, WaitingBytes)>,
     table_refused_at: Option<Instant>,
+    last_busy_cause: Option<String>,
     decayed_at: Option<Instant>,
     pub heaviest: HeaviestClients,
 }
@@ -163,7 +166,8 @@ impl UsageTable {
         self.get_entry(identity).into_iter().for_each(|entry| entry.read_bytes += size_bytes as f64);
     }
 
-    pub fn record_busy(&mut self, identity: &Arc<ClientIdentity>, message_count: usize) {
+    pub fn record_busy(&mut self, identity: &Arc<ClientIdentity>, error: &ApiError, message_count: usize) {
+        self.last_busy_cause = error.get_cause().map(str::to_owned);
         self.get_entry(identity).into_iter().for_each(|entry| entry.busy_count += message_count as f64);
     }
 
@@ -254,8 +258,11 @@ impl UsageTable {
             };
             entries.into_iter().map(describe_entry).collect()
         };
+        let heaviest_writers: Vec<_> = list_heaviest(|entry| entry.saved.get_bytes());
+        let is_refusing = heaviest_writers.iter().any(|writer: &ClientLoad| writer.busy_per_s > 0);
         self.heaviest = HeaviestClients {
-            heaviest_writers: list_heaviest(|entry| entry.saved.get_bytes()),
+            last_busy_cause: self.last_busy_cause.clone().filter(|_| is_refusing),
+            heaviest_writers,
             heaviest_readers: list_heaviest(|entry| entry.read_bytes),
         };
         self.highest = self.highest.scale_by(factor);
@@ -282,6 +289,22 @@ mod tests {
             name: address.to_string(),
             policy,
         })
+    }
+
+    #[test]
+    fn states_the_cause_for_as_long_as_the_refusals_of_a_writer() {
+        let (mut table, mut now) = (UsageTable::default(), Instant::now());
+        let identity = create_identity(1, ClientPolicy::default());
+        table.decay_usage(now);
+        table.record_busy(&identity, &ApiError::new(ErrorCode::Busy, "busy").with_cause("lane_rate"), 100);
+        for second in 1..=20 {
+            table.record_saved(&identity, MESSAGE);
+            now += Duration::from_secs(1);
+            table.decay_usage(now);
+            let is_refused = table.heaviest.heaviest_writers[0].busy_per_s > 0;
+            assert_eq!(is_refused, second <= 16, "second={second}");
+            assert_eq!(table.heaviest.last_busy_cause.as_deref(), is_refused.then_some("lane_rate"));
+        }
     }
 
     /// Returns the precedence of `offered` beside the earlier `waiting`, and the charge of both.

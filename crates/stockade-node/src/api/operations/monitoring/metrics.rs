@@ -198,7 +198,7 @@ impl Scrape {
     }
 
     fn add_clients(&mut self, document: &StatusDocument) {
-        let HeaviestClients { heaviest_writers, heaviest_readers } = &document.clients;
+        let HeaviestClients { heaviest_writers, heaviest_readers, .. } = &document.clients;
         for (name, help, clients) in [
             (
                 "stockade_heaviest_writer_bytes_per_second",

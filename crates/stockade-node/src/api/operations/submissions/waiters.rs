@@ -44,7 +44,7 @@ impl Session {
         if let Reply::Refused { tags, error } = &reply {
             self.client.refusals.add_refusals(error, tags.len());
             if error.code == ErrorCode::Busy {
-                lock(&self.client.usage).record_busy(&self.client.identity, tags.len());
+                lock(&self.client.usage).record_busy(&self.client.identity, error, tags.len());
             }
         }
         let charge = self.client.in_flight_bytes.force_charge(size_of::<Reply>() + reply.get_size_bytes());
