@@ -7,14 +7,14 @@
 
 use std::{io, ops::RangeInclusive, time::Duration};
 
-use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest};
+use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest, is_bug_planted};
 
 use super::{
     ReconcilerContext, ResultClaims,
     inquiry::Inquiry,
     signing::SigningRound,
     targets::{Targets, find_holders},
-    transfer::Transfer,
+    transfer::{HolderRecord, Transfer},
 };
 use crate::{
     ResultProver,
@@ -25,8 +25,8 @@ use crate::{
 const SPARE_SIGNATURE_DELAY: Duration = Duration::from_secs(1);
 /// Members with different gaps need a round per halving. A later job continues after this many.
 const MAX_SIGNING_ROUNDS: usize = 32;
-/// For each response with results.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// At a first inspection, the last `f` peers are awaited this long if they may be the only holders. A retry waits longer.
+const LAST_HOLDER_DELAY: Duration = Duration::from_secs(5);
 const ALL_HEIGHTS: RangeInclusive<u64> = 0..=u64::MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,10 +78,20 @@ pub(super) struct Job {
     failed_holders: Option<MemberSet>,
     /// The peers that have not answered a round of signatures in time.
     late_peers: MemberSet,
+    /// The holders that its transfer asks last.
+    suspects: MemberSet,
+    /// Empty until the transfer has ended.
+    pub holder_record: HolderRecord,
 }
 
 impl Job {
-    pub fn new(prover: &ResultProver, targets: Targets, priority: Priority, start_height: u64) -> Self {
+    pub fn new(
+        prover: &ResultProver,
+        targets: Targets,
+        priority: Priority,
+        start_height: u64,
+        suspects: MemberSet,
+    ) -> Self {
         let (phase, deadline, mut signing_ranges) = (Phase::Start, Instant::default(), vec![ALL_HEIGHTS]);
         // Members that have pruned a window long ago sign only all of it.
         let window = get_window(start_height);
@@ -101,6 +111,8 @@ impl Job {
             asked_holders: MemberSet::EMPTY,
             failed_holders: None,
             late_peers: MemberSet::EMPTY,
+            suspects,
+            holder_record: HolderRecord::default(),
         }
     }
 
@@ -188,8 +200,7 @@ impl Job {
                 }
             }
             Phase::Transfer(transfer) => {
-                self.deadline = context.now + TRANSFER_TIMEOUT;
-                transfer.handle_response(prover, targets, peer, body)?;
+                transfer.handle_response(context.now, prover, targets, peer, body)?
             }
             Phase::Inquiry(inquiry) => inquiry.handle_response(peer, body),
         }
@@ -200,6 +211,7 @@ impl Job {
     pub fn advance_phase(&mut self, prover: &ResultProver, context: &ReconcilerContext) -> io::Result<bool> {
         let linked: MemberSet = context.claims.keys().copied().collect();
         loop {
+            self.limit_wait_for_last_peers(prover, context, linked);
             let is_late = context.now >= self.deadline;
             match &mut self.phase {
                 Phase::Start => self.start_next_round(prover, context)?,
@@ -234,17 +246,13 @@ impl Job {
                     self.start_transfer(context.now);
                 }
                 Phase::Transfer(transfer) => {
-                    if let Some((_, holders)) =
-                        transfer.get_need(&self.targets, context.claims).filter(|_| is_late)
-                    {
-                        transfer.exclude_holders(holders);
-                        self.deadline = context.now + TRANSFER_TIMEOUT;
-                    }
+                    transfer.exclude_late_holders(context.now, &self.targets, context.claims);
                     transfer.skip_unavailable_blocks(&self.targets, context.claims);
                     if transfer.get_need(&self.targets, context.claims).is_some() {
                         return Ok(true);
                     }
-                    self.failed_holders = Some(transfer.failed_holders);
+                    (self.failed_holders, self.holder_record) =
+                        (Some(transfer.failed_holders), transfer.holder_record);
                     // A silent peer delays the other demands only once per job.
                     let skipped =
                         if self.priority == Priority::Demanded { self.late_peers } else { MemberSet::EMPTY };
@@ -267,6 +275,35 @@ impl Job {
         }
     }
 
+    fn is_first_inspection(&self) -> bool {
+        matches!(self.priority, Priority::Head | Priority::Backlog)
+            && !is_bug_planted("silent_claimant_delays_each_window")
+    }
+
+    /// Readiness waits for the first inspections. Nobody signs a block without results, so `f` silent members that claim
+    /// it would otherwise cost each window the whole timeout of each phase.
+    fn limit_wait_for_last_peers(
+        &mut self,
+        prover: &ResultProver,
+        context: &ReconcilerContext,
+        linked: MemberSet,
+    ) {
+        let awaited = match &self.phase {
+            Phase::Signing(SigningRound { awaited, .. }) | Phase::Certificates { awaited, .. } => {
+                *awaited & linked
+            }
+            _ => return,
+        };
+        let required = prover.get_epochs().get_newest().thresholds.one_honest;
+        if self.is_first_inspection() && awaited.len() < required {
+            let has_answers = self.targets.iter_uncertified(ALL_HEIGHTS).all(|target| {
+                (find_holders(context.claims, &target.summary, &target.summary) - awaited).len() >= required
+            });
+            let delay = if has_answers { SPARE_SIGNATURE_DELAY } else { LAST_HOLDER_DELAY };
+            self.deadline = self.deadline.min(context.now + delay);
+        }
+    }
+
     fn start_next_round(&mut self, prover: &ResultProver, context: &ReconcilerContext) -> io::Result<()> {
         self.deadline = context.now + self.priority.get_timeout();
         while let Some(heights) = self.signing_ranges.pop().filter(|_| self.round_count < MAX_SIGNING_ROUNDS)
@@ -283,7 +320,8 @@ impl Job {
         }
         match self.targets.find_uncertified(ALL_HEIGHTS) {
             Some((first, last)) => {
-                let awaited = find_holders(context.claims, &first, &last);
+                let skipped = if self.is_first_inspection() { self.late_peers } else { MemberSet::EMPTY };
+                let awaited = find_holders(context.claims, &first, &last) - skipped;
                 self.phase = Phase::Certificates { heights: first.height..=last.height, awaited };
             }
             None => self.start_confirmation(context.now),
@@ -297,8 +335,7 @@ impl Job {
     }
 
     fn start_transfer(&mut self, now: Instant) {
-        self.phase = Phase::Transfer(Transfer::new(&self.targets, self.start_height));
-        self.deadline = now + TRANSFER_TIMEOUT;
+        self.phase = Phase::Transfer(Transfer::new(now, &self.targets, self.start_height, self.suspects));
     }
 }
 

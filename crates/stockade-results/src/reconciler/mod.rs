@@ -89,6 +89,8 @@ pub struct ResultReconciler {
     departing_members: MemberSet,
     released_heights: HeightRanges,
     unobtained_indexes: HeightRanges,
+    /// The holders that transfers ask last.
+    suspects: MemberSet,
 }
 
 fn list_keys(epochs: &EpochChain) -> (Digest, Vec<PublicKey>) {
@@ -127,6 +129,7 @@ impl ResultReconciler {
             departing_members: MemberSet::EMPTY,
             released_heights: HeightRanges::default(),
             unobtained_indexes: HeightRanges::default(),
+            suspects: MemberSet::EMPTY,
         }
     }
 
@@ -407,7 +410,7 @@ impl ResultReconciler {
         }
         self.suspect_heights.remove_range(heights);
         let read_bytes = targets.read_bytes;
-        let mut job = Job::new(&self.prover, targets, priority, start_height);
+        let mut job = Job::new(&self.prover, targets, priority, start_height, self.suspects);
         let outcome = job.advance_phase(&self.prover, context);
         match outcome {
             Ok(true) => self.jobs.push(job),
@@ -447,6 +450,7 @@ impl ResultReconciler {
             (self.paused_until, self.retry_delay) = (now, MIN_RETRY_DELAY);
             self.retry_at = self.retry_at.min(now + MIN_RETRY_DELAY);
         }
+        self.suspects = job.holder_record.update_suspects(self.suspects);
         let inquiry = job.get_inquiry();
         let resultless_heights =
             inquiry.map(|inquiry| inquiry.list_resultless_heights(targets)).unwrap_or_default();

@@ -1,12 +1,15 @@
 //! Fetches the certified results of one window.
 //!
 //! Invariant: a block comes from one holder, and is stored only if it has the certified root. A holder that sends wrong
-//! results, or less than a full response, is not asked again in this transfer.
+//! results, or less than a full response, is not asked again in this transfer. One that has wasted a transfer's time is
+//! asked last in the later ones.
 //! Memory: one response, and one [`ResultBuffer`] of that size for a block that needs several.
 
-use std::{fs::File, io};
+use std::{fs::File, io, time::Duration};
 
-use stockade_types::{BlockResults, MemberSet, ReplicaId, ResultChain, ResultRequest, is_bug_planted};
+use stockade_types::{
+    BlockResults, Instant, MAX_RESULT_BYTES, MemberSet, ReplicaId, ResultChain, ResultRequest, is_bug_planted,
+};
 
 use super::{
     ResultClaims,
@@ -19,11 +22,40 @@ use crate::{
     serving::{BlockChunk, FULL_RESPONSE_BYTES, MAX_RESPONSE_BYTES},
 };
 
+/// For each response, unless another holder can replace one that continues a block.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Such a holder gets this multiple of the time of its first response, which had to compete with the other holders.
+const CONTINUATION_FACTOR: u32 = 4;
+const MIN_CONTINUATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a transfer has shown about its holders. It only orders them, so a correct one is still asked.
+#[derive(Clone, Copy, Default)]
+pub(super) struct HolderRecord {
+    /// Their last response was wrong, late or mostly unneeded.
+    suspected: MemberSet,
+    useful: MemberSet,
+}
+
+impl HolderRecord {
+    pub fn update_suspects(&self, suspects: MemberSet) -> MemberSet {
+        (suspects - self.useful) | self.suspected
+    }
+
+    fn record_holders(&mut self, holders: MemberSet, is_useful: bool) {
+        (self.suspected, self.useful) = match is_useful {
+            true => (self.suspected - holders, self.useful | holders),
+            false => (self.suspected | holders, self.useful - holders),
+        };
+    }
+}
+
 /// The first results of the block at `height`, from `holder`.
 struct PartialBlock {
     height: u64,
     holder: ReplicaId,
     buffer: ResultBuffer,
+    /// For each further response, if another holder claims the block.
+    timeout: Duration,
 }
 
 pub(super) struct Transfer {
@@ -36,29 +68,54 @@ pub(super) struct Transfer {
     /// The holders that have omitted any block, or sent wrong results.
     pub failed_holders: MemberSet,
     partial: Option<PartialBlock>,
+    /// When the current need arose.
+    requested_at: Instant,
+    /// Of the earlier transfers.
+    earlier_suspects: MemberSet,
+    pub holder_record: HolderRecord,
 }
 
 impl Transfer {
     /// It fetches upward from `start_height`, and then the lower blocks.
-    pub fn new(targets: &Targets, start_height: u64) -> Self {
+    pub fn new(now: Instant, targets: &Targets, start_height: u64, earlier_suspects: MemberSet) -> Self {
         let needed =
             targets.blocks.iter().filter(|(_, target)| !target.is_readable && target.certified.is_some());
         let mut heights = Vec::from_iter(needed.map(|(&height, _)| height));
         let last_height = heights.last().copied().unwrap_or(0);
         heights.sort_by_key(|&height| std::cmp::Reverse((height < start_height, height)));
         let [excluded, refusing, failed_holders] = [MemberSet::EMPTY; 3];
-        Self { heights, last_height, excluded, refusing, failed_holders, partial: None }
+        Self {
+            heights,
+            last_height,
+            excluded,
+            refusing,
+            failed_holders,
+            partial: None,
+            requested_at: now,
+            earlier_suspects,
+            holder_record: HolderRecord::default(),
+        }
+    }
+
+    fn find_remaining_holders(&self, targets: &Targets, claims: &ResultClaims, height: u64) -> MemberSet {
+        let summary = &targets.blocks[&height].summary;
+        find_holders(claims, summary, summary) - self.excluded - self.refusing
     }
 
     /// Returns `None` at the end of the transfer.
     pub fn get_need(&self, targets: &Targets, claims: &ResultClaims) -> Option<(ResultRequest, MemberSet)> {
         let (&first_height, last_height) = (self.heights.last()?, self.last_height);
-        let summary = &targets.blocks[&first_height].summary;
         let (first_position, holders) = match &self.partial {
             Some(partial) => {
                 (partial.buffer.get_result_count() as u32, MemberSet::EMPTY.with(partial.holder))
             }
-            None => (0, find_holders(claims, summary, summary) - self.excluded - self.refusing),
+            None => {
+                let holders = self.find_remaining_holders(targets, claims, first_height);
+                let preferred = holders - self.holder_record.update_suspects(self.earlier_suspects);
+                let is_preferred =
+                    !preferred.is_empty() && !is_bug_planted("wrong_result_holder_is_asked_again");
+                (0, if is_preferred { preferred } else { holders })
+            }
         };
         Some((ResultRequest::Results { first_height, last_height, first_position }, holders))
     }
@@ -71,22 +128,45 @@ impl Transfer {
         }
     }
 
-    pub fn exclude_holders(&mut self, holders: MemberSet) {
+    /// Excludes the holders of the current need if it is overdue.
+    pub fn exclude_late_holders(&mut self, now: Instant, targets: &Targets, claims: &ResultClaims) {
+        let Some((_, holders)) = self.get_need(targets, claims) else { return };
+        let replaceable = self.partial.as_ref().filter(|partial| {
+            !(self.find_remaining_holders(targets, claims, partial.height) - holders).is_empty()
+                && !is_bug_planted("slow_holder_keeps_a_partial_block")
+        });
+        if now >= self.requested_at + replaceable.map_or(RESPONSE_TIMEOUT, |partial| partial.timeout) {
+            self.exclude_holders(holders);
+            self.requested_at = now;
+        }
+    }
+
+    fn exclude_holders(&mut self, holders: MemberSet) {
         (self.excluded, self.partial) = (self.excluded | holders, None);
+        self.holder_record.record_holders(holders, false);
     }
 
     pub fn handle_response(
         &mut self,
+        now: Instant,
         prover: &ResultProver,
         targets: &mut Targets,
         holder: ReplicaId,
         body: &[u8],
     ) -> io::Result<()> {
-        let chunks: Vec<BlockChunk> = borsh::from_slice(body).unwrap_or_default();
+        let mut chunks: Vec<BlockChunk> = borsh::from_slice(body).unwrap_or_default();
+        // A correct member cuts each result to this size, which bounds the responses that one block can take.
+        if chunks.iter().flat_map(|chunk| &chunk.results).any(|result| result.len() > MAX_RESULT_BYTES + 1) {
+            chunks.clear();
+        }
+        let duration = now - std::mem::replace(&mut self.requested_at, now);
+        let first_timeout =
+            (CONTINUATION_FACTOR * duration).clamp(MIN_CONTINUATION_TIMEOUT, RESPONSE_TIMEOUT);
+        let timeout = self.partial.as_ref().map_or(first_timeout, |partial| partial.timeout);
         let mut is_useful = chunks.iter().map(|chunk| count_charged_bytes(&chunk.results)).sum::<usize>()
             >= FULL_RESPONSE_BYTES;
         let (requested_height, mut previous) = (self.heights.last().copied(), self.partial.take());
-        let mut verified = Vec::new();
+        let (mut verified, mut needed_bytes) = (Vec::new(), 0);
         for BlockChunk { height, results } in chunks {
             let Some(position) = self.heights.iter().position(|&needed| needed == height) else { continue };
             let target = &targets.blocks[&height];
@@ -96,12 +176,13 @@ impl Transfer {
                 self.heights.remove(position);
                 continue;
             };
+            needed_bytes += count_charged_bytes(&results);
             results.iter().try_for_each(|result| buffer.push_result(result))?;
             if buffer.get_result_count() < target.summary.message_count as usize {
                 // Only a response that this block nearly fills pins its holder, which could otherwise send one result at a time.
                 let is_continued =
                     Some(height) == requested_height && count_charged_bytes(&results) >= FULL_RESPONSE_BYTES;
-                self.partial = is_continued.then_some(PartialBlock { height, holder, buffer });
+                self.partial = is_continued.then_some(PartialBlock { height, holder, buffer, timeout });
                 break;
             }
             let certified = target.certified.filter(|certified| {
@@ -119,6 +200,10 @@ impl Transfer {
         }
         if !is_useful {
             self.exclude_holders(MemberSet::EMPTY.with(holder));
+        } else if self.partial.is_none() {
+            let is_full =
+                2 * needed_bytes >= FULL_RESPONSE_BYTES || !self.heights.contains(&self.last_height);
+            self.holder_record.record_holders(MemberSet::EMPTY.with(holder), is_full && !verified.is_empty());
         }
         let is_refused = self.heights.last().copied() == requested_height && self.partial.is_none();
         self.refusing = if is_refused { self.refusing.with(holder) } else { MemberSet::EMPTY };

@@ -2,6 +2,7 @@
 
 mod contradictions;
 mod holdings;
+mod hostile_holders;
 mod roots;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -13,7 +14,7 @@ use super::{Replica, compute_result, edit_file, list_indexes};
 use crate::{
     certificates::CertifiedBlocks,
     segment::FIRST_BODY_OFFSET,
-    serving::{BlockChunk, SignedBlocks},
+    serving::{BlockChunk, FULL_RESPONSE_BYTES, SignedBlocks},
     *,
 };
 
@@ -46,6 +47,8 @@ enum Behavior {
     /// It also has these keys of epoch 0, and sends certificates of its results with them.
     LeakedKeys([usize; 3]),
     RandomBytes,
+    /// It fills each response with false results of the requested block, and sends a continuation only once in this many steps.
+    PartialBodies(u64),
     /// It is correct, but cannot read its disk.
     FailedReads,
     /// It signs and reports the roots of its results, also without a proof.
@@ -77,6 +80,8 @@ struct Group {
     has_missed_epoch: bool,
     random: fastrand::Rng,
     request_count: usize,
+    /// Of [`Behavior::PartialBodies`].
+    false_response_count: usize,
     /// The members that no other has a link with.
     unlinked: MemberSet,
     /// The members that have stated a retention.
@@ -103,6 +108,7 @@ impl Group {
             has_missed_epoch: false,
             random: fastrand::Rng::with_seed(1),
             request_count: 0,
+            false_response_count: 0,
             unlinked: MemberSet::EMPTY,
             pruning: MemberSet::EMPTY,
             departing: MemberSet::EMPTY,
@@ -242,6 +248,18 @@ impl Group {
         let body = self.serve_request(holder, request);
         Some(match (member.behavior, request) {
             (Behavior::Silent, _) => return None,
+            (
+                Behavior::PartialBodies(step_count),
+                ResultRequest::Results { first_height, first_position, .. },
+            ) => {
+                let step = (self.now - Instant(0)).as_millis() / STEP_DURATION.as_millis();
+                (first_position == 0 || (step as u64).is_multiple_of(step_count)).then_some(())?;
+                self.false_response_count += 1;
+                encode(&vec![BlockChunk {
+                    height: first_height,
+                    results: vec![vec![1; FULL_RESPONSE_BYTES]],
+                }])
+            }
             (Behavior::FailedReads, _) => FAILED_RESPONSE.into(),
             (Behavior::RandomBytes, _) => {
                 let mut body = body;

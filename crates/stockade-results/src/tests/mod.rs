@@ -430,7 +430,7 @@ fn stored_indexes_exclude_gaps_withdrawn_blocks_and_pruned_segments() {
 #[test]
 fn unlisted_indexes_include_the_results_below_the_run_limit_and_below_a_damaged_entry() {
     let mut replica = Replica::new();
-    for height in 1..=20 {
+    for height in 1..=40 {
         replica.extend_log(0, 2);
         if height % 2 == 0 {
             replica.apply_block(height, 0);
@@ -442,15 +442,21 @@ fn unlisted_indexes_include_the_results_below_the_run_limit_and_below_a_damaged_
             replica.store.describe_stored_indexes(max_run_count).unwrap();
         [listed, unlisted].map(|indexes| Vec::from_iter(indexes.iter_ranges()))
     };
-    assert_eq!(describe_indexes(&replica, 2), [vec![34..=35, 38..=39], vec![2..=31]]);
-    assert_eq!(describe_indexes(&replica, 10)[1], []);
+    assert_eq!(describe_indexes(&replica, 2), [vec![74..=75, 78..=79], vec![2..=71]]);
+    assert_eq!(describe_indexes(&replica, 20)[1], []);
 
-    let stored = replica.store.find_entry(&replica.get_block(2)).unwrap().unwrap();
-    assert_eq!(stored.segment.first_height, 2);
-    edit_file(&replica.list_segment_paths()[0], |content| content[2 * SLOT_BYTES..3 * SLOT_BYTES].fill(1));
+    let list_claimed_indexes = |replica: &Replica, max_run_count| {
+        replica.store.describe_stored_indexes(max_run_count).unwrap().compute_superset()
+    };
+    assert_eq!(list_claimed_indexes(&replica, 2).to_string(), "2 to 71, 74 to 75, 78 to 79");
+
+    // The search skips any other damaged entry.
+    let paths = replica.list_segment_paths();
+    assert!(paths.len() > 1, "the results have one segment");
+    edit_file(&paths[1], |content| content[..SLOT_BYTES].fill(1));
     replica.reopen_store();
-    let claimed_indexes = replica.store.describe_stored_indexes(10).unwrap().compute_superset();
-    assert!([2, 6, 14].into_iter().all(|index| claimed_indexes.contains_height(index)), "{claimed_indexes}");
+    assert!(!replica.store.list_stored_indexes(20).unwrap().contains_height(2));
+    assert!(list_claimed_indexes(&replica, 20).contains_height(2));
 }
 
 #[test]

@@ -195,6 +195,33 @@ fn provable_results_are_neither_denied_nor_released_and_every_read_ends() {
 }
 
 #[test]
+fn denial_needs_answers_that_exclude_a_proof() {
+    use ResultHolding::*;
+    let membership = TestGroup::new(4).membership;
+    // The first answer is the own one, and the last that of an upstream.
+    for (holdings, expected) in [
+        ([Absent, Absent, Absent, Absent, Absent], Some(Denial::Lost)),
+        ([Absent, Absent, Absent, Unknown, Absent], None),
+        ([Absent, Absent, Absent, Absent, Unknown], None),
+        ([Absent, Absent, Absent, Pending, Absent], None),
+        ([Absent, Absent, Absent, Absent, Proven], None),
+        ([Root, Root, Root, Root, Absent], Some(Denial::Lost)),
+        ([Absent, Absent, Absent, Unproven, Unproven], Some(Denial::Lost)),
+        ([Absent, Absent, Root, Unproven, Absent], None),
+        ([Absent, Absent, Root, Root, Unproven], None),
+        ([Absent, Resultless, Resultless, Resultless, Unknown], Some(Denial::Resultless)),
+        ([Absent, Resultless, Resultless, Resultless, Proven], None),
+        ([Absent, Resultless, Resultless, Unknown, Resultless], None),
+        ([Absent, Absent, Resultless, Resultless, Absent], Some(Denial::Resultless)),
+        ([Resultless, Absent, Absent, Unknown, Absent], Some(Denial::Resultless)),
+        ([Resultless, Root, Root, Unknown, Absent], None),
+    ] {
+        let answers = Vec::from_iter((0..).map(|index| Some(ReplicaId::from_index(index))).zip(holdings));
+        assert_eq!(decide_denial(&membership, holdings[0], &answers), expected, "{holdings:?}");
+    }
+}
+
+#[test]
 fn results_that_the_holders_prune_first_are_fetched_right_after_the_newest() {
     let mut group = Group::new(|index, _| (index > 0).then_some(0));
     group.pruning = group.list_linked_members(0);
