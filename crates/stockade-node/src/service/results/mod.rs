@@ -376,7 +376,9 @@ impl Results {
             || self.progress.find_outage().is_some_and(|outage| outage.state == ServiceState::Diverged);
         if !is_diverged && let Err(error) = self.prover.keep_pruned_roots(first_height..=heights.end - 1) {
             tracing::error!(%error, "cannot keep the roots of the results that are pruned");
-            if !self.reader.get_disk_usage().is_space_low {
+            if !self.reader.get_disk_usage().is_space_low
+                && !is_bug_planted("results_are_pruned_without_their_roots")
+            {
                 return false;
             }
         }
