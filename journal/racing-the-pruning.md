@@ -28,3 +28,19 @@ It resumes if the whole link is too slow as well, or if half of it would do. The
 | A minimum rate per source | On a slow link every source misses it, and each change wastes the bytes in flight. Sources are compared with each other instead |
 
 The download of the snapshot still precedes the race, and includes the service's state.
+
+## Members
+
+The reconciler proves each summary by the one above it, and stores blocks in descending order, so that each has a proof. A pass now first sweeps upward in windows, each of which is a short descent.
+A window anchors itself as the top of any gap does: by `f + 1` equal listings, or by a certificate that retired keys cannot have forged. No rule of the anchors changed.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Anchors | Each window has its own, and the descent takes what the sweep cannot prove | All summaries first: one round trip per 256 heights before the first block, while the peers prune |
+| Where the sweep runs | In the backfill's pass, which it interrupts | A fourth task: two tasks could store different unconfirmed records of one height |
+| Whose claims count | First those of `f + 1` pruning peers, then any | The lowest claim: a hostile peer could send the sweep to height 1. With both kinds of window in one queue, about a third of the model seeds lost blocks, counted from the start of the process |
+| Requests in flight | A window and the earlier ones each have an eighth of the distance from the pruning | The descent's 16 chunks: they share the link, so the block that expires next waits for all of them. On processes that still lost 1,138 messages |
+
+The model's seeds from 2,000,000 on give the archive 2.5 times the rate of the log for its gap. Its first version also limited the replay of the newest blocks, which then never reached the head.
+
+A member cannot pause its head, since it votes. With four members the newest blocks alone took 3.5 times the load of its downlink, so only the rest counts.

@@ -19,3 +19,10 @@ pub struct StoredHistory {
     pub expired_height: u64,
     pub is_space_low: bool,
 }
+
+impl StoredHistory {
+    /// Returns the height below which the replica requires no block, if its service reads from `service_height` on.
+    pub(super) fn find_expired_height(&self, service_height: Option<u64>) -> u64 {
+        self.expired_height.min(service_height.unwrap_or(u64::MAX))
+    }
+}

@@ -13,6 +13,8 @@ pub(super) struct Claim {
     /// The intact and the damaged blocks.
     pub stored: HeightRanges,
     pub has_retention: bool,
+    /// The lowest height that the peer stores, whether or not it is a target.
+    pub first_height: u64,
 }
 
 impl Claim {
@@ -24,6 +26,9 @@ impl Claim {
                 stored: inventory.damaged_ranges.compute_intersection(targets).compute_union(&intact),
                 intact,
                 has_retention: inventory.has_retention,
+                first_height: (inventory.held_ranges.compute_union(&inventory.damaged_ranges))
+                    .get_first_height()
+                    .unwrap_or(0),
             }
         })
     }

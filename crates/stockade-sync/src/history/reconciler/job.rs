@@ -357,6 +357,7 @@ impl Job {
     /// which ends its listing as damaged.
     pub fn into_items(self, is_listed_as_damaged: bool) -> (Vec<HistoryItem>, u64) {
         let Self { summary, certificate, proof, stored, best, .. } = self;
+        let proof = proof.filter(|_| certificate.is_none());
         let Some(copy) = best else {
             // The certificate of a block that is not stored still proves those below it.
             let create_proof = |(summary, certificate)| {

@@ -4,7 +4,7 @@
 //! and discards no verified item. Claims only select heights and start passes.
 //!
 //! One [`Task`] runs for each [`Purpose`], so that a repair does not wait for a long backfill. It repeats a [`pass`] from the
-//! highest height down. For each [`window`] of heights, the pass inspects the [`disk`], asks every peer for a listing, and
+//! highest height down, after a [`sweep`] up through the heights that peers are pruning. For each [`window`] of heights, the pass inspects the [`disk`], asks every peer for a listing, and
 //! proves the summaries. One [`job`] per height then fetches the record and the batches. `journal/one-reconciler.md` has the
 //! reasons.
 //!
@@ -18,6 +18,7 @@ mod job;
 mod lane_check;
 mod outbox;
 mod pass;
+mod sweep;
 mod task;
 mod window;
 pub(crate) mod wire;
@@ -98,7 +99,7 @@ impl Reconciler {
 
     fn update_targets(&mut self) {
         let Some(stored) = &self.stored else { return };
-        let first_height = stored.expired_height.min(self.service_height.unwrap_or(u64::MAX)).max(1);
+        let first_height = stored.find_expired_height(self.service_height).max(1);
         let gaps =
             HeightRanges::from(first_height..=stored.final_height).compute_difference(&stored.held_ranges);
         self.tasks[Purpose::Backfill as usize].set_targets(gaps);
@@ -182,7 +183,8 @@ impl Reconciler {
         for (index, task) in self.tasks.iter_mut().enumerate().filter(|(_, task)| !task.is_idle()) {
             task.set_claims(linked.iter().map(|peer| (peer, peers.get_inventory(peer))));
             let is_paused = index != Purpose::Repair as usize && (is_paused || stored.is_space_low);
-            let needs = task.advance(now, epochs, is_paused, &mut self.outbox);
+            let expired_height = stored.find_expired_height(self.service_height);
+            let needs = task.advance((now, epochs, expired_height), is_paused, &mut self.outbox);
             self.needs
                 .extend(needs.into_iter().map(|(request, spec)| (CatchUpRequest::Blocks(request), spec)));
         }

@@ -1,7 +1,8 @@
-//! One descent through a set of heights, in which every linked peer is asked for each item that the disk lacks.
+//! One descent through a set of heights, in which every linked peer is asked for each item that the disk lacks. In a
+//! backfill, a [`Sweep`] precedes it, or restarts it.
 //!
 //! Invariants:
-//! - Blocks leave in descending order, which keeps the stored ranges few.
+//! - The blocks of a window leave in descending order, and so after their proof.
 //! - A missing block leaves incomplete, and is then listed as damaged, only if a holder states that it is damaged, or if an
 //!   archive has offered it. Otherwise it stays missing, since its holders may prune the rest.
 //! - Any other block leaves with all items that were verified for it, also after a timeout.
@@ -20,6 +21,7 @@ use super::{
     holders::{Holders, Wait},
     job::InvalidItem,
     outbox::Outbox,
+    sweep::{Phase, Sweep, SweepWindow},
     window::{JobState, Window},
     wire::{BLOCKS_PER_CHUNK, BlockContent, BlockItems, BlockRequest, Listing, MAX_LISTED_BLOCKS, Purpose},
 };
@@ -37,6 +39,8 @@ pub(super) struct PassContext<'a> {
     pub now: Instant,
     pub epochs: &'a EpochChain,
     pub targets: &'a HeightRanges,
+    /// The replica requires no block below it.
+    pub expired_height: u64,
     /// Of each linked peer.
     pub claims: &'a BTreeMap<ReplicaId, Claim>,
     /// The linked peers that are not suspended.
@@ -48,8 +52,11 @@ pub(super) struct PassContext<'a> {
 #[derive(Debug)]
 pub(super) struct Pass {
     purpose: Purpose,
-    /// In descending order. The last one stays after its jobs, since it determines the next.
+    /// In the order of planning. The last one stays after its jobs, since it determines the next of a descent.
     windows: VecDeque<Window>,
+    sweep: Sweep,
+    /// Of `windows`.
+    phase: Phase,
     is_inspecting: bool,
     /// The peers that have been available since the start, and have not claimed more since.
     pub witnesses: MemberSet,
@@ -63,7 +70,18 @@ pub(super) struct Pass {
 impl Pass {
     pub fn new(purpose: Purpose, witnesses: MemberSet) -> Self {
         let (windows, is_inspecting, pruning_peers, has_obtained_items, unverifiable) = Default::default();
-        Self { purpose, windows, is_inspecting, witnesses, pruning_peers, has_obtained_items, unverifiable }
+        let (sweep, phase) = Default::default();
+        Self {
+            purpose,
+            windows,
+            sweep,
+            phase,
+            is_inspecting,
+            witnesses,
+            pruning_peers,
+            has_obtained_items,
+            unverifiable,
+        }
     }
 
     pub fn reset_member(&mut self, peer: ReplicaId) {
@@ -90,12 +108,19 @@ impl Pass {
         let pruning_claims = context.claims.iter().filter(|(_, claim)| claim.has_retention);
         self.pruning_peers = self.pruning_peers | pruning_claims.map(|(&peer, _)| peer).collect();
         self.store_finished_blocks(context, holders, outbox);
+        let sweep_window = self.update_phase(context);
         let jobs = self.windows.iter().flat_map(|window| &window.jobs);
         let (job_count, buffered_bytes) =
             jobs.fold((0, 0), |(count, bytes), job| (count + 1, bytes + job.count_buffered_bytes()));
         let is_full = buffered_bytes >= MAX_BUFFERED_BYTES;
         if !self.is_inspecting && !is_full && job_count < MAX_JOBS && self.windows.len() < MAX_WINDOWS {
-            match self.plan_inspection(context) {
+            let inspection = match self.phase {
+                Phase::Descent => self.plan_inspection(context),
+                _ => sweep_window
+                    .filter(|window| job_count <= window.max_job_count)
+                    .map(|window| self.sweep.plan_inspection(window)),
+            };
+            match inspection {
                 Some(inspection) => {
                     self.is_inspecting = true;
                     outbox.push_inspection(inspection);
@@ -105,6 +130,22 @@ impl Pass {
             }
         }
         Some(self.collect_needs(context, holders, if is_full { 1 } else { job_count }))
+    }
+
+    /// Returns the next window if the pass is in a phase of the sweep.
+    fn update_phase(&mut self, context: &PassContext) -> Option<SweepWindow> {
+        if self.purpose != Purpose::Backfill || self.is_inspecting {
+            return None;
+        }
+        let window = self.sweep.find_window(context);
+        let phase = window.as_ref().map_or(Phase::Descent, |window| window.phase);
+        if phase < self.phase
+            || (phase > self.phase && self.windows.iter().all(|window| window.jobs.is_empty()))
+        {
+            self.phase = phase;
+            self.windows.clear();
+        }
+        window.filter(|_| phase == self.phase)
     }
 
     fn store_finished_blocks(&mut self, context: &PassContext, holders: &mut Holders, outbox: &mut Outbox) {
@@ -137,9 +178,13 @@ impl Pass {
             {
                 job.discard_interrupted_copy();
             }
-            for peer in
-                job.refused_holders.iter().filter(|_| !job.get_copy().is_some_and(|copy| copy.is_complete()))
-            {
+            let is_sweeping = self.phase != Phase::Descent;
+            if is_sweeping {
+                outbox.push_items(self.purpose, self.sweep.link_job(&mut job), 0);
+            }
+            // The descent may have an anchor that the sweep lacks.
+            let is_settled = is_sweeping || job.get_copy().is_some_and(|copy| copy.is_complete());
+            for peer in job.refused_holders.iter().filter(|_| !is_settled) {
                 let heights = self.unverifiable.entry(peer).or_default();
                 heights.insert_range(job.height..=job.height);
                 heights.merge_smallest_gaps(MAX_STATED_RANGES);

@@ -119,8 +119,7 @@ impl Task {
     /// Returns the requests that should be in flight. While `is_paused`, there are none, and no peer is awaited.
     pub fn advance(
         &mut self,
-        now: Instant,
-        epochs: &EpochChain,
+        (now, epochs, expired_height): (Instant, &EpochChain, u64),
         is_paused: bool,
         outbox: &mut Outbox,
     ) -> Vec<(BlockRequest, FetchSpec)> {
@@ -142,6 +141,7 @@ impl Task {
             now,
             epochs,
             targets: &self.targets,
+            expired_height,
             claims: &self.claims,
             available,
             exhausted: self.exhausted_peers,

@@ -14,6 +14,7 @@ mod hostile;
 mod member;
 mod network;
 mod process;
+mod pruning_race;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -31,8 +32,10 @@ const STEPS_PER_BLOCK: u64 = 2;
 const FAULT_COUNT: usize = 14;
 /// It exceeds the longest timeout for a silent holder, at each of two hostile members.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(400);
-/// The seeds from this one on have inherited intervals, slow snapshots and false pins.
+/// The next million seeds have inherited intervals, slow snapshots and false pins.
 const FIRST_SNAPSHOT_FAULT_SEED: u64 = 1_000_000;
+/// The seeds from this one on run a [`pruning_race`] instead of random faults.
+const FIRST_RACE_SEED: u64 = 2_000_000;
 /// Over two snapshot intervals.
 const SLOW_WRITE_DURATION: Duration = Duration::from_secs(5);
 
@@ -47,6 +50,7 @@ struct Model {
     /// The archive that the learner replaces.
     departing_index: Option<usize>,
     damaged_height: Option<u64>,
+    payload_factor: usize,
     /// The states that the run has reached.
     coverage: BTreeSet<Coverage>,
 }
@@ -79,8 +83,18 @@ impl Model {
         let member_count = members.len() - 1;
         let history = History::new(member_count);
         let (now, network, departing_index, damaged_height, coverage) = Default::default();
-        let mut model =
-            Self { seed, random, now, history, members, network, departing_index, damaged_height, coverage };
+        let mut model = Self {
+            seed,
+            random,
+            now,
+            history,
+            members,
+            network,
+            departing_index,
+            damaged_height,
+            payload_factor: 1,
+            coverage,
+        };
         if model.has_snapshot_faults() {
             model.add_snapshot_faults();
         }
@@ -89,7 +103,7 @@ impl Model {
     }
 
     fn has_snapshot_faults(&self) -> bool {
-        self.seed >= FIRST_SNAPSHOT_FAULT_SEED
+        (FIRST_SNAPSHOT_FAULT_SEED..FIRST_RACE_SEED).contains(&self.seed)
     }
 
     /// Either members 1 and 2 are slow, so that every quorum of four or five members has one of them, or the hostile members
@@ -176,7 +190,12 @@ impl Model {
         if voters.len() >= self.history.group.membership.thresholds.quorum {
             // Some blocks are final only through the next one, so they come in pairs.
             let block_count = 1 + u64::from(self.random.usize(..4) == 0);
-            self.history.append_blocks(block_count, self.random.usize(..3), self.random.usize(1..2_000), 2);
+            self.history.append_blocks(
+                block_count,
+                self.random.usize(..3),
+                self.payload_factor * self.random.usize(1..2_000),
+                2,
+            );
             for index in voters {
                 (0..block_count)
                     .for_each(|_| self.members[index].deliver_live_block(self.now, &self.history));
@@ -262,6 +281,10 @@ fn run_seeds(offset: usize) {
     let (first, end) =
         selection.as_deref().unwrap_or("0..24").split_once("..").expect("STOCKADE_MODEL_SEEDS is first..end");
     for seed in (first.parse::<u64>().unwrap()..end.parse().unwrap()).skip(offset).step_by(4) {
+        if seed >= FIRST_RACE_SEED {
+            Model::with_one_archive(seed).run_pruning_race();
+            continue;
+        }
         let mut model = Model::new(seed);
         model.run_to_end();
         coverage.append(&mut model.coverage);
@@ -315,6 +338,18 @@ fn member_reaches_the_head_if_the_only_correct_holder_is_slow_and_a_hostile_memb
 #[test]
 fn group_converges_with_snapshot_faults() {
     (FIRST_SNAPSHOT_FAULT_SEED..FIRST_SNAPSHOT_FAULT_SEED + 6).for_each(|seed| Model::new(seed).run_to_end());
+}
+
+#[test]
+fn archive_outruns_the_pruning_of_its_gap() {
+    Model::with_one_archive(FIRST_RACE_SEED).run_pruning_race();
+}
+
+/// A hostile holder's false records use the link that the archive needs.
+#[test]
+#[should_panic(expected = "are lost")]
+fn archive_outruns_the_pruning_of_its_gap_beside_a_hostile_holder() {
+    Model::with_one_archive(2_000_028).run_pruning_race();
 }
 
 /// Both correct peers of member 0 have uplinks of 30 kB/s, which repeated requests fill. The third peer flips bytes.
