@@ -327,10 +327,21 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             self.transmits.push_back(Transmit { peer, channel, frame });
         } else if matches!(channel, Channel::Datagram | Channel::Duplicated | Channel::Cumulative) {
             // Two members that both lack credit would otherwise wait for each other.
-            let frame = Frame::<(), A>::Credit(credit).encode();
-            self.transmits.push_back(Transmit { peer, channel: Channel::Datagram, frame });
+            self.push_credit(peer, credit);
         }
         has_credit
+    }
+
+    /// Sends the grants for `peer` alone. Call it regularly while no status carries them.
+    pub fn send_credit(&mut self, now: Instant, peer: ReplicaId) {
+        if let Some(credit) = self.links.issue_header(now, peer) {
+            self.push_credit(peer, credit);
+        }
+    }
+
+    fn push_credit(&mut self, peer: ReplicaId, credit: CreditHeader) {
+        let frame = Frame::<(), A>::Credit(credit).encode();
+        self.transmits.push_back(Transmit { peer, channel: Channel::Datagram, frame });
     }
 
     /// Returns `false`, and sends nothing, if the peer has no link or has granted too little credit.

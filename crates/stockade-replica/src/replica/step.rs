@@ -22,8 +22,19 @@ impl Replica {
             }
             StepMode::DiskFull => {
                 self.transfer_snapshots(self.group.now);
+                self.grant_credit();
                 self.group.deadline.set(self.group.now.instant + MAX_TICK_INTERVAL);
             }
+        }
+    }
+
+    /// Without statuses, this lets the peers keep requesting history.
+    fn grant_credit(&mut self) {
+        let now = self.group.now.instant;
+        if now - self.ticked_at >= MIN_TICK_INTERVAL && !is_bug_planted("full_disk_grants_no_credit") {
+            self.ticked_at = now;
+            self.gossip.update_credit(now, None);
+            self.group.linked_members.iter().for_each(|peer| self.gossip.send_credit(now, peer));
         }
     }
 

@@ -128,6 +128,53 @@ fn distant_learner_fetches_the_blocks_of_the_archive_that_it_replaces() -> TestR
     Ok(())
 }
 
+/// Returns a group in which only host 3, an archive, has the first `block_count` blocks.
+fn start_group_with_sole_archive(block_count: u64, retention: Duration) -> Result<Simulation, Violation> {
+    let mut config = create_config(&[3, 4], 0);
+    (config.parameters.block_interval_ms, config.load.messages_per_s) = (25, 60.0);
+    config.retention.iter_mut().for_each(|config| config.duration = retention);
+    let mut simulation = start_group(config)?;
+    simulation.run_until(10 * TIMEOUT, |simulation| {
+        (0..3).all(|host| simulation.get_disk(host).get_first_height() > block_count)
+    })?;
+    Ok(simulation)
+}
+
+const FILL_ARCHIVE: Fault = Fault::Disk { host: 3, fault: DiskFault::LimitSpace { free_block_count: 0 } };
+
+fn replace_archive(simulation: &mut Simulation) -> TestResult {
+    let change =
+        MembershipChange::AddLearners { learners: vec![to_replica(4)], removed: vec![to_replica(3)] };
+    simulation.apply_fault(Fault::ChangeMembership(change))
+}
+
+/// Its inventory alone would grant credit only every 10 s.
+#[test]
+fn archive_with_a_full_disk_serves_its_history_to_its_learner() -> TestResult {
+    let mut simulation = start_group_with_sole_archive(1_500, Duration::from_secs(2))?;
+    replace_archive(&mut simulation)?;
+    simulation
+        .run_until(TIMEOUT, |simulation| simulation.get_status(4).is_some_and(|status| status.height > 0))?;
+    simulation.apply_fault(FILL_ARCHIVE)?;
+    assert!(!simulation.get_disk(4).get_readable_ranges().contains_height(1_000));
+    simulation.run_until(Duration::from_secs(9), |simulation| {
+        simulation.get_disk(4).get_readable_ranges().contains_range(1..=1_500)
+    })
+}
+
+/// The archive learns of its learner only from a block, or from a snapshot once that block is pruned.
+#[test]
+#[should_panic(expected = "known issue")]
+fn learner_replaces_an_archive_whose_disk_was_full_before_its_approval() {
+    let mut simulation = start_group_with_sole_archive(20, Duration::from_secs(30)).unwrap();
+    simulation.apply_fault(FILL_ARCHIVE).unwrap();
+    simulation.run_for(Duration::from_secs(1)).unwrap();
+    replace_archive(&mut simulation).unwrap();
+    simulation.run_for(Duration::from_secs(20)).unwrap();
+    assert!(simulation.get_status(4).is_some_and(|status| status.height > 0), "the learner has not started");
+    assert!(simulation.get_disk(4).get_readable_ranges().contains_height(1), "known issue");
+}
+
 /// Only the summaries that the others keep of their pruned blocks connect the archive's blocks to their epoch's end.
 #[test]
 fn learner_fetches_the_blocks_below_a_gap_in_which_their_epoch_closed() -> TestResult {
