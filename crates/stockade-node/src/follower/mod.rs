@@ -29,12 +29,13 @@ mod upstream;
 
 use std::{
     net::TcpListener,
+    path::Path,
     sync::{Arc, mpsc},
 };
 
 use stockade_client::{Client, ClientConfig};
 use stockade_replica::{Follower, Protocol, StartError};
-use stockade_storage::{Storage, StorageError};
+use stockade_storage::{Storage, StorageError, read_epoch_proofs};
 use stockade_types::{EpochChain, GroupFile};
 use tokio::{runtime::Runtime, task::JoinSet};
 
@@ -98,6 +99,9 @@ fn start_and_follow(
     config.api.max_connections =
         limit_connections(config.api.max_connections, epochs.get_newest().members.len())?;
 
+    if let Some(stored_epochs) = read_recovered_epochs(&config.data_directory, &epochs) {
+        epochs = stored_epochs;
+    }
     let Storage { recovered, mut replay, writer, reader } =
         open_storage(&config, FOLLOWER_KEY, &mut epochs, false, &notifier)?;
     let follower = Follower::start(epochs.clone(), recovered, &mut replay);
@@ -137,6 +141,16 @@ fn start_and_follow(
     drop(event_loop);
     api_runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
+}
+
+/// Returns the epochs in `data_directory` if they have a later recovery than `file_epochs`, which it may have discarded.
+/// The opening of the storage reports any error.
+fn read_recovered_epochs(data_directory: &Path, file_epochs: &EpochChain) -> Option<EpochChain> {
+    let mut epochs = EpochChain::from_genesis(file_epochs.get_genesis().epoch.clone()).ok()?;
+    for proof in read_epoch_proofs(data_directory, epochs.get_group_id()).ok()? {
+        epochs.append_proof(proof).ok()?;
+    }
+    (epochs.get_newest().last_recovery > file_epochs.get_newest().last_recovery).then_some(epochs)
 }
 
 /// The client has its own threads, so that neither it nor the API delays the other.

@@ -518,6 +518,27 @@ fn follower_continues_after_a_recovery_unless_that_has_abandoned_its_blocks() {
 }
 
 #[test]
+fn follower_restarts_after_a_recovery_that_discarded_an_epoch_of_its_group_file() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    wait_until_synced(&group, 0, &group.save_message(0, &create_request(b"kept")));
+    back_up_replica(&group, 0, "old");
+    group.adopt_changes("--parameter block_interval_ms=20", 3);
+    run_command(group.get_path(), "group update --group group.toml");
+    fs::copy(group.get_path().join("group.toml"), group.get_path().join("follower-8.toml")).unwrap();
+    stop_all(&mut group);
+    let plan = format!("recovery plan --group group.toml {PLAN_OPTIONS} old --discard-later-epochs");
+    run_command(group.get_path(), &plan);
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    complete_recovery(&group, "old");
+    group.start_all();
+    for payload in [b"first", b"later"] {
+        group.start_follower(FOLLOWER, "");
+        wait_until_served(&group, FOLLOWER, &group.save_message(1, &create_request(payload)));
+        assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
+    }
+}
+
+#[test]
 fn follow_names_the_cause_of_bad_input() {
     let group = Group::initialize("");
     let (path, command) = (group.get_path(), group.format_follow_command(FOLLOWER, "group.toml"));
