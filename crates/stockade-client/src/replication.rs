@@ -24,7 +24,7 @@ pub struct LogEnd {
 /// The unverified claim of a member or follower about what it stores.
 #[derive(Clone, Debug)]
 pub struct Inventory {
-    /// The blocks without known damage.
+    /// Includes the blocks without known damage.
     pub intact_heights: HeightRanges,
     /// Includes the messages with results. A range that ends at `u64::MAX` includes future ones.
     pub result_indexes: HeightRanges,
@@ -34,6 +34,20 @@ pub struct Inventory {
     pub keeps_all_results: bool,
     /// A Borsh list of `SnapshotOffer`.
     pub snapshot_offers: Bytes,
+}
+
+impl Inventory {
+    /// Per field. It exceeds the gaps that a log can have.
+    pub const MAX_RANGES: usize = 2_048;
+}
+
+fn decode_stated_ranges(source: ReplicaId, encoding: &[u8]) -> Result<HeightRanges, ReplicaFailure> {
+    let report_invalid =
+        |cause| ReplicaFailure::from_invalid_answer(source, format!("the inventory is malformed: {cause}"));
+    if encoding.len() > size_of::<u32>() + Inventory::MAX_RANGES * size_of::<[u64; 2]>() {
+        return Err(report_invalid(format!("a field has more than {} ranges", Inventory::MAX_RANGES)));
+    }
+    borsh::from_slice(encoding).map_err(|error| report_invalid(error.to_string()))
 }
 
 impl Group {
@@ -83,11 +97,7 @@ impl Client {
     pub async fn get_inventory(&self, source: ReplicaId) -> Result<Inventory, ReplicaFailure> {
         let call = async |mut stub: ReplicationStub| stub.get_inventory(proto::InventoryRequest {}).await;
         let response = self.group.call_replication(source, call).await?;
-        let decode_ranges = |encoding: &[u8]| {
-            borsh::from_slice(encoding).map_err(|error| {
-                ReplicaFailure::from_invalid_answer(source, format!("the inventory is malformed: {error}"))
-            })
-        };
+        let decode_ranges = |encoding: &[u8]| decode_stated_ranges(source, encoding);
         Ok(Inventory {
             intact_heights: decode_ranges(&response.intact_heights)?,
             result_indexes: decode_ranges(&response.result_indexes)?,
@@ -134,5 +144,18 @@ impl Client {
         let request = proto::ResultPartRequest { request: encode(&request).into() };
         let call = async |mut stub: ReplicationStub| stub.get_result_part(request).await;
         Ok(self.group.call_replication(source, call).await?.body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_an_inventory_with_too_many_ranges() {
+        for (range_count, is_valid) in [(Inventory::MAX_RANGES, true), (Inventory::MAX_RANGES + 1, false)] {
+            let ranges: HeightRanges = (0..range_count as u64).map(|index| 2 * index).collect();
+            assert_eq!(decode_stated_ranges(ReplicaId::from_index(0), &encode(&ranges)).is_ok(), is_valid);
+        }
     }
 }

@@ -23,8 +23,8 @@ pub enum CatchUpBlocker {
     Backfill(u64),
     #[error(
         "the learner lacks blocks or results and has no link with replica {0}, which its promotion removes and which may be the only \
-         archive; start replica {0}, or if its disk is lost or it cannot catch up, restart the learner with \
-         snapshots.lost_members = [{0}]"
+         archive; start replica {0}, and free space if its disk is full. If its disk is lost or it cannot catch up, \
+         restart the learner with snapshots.lost_members = [{0}], which abandons the blocks that only it has"
     )]
     UnlinkedDepartingMember(ReplicaId),
     #[error("the learner is verifying its stored blocks, since its promotion may remove the only other copy")]

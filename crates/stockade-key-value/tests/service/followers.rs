@@ -17,13 +17,21 @@ const FOLLOWER: usize = 8;
 
 impl Group {
     fn start_follower(&self, application: Arc<dyn Application>) -> Node {
+        self.start_follower_with_settings(application, FollowerSettings::default())
+    }
+
+    fn start_follower_with_settings(
+        &self,
+        application: Arc<dyn Application>,
+        settings: FollowerSettings,
+    ) -> Node {
         let config = FollowerConfig {
             group_file: self.configs[0].group_file.clone(),
             data_directory: self.get_path().join("follower"),
             api_listen_address: SocketAddr::from(([127, 0, 0, 1], self.base_port + FOLLOWER as u16)),
             upstreams: Vec::new(),
             upstream_tls: None,
-            settings: FollowerSettings::default(),
+            settings,
         };
         let handle = ServiceHandle::default();
         let service = Some((application, handle.clone()));
@@ -127,4 +135,38 @@ fn service_without_results_replays_blocks_whose_results_its_follower_has_copied(
     wait_until("the service has replayed the log", || service.lock_state().total == 2);
     counters.wait_for_state(FOLLOWER, "current");
     assert_eq!(group.read_proven_result(&index), "1");
+}
+
+/// Returns a group that offers no snapshot, and a follower that has pruned the first message, with its service.
+fn prune_follower_without_snapshot() -> (CounterGroup, Node, Arc<Counter>) {
+    let (counters, service) = (CounterGroup::start(|_| {}), Arc::<Counter>::default());
+    let settings =
+        FollowerSettings::from_toml("[snapshots]\nretention_s = 0\nsegment_bytes = 1048576").unwrap();
+    let follower = counters.group.start_follower_with_settings(service.clone(), settings);
+    wait_until("the follower has pruned", || {
+        counters.group.save_message(0, &"x".repeat(10_000));
+        counters.group.get(FOLLOWER, "/v1/status").1["first_index"].as_u64() > Some(0)
+    });
+    (counters, follower, service)
+}
+
+#[test]
+fn pruning_follower_fetches_the_blocks_again_for_a_service_without_a_snapshot() {
+    let (counters, _follower, service) = prune_follower_without_snapshot();
+    let total = std::mem::take(&mut *service.lock_state()).total;
+    wait_until("the service has replayed the log", || {
+        service.lock_state().total > total || {
+            counters.group.save_message(0, "later");
+            false
+        }
+    });
+    assert_eq!(service.lock_state().restored_height, None);
+}
+
+/// If the members prune as well, nothing can rebuild the service's state.
+#[test]
+#[should_panic(expected = "known issue")]
+fn follower_prunes_only_below_a_snapshot_of_its_service() {
+    let (counters, _follower, _) = prune_follower_without_snapshot();
+    assert_ne!(counters.group.get_status(FOLLOWER)["snapshot_heights"], serde_json::json!([]), "known issue");
 }

@@ -43,6 +43,8 @@ pub struct EventLoop {
     result_claims: ResultClaims,
     result_peers: ResultPeers,
     is_space_low: bool,
+    /// The service needs expired blocks, since no source has supplied a snapshot for it.
+    is_service_replaying: bool,
     delivered_at: Timestamp,
     /// The newest delivered block that no requested sync covers, and the newest that the running sync does.
     unsynced_block: Option<DeliverySummary>,
@@ -82,6 +84,7 @@ impl EventLoop {
             result_claims: ResultClaims::new(),
             result_peers: ResultPeers::default(),
             is_space_low: false,
+            is_service_replaying: false,
             delivered_at: Timestamp::now(),
             unsynced_block: None,
             syncing_block: None,
@@ -212,6 +215,10 @@ impl EventLoop {
                 self.status.upstream_error = Some(cause);
                 self.status.upstream_failure_count += 1;
             }
+            Report::ServiceSnapshotFailure(cause) => {
+                self.is_service_replaying = true;
+                self.handle_report(Report::Failure(format!("the service needs a snapshot, and {cause}")))?;
+            }
             Report::Conflict { height } => {
                 let epoch = self.follower.get_delivered_epochs().get_newest().epoch.number;
                 return Err(StartError::AbandonedLog(ReceiptError::AbandonedBlock {
@@ -275,7 +282,10 @@ impl EventLoop {
         let (clock, reader) = (self.upstream.clock, &self.upstream.reader);
         let (now, final_height) = (clock.get_now(), reader.get_final_height());
         let mut service = self.service.refresh_status(now, &mut self.follower);
-        let retained_heights = HeightRanges::from(service.expired_height.max(1)..=final_height);
+        let height = service.service_applied_height.map_or(u64::MAX, |height| height.saturating_add(1));
+        self.is_service_replaying &= height < service.expired_height;
+        let first_height = if self.is_service_replaying { height } else { service.expired_height.max(1) };
+        let retained_heights = HeightRanges::from(first_height..=final_height);
         self.status.missing_ranges = retained_heights.compute_difference(&reader.get_held_ranges());
         service.missing_retained_block_count = self.status.missing_ranges.count_heights();
         if let Some(held) = &service.held_results {
@@ -287,7 +297,6 @@ impl EventLoop {
             self.status.missing_ranges.compute_union(&damaged_heights),
         );
         replace_if_changed(&self.upstream.needed_snapshot_height, self.follower.get_needed_snapshot_height());
-        let height = service.service_applied_height.map_or(u64::MAX, |height| height.saturating_add(1));
         self.service.execute_output(ServiceOutput::AllowPruning { height }, &self.writer);
         if self.is_space_low {
             // Its checkpoint is appended only after the status below has told the API that entries are restored.

@@ -111,8 +111,9 @@ fn start_and_follow(
 
     let status = follower.get_status(clock.get_now());
     tracing::info!(group_id = %config.group_id, api_listen_address = %address, height = status.height, "started");
-    let node_status =
+    let mut node_status =
         NodeStatus::new(status, follower.get_delivered_epochs().clone(), follower.get_governance().clone());
+    node_status.health.follower = Some(FollowerStatus::default());
     let (node, events, api) =
         create_handles(node_status, None, get_max_event_bytes(&epochs.get_newest().epoch.parameters));
     let (upstream_runtime, client) = start_client(follower_config, epochs)?;

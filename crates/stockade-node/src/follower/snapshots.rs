@@ -41,7 +41,7 @@ pub async fn supply_service(upstream: Arc<Upstream>) {
     while let Ok(Some(min_height)) = needed_heights.wait_for(Option::is_some).await.map(|height| *height) {
         upstream.wait_for_confirmation().await;
         if let Err(cause) = download_snapshot(&upstream, min_height).await {
-            upstream.send_report(Report::Failure(format!("the service needs a snapshot, and {cause}"))).await;
+            upstream.send_report(Report::ServiceSnapshotFailure(cause)).await;
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }

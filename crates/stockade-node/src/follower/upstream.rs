@@ -51,6 +51,8 @@ pub enum Report {
     Source(String),
     /// Why the newest source was replaced, or no snapshot could be downloaded.
     Failure(String),
+    /// Why no snapshot could be downloaded for the service.
+    ServiceSnapshotFailure(String),
     /// A certified block does not follow the log.
     Conflict {
         height: u64,

@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use stockade_client::Inventory;
 use stockade_proto::{self as proto, ErrorCode, replication_server::Replication};
 use stockade_results::serve_request_without_service;
-use stockade_types::{Digest, encode};
+use stockade_types::{Digest, HeightRanges, encode};
 use tonic::{Request, Response, Status};
 
 use super::caller::{Caller, StreamOutput, encode_stream_message, split_request};
@@ -107,14 +108,22 @@ impl Replication for ReplicationService {
         let keeps_all_results = self.0.status.settings.retention_s.is_none();
         let read = move |History { reader, .. }: &History, _| {
             let service = &node_status.service;
-            let result_indexes = service.held_results.as_ref().map(|results| results.list_claimed_indexes());
-            let stored_indexes = service.held_results.as_ref().map(|results| results.index_ranges.clone());
+            let mut result_indexes = service
+                .held_results
+                .as_ref()
+                .map(|results| results.list_claimed_indexes())
+                .unwrap_or_default();
+            result_indexes.merge_smallest_gaps(Inventory::MAX_RANGES);
+            let stored_indexes = (service.held_results.iter())
+                .flat_map(|results| results.index_ranges.iter_ranges().rev().take(Inventory::MAX_RANGES));
             let offers = service.snapshot_store.as_ref().map(|store| store.read_offers());
-            let intact_heights = reader.get_held_ranges().compute_difference(&reader.get_damaged_ranges());
+            let mut intact_heights =
+                reader.get_held_ranges().compute_difference(&reader.get_damaged_ranges());
+            intact_heights.merge_smallest_gaps(Inventory::MAX_RANGES);
             Ok(proto::InventoryResponse {
                 intact_heights: encode(&intact_heights).into(),
-                result_indexes: encode(&result_indexes.unwrap_or_default()).into(),
-                stored_result_indexes: encode(&stored_indexes.unwrap_or_default()).into(),
+                result_indexes: encode(&result_indexes).into(),
+                stored_result_indexes: encode(&HeightRanges::from_iter(stored_indexes)).into(),
                 keeps_all_results,
                 snapshot_offers: Bytes::from(encode(&offers.unwrap_or_default())),
             })
