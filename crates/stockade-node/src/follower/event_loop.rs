@@ -19,6 +19,7 @@ use tokio::{sync::watch, time::Instant};
 
 use super::{
     FollowerStatus,
+    health::StorageMonitor,
     upstream::{Inputs, LogInput, Report, Upstream},
 };
 use crate::{
@@ -40,6 +41,7 @@ pub struct EventLoop {
     upstream: Arc<Upstream>,
     status: FollowerStatus,
     health: Health,
+    storage_monitor: StorageMonitor,
     result_claims: ResultClaims,
     result_peers: ResultPeers,
     is_space_low: bool,
@@ -81,6 +83,7 @@ impl EventLoop {
             upstream,
             status: FollowerStatus::default(),
             health: Health::default(),
+            storage_monitor: StorageMonitor::default(),
             result_claims: ResultClaims::new(),
             result_peers: ResultPeers::default(),
             is_space_low: false,
@@ -312,8 +315,9 @@ impl EventLoop {
             service,
             ..NodeStatus::new(status, epochs, self.follower.get_governance().clone())
         };
+        let stall = self.storage_monitor.find_stall(now.instant, node_status.status.height, final_height);
         let (cause, warnings) =
-            (self.status.find_cause(&node_status), self.status.list_warnings(&node_status));
+            (self.status.find_cause(&node_status, stall), self.status.list_warnings(&node_status));
         let mut health =
             self.health.create_successor(now, cause, warnings, "the follower serves the current log");
         health.follower = Some(self.status.clone());
