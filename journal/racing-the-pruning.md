@@ -39,8 +39,19 @@ A window anchors itself as the top of any gap does: by `f + 1` equal listings, o
 | Anchors | Each window has its own, and the descent takes what the sweep cannot prove | All summaries first: one round trip per 256 heights before the first block, while the peers prune |
 | Where the sweep runs | In the backfill's pass, which it interrupts | A fourth task: two tasks could store different unconfirmed records of one height |
 | Whose claims count | First those of `f + 1` pruning peers, then any | The lowest claim: a hostile peer could send the sweep to height 1. With both kinds of window in one queue, about a third of the model seeds lost blocks, counted from the start of the process |
-| Requests in flight | A window and the earlier ones each have an eighth of the distance from the pruning | The descent's 16 chunks: they share the link, so the block that expires next waits for all of them. On processes that still lost 1,138 messages |
+| Requests in flight | A window and the earlier ones each have an eighth of the distance from the pruning | The descent's 16 chunks: they share the link, so the block that expires next waits for all of them. A minimum of 64 blocks in flight instead of 32 was also worse |
 
 The model's seeds from 2,000,000 on give the archive 2.5 times the rate of the log for its gap. Its first version also limited the replay of the newest blocks, which then never reached the head.
 
 A member cannot pause its head, since it votes. With four members the newest blocks alone took 3.5 times the load of its downlink, so only the rest counts.
+The table has the lost messages on processes, with one figure per run on a busy host. Both downlinks have five times the load, which leaves the gap about 1.3 times the speed of the log.
+
+| Reconciler | 1 MB/s for 50 s | 0.6 MB/s for 60 s |
+|---|---|---|
+| Downward | 1,668 | 809, 886 |
+| Upward, 16 chunks in flight | 1,138 | |
+| Upward, from 64 blocks in flight | 3,784 | Many; not counted |
+| Upward, from 32 blocks in flight | 56, 329 | 64, 168 |
+
+What remains is lost at the bottom of windows, while the archive runs level with the pruning. A pin at the holders, or a pause of the archive's votes, would end that. Neither was built.
+Of 60 seeds of the model's race, 2 still lose blocks, as did only seeds with a hostile holder before the last change.
