@@ -34,7 +34,7 @@ Only the last was built. The others failed by calculation.
 | Option | Result |
 |---|---|
 | Keep the line, and subtract the entries that outlast it | A common expiry still stops at `S / 8`. Bursts with falling lifetimes each take an eighth of the rest, and fill the share at once |
-| One fixed line up to `max_lifetime_ms` | It has no state, but a burst with the default lifetime takes 82% of the share, and leaves a fifth of the sustainable rate |
+| One fixed line up to `max_lifetime_ms` | It has no state, but a burst with the default lifetime takes 85% of the share, and leaves a seventh of the sustainable rate |
 | A line up to the longest live lifetime | When that entry expires, the line falls below the others, and admission stops |
 | One token bucket, at the least `room(T) / (T - now)` of the message's lifetime | A steady mix of 30 s and 150 s gets only 80% of the share |
 | **One bucket per second** | 8 bytes per second of `max_lifetime_ms`, and two passes over a message's seconds |

@@ -1,7 +1,7 @@
 //! Clients that submit, retry and collect receipts.
 //!
 //! Invariant: a request ends only with a verified receipt from an honest host, with an index that the agreed log
-//! confirms, or by expiring.
+//! confirms, by expiring, or with the rejection of an expiry that the newest epoch does not allow.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -282,6 +282,7 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let Some(request) = self.clients.pending.get(&request_index) else { return Ok(()) };
         let (message, message_id) = (request.message.clone(), request.message.get_id());
+        let expires_at_ms = message.get_expiry_ms();
         let admission = self.get_protocol_mut(host).submit_message(now, message, Default::default());
         tracing::trace!(?message_id, ?admission, "submitted");
         match admission {
@@ -311,6 +312,13 @@ impl Simulation {
             | Admission::ExpiryTooFar { .. } => {
                 self.clients.refusal_count += 1;
                 self.clients.end_attempt(self.events.now, request_index, Some(admission));
+                // An epoch can lower `max_lifetime_ms`, of which admission allows five sixths.
+                let max_lifetime_ms = self.get_epochs().get_newest().epoch.parameters.max_lifetime_ms;
+                if matches!(admission, Admission::ExpiryTooFar { .. })
+                    && expires_at_ms > self.get_unix_ms() + max_lifetime_ms * 5 / 6
+                {
+                    self.clients.pending.remove(&request_index);
+                }
             }
         }
         Ok(())
