@@ -15,7 +15,8 @@ A stored checkpoint with the old height needs no repair: the start replays from 
 
 **Cost.** A member whose clock is wrong executes each block when it is prepared, instead of when it arrives, so its commit vote is later by that work.
 
-**Why the simulator missed it.** It checked that pruning deletes nothing too early, and not that it advances. It now requires each checkpoint's replay to start exactly at the oldest block with a live message.
+**Why the simulator missed it.** It checked that pruning deletes nothing too early, and not that it advances. It now requires each checkpoint's replay to start exactly at the oldest block with a live message,
+and a hostile leader proposes such blocks. Without the fix, 8 of 400 retention seeds fail.
 
 **Tests.** `undone_blocks_leave_the_ledger_as_if_they_were_never_executed`, `block_with_a_future_timestamp_is_not_executed_and_does_not_stop_pruning`,
 `removed_keys_leave_no_memory_behind` and `replay_from_a_lower_height_than_necessary_yields_the_necessary_height`.

@@ -1,11 +1,26 @@
-//! As the leader, signs occasional proposals with an invented tip or an extreme value in one field.
+//! As the leader, signs occasional proposals with an invented tip, an extreme value in one field, or a message and a
+//! timestamp that are both far ahead.
 
-use stockade_types::{Digest, FORMAT_VERSION};
+use stockade_types::{Batch, BatchContent, BlockHeader, Digest, FORMAT_VERSION, LaneId, Message};
 
 use super::{Context, LeaderBlock, Strategy};
 
 #[derive(Default)]
 pub(super) struct InvalidProposals;
+
+/// Returns a block in place of `header` that is valid but for its timestamp, if the own lane's proposed batches are final.
+fn create_future_block(context: &Context, header: BlockHeader) -> Option<LeaderBlock> {
+    let (identity, timestamp_ms) = (&context.identity, header.timestamp_ms + 365 * 86_400_000);
+    let membership = identity.epochs.get_newest();
+    let incarnation = membership.epoch.get_member(identity.replica)?.incarnation;
+    let content =
+        BatchContent::Messages(vec![Message::new(header.group_id, &[0; 16], timestamp_ms, &[]).ok()?]);
+    let parent = context.get_final_tip(LaneId::main_of(identity.replica));
+    let batch = Batch::seal(header.group_id, &identity.key, incarnation, parent, content);
+    let header =
+        BlockHeader { timestamp_ms, backlog_bytes: batch.charge_bytes, cut: vec![batch.to_tip()], ..header };
+    Some(LeaderBlock::new(membership, &identity.key, header.view, header, &[&batch]))
+}
 
 impl Strategy for InvalidProposals {
     fn rewrite_block(&mut self, context: &mut Context, block: &LeaderBlock) -> bool {
@@ -26,6 +41,12 @@ impl Strategy for InvalidProposals {
             (8, _) => {
                 (header.format_version, header.next_epoch, header.cut) =
                     (FORMAT_VERSION, Some(Digest::ZERO), Vec::new())
+            }
+            (9..=16, _) => {
+                let Some(block) = create_future_block(context, header) else { return false };
+                let members = context.get_members();
+                context.send_frames(block.create_frames(context.identity.replica, members, members));
+                return true;
             }
             _ => return false,
         }

@@ -178,10 +178,10 @@ fn admits_short_lifetimes_after_long_ones() -> TestResult {
     let mut simulation = start_group_with_table(4, 8_000)?;
     offer_load(&mut simulation, 0..4, 3, 750)?;
     simulation.run_for(Duration::from_secs(1))?;
-    for step in 0..400 {
+    for step in 0..1_600 {
         let message = simulation.create_message(0, Duration::from_secs(10));
         assert_eq!(simulation.offer_message(step % 4, message), Admission::Admitted, "step={step}");
-        simulation.run_for(Duration::from_millis(10))?;
+        simulation.run_for(Duration::from_millis(3))?;
     }
     Ok(())
 }
