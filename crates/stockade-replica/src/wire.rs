@@ -37,7 +37,7 @@ pub struct Status {
     /// plus the time since.
     pub stamp_ms: u32,
     pub echo_ms: Option<u32>,
-    /// The low bits of the number of symbols that the sender has forwarded to every member.
+    /// The low bits of the number of symbols that the sender has forwarded to the receiver.
     pub forwarded_count: u16,
     /// From the leader of `position.view`: the sequences up to which it holds the receiver's main and bulk lane.
     pub acknowledged: Option<[u64; 2]>,
