@@ -74,3 +74,28 @@ impl ServiceQueue {
         find_equal_share(counts, self.capacity.count_messages(self.capacity.get_max_wait()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The member's messages arrive at the service's rate, so only one of the two queues is ever empty.
+    #[test]
+    fn count_of_a_replica_that_has_missed_messages_approaches_the_others() {
+        let (member, capacity) =
+            (ReplicaId::from_index(0), ServiceCapacity { message_time_ns: 1_000_000, max_wait_ms: 2_000 });
+        let [restarted_wait, other_wait] = [0, 3_500].map(|initial_count| {
+            let mut queue = ServiceQueue { capacity, ..ServiceQueue::default() };
+            queue.add_messages(member, initial_count);
+            for _ in 0..600 {
+                queue.add_messages(member, 100);
+                queue.apply_messages(Duration::from_millis(100));
+            }
+            queue.get_relative_wait(member, 0)
+        });
+        assert!(
+            other_wait - restarted_wait < 0.25,
+            "restarted_wait={restarted_wait}, other_wait={other_wait}"
+        );
+    }
+}

@@ -3,7 +3,12 @@
 //! A hostile member runs the correct code, but hears no statement about the services. So it admits all of its filler,
 //! and as the leader orders it.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use stockade_replica::{
     Admission, BusyCause, ServiceBacklog, ServiceCapacity,
@@ -83,6 +88,8 @@ struct Outcome {
     max_lags: Vec<Duration>,
     /// The longest time until an admitted message was final.
     max_latency: Duration,
+    /// The honest hosts that suspected a leader.
+    suspecting_hosts: BTreeSet<HostId>,
 }
 
 impl Outcome {
@@ -156,15 +163,21 @@ impl ServiceGroup {
     fn run_loads(&mut self, loads: &[Load], duration_s: u32) -> Outcome {
         let steps_per_s = Duration::from_secs(1).div_duration_f64(STEP) as u32;
         let (mut refused_count, mut saved_count, mut max_latency) = (0, 0, Duration::ZERO);
-        let (mut admission_steps, mut block_count) =
-            (std::collections::BTreeMap::new(), self.simulation.get_blocks().len());
+        let (mut admission_steps, mut block_count) = (BTreeMap::new(), self.simulation.get_blocks().len());
         self.services.iter_mut().flatten().for_each(|service| service.max_lag = Duration::ZERO);
+        let mut suspecting_hosts = BTreeSet::new();
         for step in 0..duration_s * steps_per_s {
             for &Load { entry, messages_per_s, payload_bytes } in loads {
                 for _ in step * messages_per_s / steps_per_s..(step + 1) * messages_per_s / steps_per_s {
                     let message = self.simulation.create_message(payload_bytes, Duration::from_secs(15));
+                    if self.services[entry].is_none() {
+                        // A replica whose batches are late refuses the first offer.
+                        if self.simulation.offer_message(entry, message.clone()) != Admission::Admitted {
+                            self.simulation.offer_message(entry, message);
+                        }
+                        continue;
+                    }
                     match (message.get_id(), self.simulation.offer_message(entry, message)) {
-                        _ if self.services[entry].is_none() => {}
                         (id, Admission::Admitted) => _ = admission_steps.insert(id, step),
                         (_, Admission::Busy { cause: BusyCause::Service, .. }) => refused_count += 1,
                         (_, admission) => panic!("host {entry} answers {admission:?} in step {step}"),
@@ -173,6 +186,11 @@ impl ServiceGroup {
             }
             self.simulation.run_for(STEP).unwrap();
             self.run_services(step % STEPS_PER_REPORT == 0);
+            let is_suspecting = |&host: &HostId| {
+                self.services[host].is_some()
+                    && self.simulation.get_status(host).is_some_and(|status| status.suspicion.is_some())
+            };
+            suspecting_hosts.extend((0..self.services.len()).filter(is_suspecting));
             let blocks = self.simulation.get_blocks();
             let messages = blocks[std::mem::replace(&mut block_count, blocks.len())..].iter();
             let oldest_step = admission_steps.values().min().copied().unwrap_or(step);
@@ -181,7 +199,13 @@ impl ServiceGroup {
             saved_count += messages.filter_map(|message| admission_steps.remove(&message.id)).count();
         }
         let max_lags = self.services.iter().flatten().map(|service| service.max_lag).collect();
-        Outcome { refused_count, saved_per_s: saved_count / duration_s as usize, max_lags, max_latency }
+        Outcome {
+            refused_count,
+            saved_per_s: saved_count / duration_s as usize,
+            max_lags,
+            max_latency,
+            suspecting_hosts,
+        }
     }
 
     /// Asserts that the honest load is served as without the filler, and that the first leader stays.
@@ -193,6 +217,7 @@ impl ServiceGroup {
             outcome.refused_count == 0 && outcome.max_latency < Duration::from_millis(500),
             "{outcome:?}"
         );
+        assert!(outcome.suspecting_hosts.is_empty(), "{outcome:?}");
         assert_eq!(get_highest_view(&self.simulation), 0);
     }
 }
@@ -241,6 +266,7 @@ fn member_that_restarts_beside_filler_keeps_the_leader() {
     group.simulation.apply_fault(Fault::Crash(2)).unwrap();
     group.assert_harmless_filler(std::slice::from_ref(&loads), 3);
     group.simulation.apply_fault(Fault::Restart(2)).unwrap();
+    group.run_loads(&loads, 1).assert_current_services(3);
     group.assert_harmless_filler(&[loads], 3);
 }
 
@@ -258,6 +284,19 @@ fn members_that_have_restarted_in_turn_beside_filler_agree_on_a_leader_again() {
     let outcome = group.run_loads(&[filler, create_loads(0..5, 5)].concat(), 20);
     outcome.assert_current_services(5);
     assert_eq!((outcome.refused_count, get_highest_view(&group.simulation)), (0, view));
+}
+
+/// It fetches the filler's earlier messages only when they are too old to count.
+#[test]
+fn member_that_has_missed_the_filler_learns_that_its_omission_is_excused() {
+    let mut group = ServiceGroup::start(&[6_000, 6_000, 6_000, 0], claim_no_service);
+    let loads = [create_loads([1], 25), create_loads([3], 1_000)].concat();
+    group.simulation.apply_fault(Fault::Crash(2)).unwrap();
+    group.run_loads(&loads, 8);
+    group.simulation.apply_fault(Fault::Restart(2)).unwrap();
+    group.run_loads(&loads, 1);
+    let outcome = group.run_loads(&loads, 10);
+    assert!(outcome.suspecting_hosts.is_empty(), "{outcome:?}");
 }
 
 /// The leader omits a lane that is within its share, and claims that it is not.
