@@ -29,6 +29,14 @@ def create_pruning_group():
     return PruningGroup("--parameter", "block_interval_ms=5", *options)
 
 
+def remove_retention(group, replica):
+    """Return the previous configuration."""
+    path = group.get_config_path(replica)
+    config = path.read_text()
+    path.write_text(re.sub(r"(?m)^retention_s = .*$", "", config))
+    return config
+
+
 def drain_disk(group, replica):
     options = ["--config", group.get_config_path(replica), "--timeout-s", "60", "--json"]
     process = subprocess.run([BINARY, "drain", "--discard-disk", *options], capture_output=True, text=True)
@@ -65,8 +73,7 @@ def test_results_below_many_gaps_are_copied_and_the_gaps_outlast_a_restart():
 
 def test_learner_neither_denies_nor_drops_a_result_of_a_departing_archive_that_is_down():
     with create_pruning_group() as group:
-        config_path = group.get_config_path(ARCHIVE)
-        config_path.write_text(re.sub(r"(?m)^retention_s = .*$", "", config_path.read_text()))
+        remove_retention(group, ARCHIVE)
         group.start_members()
         index = group.save_result()["index"]
         group.write_until_pruned(range(ARCHIVE), index)
@@ -79,7 +86,7 @@ def test_learner_neither_denies_nor_drops_a_result_of_a_departing_archive_that_i
         for replica in (1, 2):
             run_command("member", "approve", "--config", group.get_config_path(replica), json.loads(proposal)["id"])
         options = ["--key-file", key_path, "--output-directory", group.get_path(LEARNER, "")]
-        options += ["--group", group.group_file, "--settings-from", config_path]
+        options += ["--group", group.group_file, "--settings-from", group.get_config_path(ARCHIVE)]
         run_command("replica", "init", "--learner", *options)
         # This file keeps the learner from fetching the result before the archive stops.
         blocking_path = group.get_path(LEARNER, "data/results")
@@ -115,6 +122,7 @@ def test_learner_neither_denies_nor_drops_a_result_of_a_departing_archive_that_i
 
 def test_follower_stays_degraded_after_the_members_have_pruned_a_result_that_it_lacks():
     with create_pruning_group() as group:
+        pruning_configs = [remove_retention(group, replica) for replica in REPLICAS]
         group.start_members()
         group.start_follower()
         blocking_path = group.get_path(FOLLOWER, "data/results")
@@ -127,11 +135,21 @@ def test_follower_stays_degraded_after_the_members_have_pruned_a_result_that_it_
             return ranges and ranges[0][0] == index and status["verdict"]["state"] == "degraded"
 
         wait_until("the follower reports the result", is_reported)
+        for replica, config in enumerate(pruning_configs):
+            group.kill_process("replica", replica)
+            group.get_config_path(replica).write_text(config)
+            group.start_replica(replica)
+            wait_until("the replica is ready", lambda replica=replica: group.get_status(replica).get("is_ready"))
         group.write_until_pruned(REPLICAS, index)
-        blocking_path.unlink()
-        assert group.read_result(FOLLOWER, index) == "pruned"
         group.stop_follower()
+
+        def is_claimed(replica):
+            return any(first <= index for first, _ in group.get_status(replica)["held_results"]["index_ranges"])
+
+        wait_until("no member claims the result", lambda: not any(map(is_claimed, REPLICAS)))
+        blocking_path.unlink()
         group.start_follower()
+        assert group.read_result(FOLLOWER, index) == "pruned"
         wait_until("the follower reports the result again", is_reported)
 
 
