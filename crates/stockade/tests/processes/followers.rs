@@ -293,6 +293,8 @@ fn follower_passes_key_rotations_with_its_old_group_file() {
     group.check_follower_log(SECOND_FOLLOWER, 4);
     let epoch = fetch_status_number(&group, SECOND_FOLLOWER, "epoch");
     assert!(epoch >= 3, "epoch={epoch}");
+    // The backup of a running follower ends at its last sync, whose epoch may have only retired keys.
+    assert!(group.stop_replica(SECOND_FOLLOWER, Signal::SIGTERM));
     assert_eq!(group.back_up_follower(SECOND_FOLLOWER, "backup")["is_state_verified"], true);
 }
 
