@@ -55,8 +55,8 @@ A short starvation causes no such refusal. In one run each, a replica was paused
 
 Admitting messages during that wait was not built. It would not remove `no_quorum`, which was a third of the refusals with two groups on one core.
 
-The test later failed once with empty `busy_causes`, and now runs with all of the test runner's threads. Its load and assertions are the same, so it is as strict, but it no longer meets the
+The test later failed once with empty `busy_causes`, and for a time ran with all of the test runner's threads. Its load and assertions were the same, but it no longer met the
 contention that revealed [the forgotten flood](bugs/paused-flood-was-forgotten.md); unit tests cover that. A lost quorum need not have been the cause. `busy_causes` lists the refusals within
 `doctor`'s interval of 3 s, and after a `busy` the library's congestion window refuses locally until it has grown again. In three runs of 45 s on a busy machine, on 32, 2 and 1 cores,
 the longest time without any `busy` was 1.9, 3.1 and 1.6 s, and every replica was ready throughout the second run.
-An interval of 10 s was tried and reverted, because a model reviewer found it less strict.
+An interval of 10 s was tried and reverted, because a model reviewer found it less strict. [The fix](bugs/doctor-named-no-cause-of-busy.md) is in `doctor`.

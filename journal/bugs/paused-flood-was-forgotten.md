@@ -9,6 +9,6 @@ messages filled the lane, the next light client was the heaviest known, and got 
 
 **Wrong guess.** The lane's limit can fall below its queue when the stall allowance ends. Closing that changed nothing (16 failures in 60 runs), so it was not kept. A log line at the refusal then showed the precedence.
 
-It then passed 59 of 60 such runs, without a refusal of a light client. In the other, `doctor` listed no cause of `busy`, which is not traced.
+It then passed 59 of 60 such runs, without a refusal of a light client. In the other, `doctor` [listed no cause](doctor-named-no-cause-of-busy.md) of `busy`.
 
 Test: `light_client_has_precedence_while_a_flood_that_has_saved_nothing_pauses`.
