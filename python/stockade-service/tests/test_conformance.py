@@ -79,6 +79,42 @@ class MessageCounter:
         return proto.RestoreSnapshotResponse()
 
 
+class RepeatingCounter(MessageCounter):
+    """Never goes back, and states that it repeats `stated_count` blocks, of which it keeps `kept_count`."""
+
+    def __init__(self, stated_count, kept_count):
+        super().__init__("refuses_earlier_height")
+        self.stated_count, self.kept_count, self.responses, self.lock = stated_count, kept_count, {}, threading.RLock()
+
+    def get_applied_height(self, request, context):
+        response = super().get_applied_height(request, context)
+        response.repeatable_block_count = min(self.height, self.stated_count)
+        return response
+
+    def apply_block(self, block, context):
+        with self.lock:
+            if not self.height - self.kept_count < block.height <= self.height:
+                self.responses[block.height] = super().apply_block(block, context)
+            return self.responses[block.height]
+
+
+class VersionedCounter(MessageCounter):
+    """Supports only version 2, and refuses a call with another one."""
+
+    def get_applied_height(self, request, context):
+        response = super().get_applied_height(request, context)
+        response.supported_versions.append(2)
+        return response
+
+    def admit_messages(self, request, context):
+        assert request.service_version == 2
+        return super().admit_messages(request, context)
+
+    def query_state(self, request, context):
+        assert request.service_version == 2
+        return super().query_state(request, context)
+
+
 @pytest.fixture
 def start_instance():
     servers = []
@@ -124,6 +160,20 @@ def test_conforming_service_passes_every_check(start_instance, create_applicatio
 def test_defect_fails_its_check(start_instance, defect, expected_check):
     paths = [start_instance(lambda _: MessageCounter(defect)) for _ in range(2)]
     assert [report.name for report in check_service(*paths, [b"a"]) if report.status == "failed"] == [expected_check]
+
+
+@pytest.mark.parametrize(
+    ("stated_count", "kept_count", "expected_checks"),
+    [(64, 64, []), (63, 63, ["missed_results"]), (64, 63, ["repeated_block"])],
+)
+def test_service_that_never_goes_back_must_repeat_64_blocks(start_instance, stated_count, kept_count, expected_checks):
+    reports = check_service(start_instance(lambda _: RepeatingCounter(stated_count, kept_count)), None, [b"a"])
+    assert [report.name for report in reports if report.status == "failed"] == expected_checks
+
+
+def test_admissions_and_queries_have_a_supported_version(start_instance):
+    reports = check_service(start_instance(VersionedCounter), start_instance(VersionedCounter), [b"a"])
+    assert [report for report in reports if report.status != "passed"] == []
 
 
 @pytest.fixture

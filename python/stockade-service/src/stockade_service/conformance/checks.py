@@ -133,7 +133,9 @@ class Checker:
 
     def check_repeated_block(self) -> None:
         """A block that is sent twice changes nothing. It is refused, or repeatable and has the same response."""
-        self._apply_payloads(self._payloads)
+        # A shorter history would not show how many blocks the service can repeat.
+        while len(self._history) <= MAX_REPEATED_BLOCK_COUNT:
+            self._apply_payloads(self._payloads)
         expected_state = self._instance.read_state()
         repeatable_count = self._instance.get_applied_height().repeatable_block_count
         for age, (block, expected) in enumerate(reversed(self._history[-MAX_REPEATED_BLOCK_COUNT:])):
@@ -196,12 +198,14 @@ class Checker:
     def check_admission(self) -> None:
         """No payload fails an admission, and an admission changes nothing."""
         messages = self._create_block([*self._payloads, *HOSTILE_PAYLOADS]).messages
-        self._call_optional_method("AdmitMessages", [proto.AdmitMessagesRequest(messages=messages)])
+        request = proto.AdmitMessagesRequest(messages=messages, service_version=self._newest_version)
+        self._call_optional_method("AdmitMessages", [request])
 
     def check_query(self) -> None:
         """A malformed query gets an answer or a rejection, and a query changes nothing."""
         queries = [payload[: 64 << 10] for payload in [*self._payloads, *HOSTILE_PAYLOADS]]
-        self._call_optional_method("QueryState", [proto.QueryStateRequest(query=query) for query in queries])
+        requests = [proto.QueryStateRequest(query=query, service_version=self._newest_version) for query in queries]
+        self._call_optional_method("QueryState", requests)
 
     def check_truncated_snapshot(self) -> None:
         """A restore that receives less than size_bytes keeps the state."""
@@ -221,7 +225,7 @@ class Checker:
         if not any(response.results for _, response in self._history):
             raise NotApplicableError("the service has no results")
         repeatable_count = self._instance.get_applied_height().repeatable_block_count
-        if repeatable_count < min(len(self._history), MAX_REPEATED_BLOCK_COUNT):
+        if repeatable_count < MAX_REPEATED_BLOCK_COUNT:
             self._replay_history(self._instance)
 
     def _replay_history(self, instance: Instance) -> None:
