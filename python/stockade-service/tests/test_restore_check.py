@@ -157,8 +157,10 @@ def test_snapshot_fails_until_a_message_drops_an_index_that_the_rows_do_not_dete
         encode_snapshot(state)
     deletion = "DELETE FROM items WHERE key = 3"
     results = apply_statements(state, 2, deletion, "DROP INDEX by_array").results
-    assert results[0].startswith(b"rejected: stockade-service refuses") and results[1] == b"[]"
-    assert b'["items", 3, "[1]"]' in encode_snapshot(state)
+    # SQLite 3.54 finds the entry and deletes the row, where 3.40 reports a corrupt index.
+    is_rejected = results[0].startswith(b"rejected: stockade-service refuses")
+    assert results[is_rejected:] == [b"[]"] * (2 - is_rejected)
+    assert (b'["items", 3, "[1]"]' in encode_snapshot(state)) == is_rejected
 
 
 @pytest.mark.parametrize("is_strict", [False, True])

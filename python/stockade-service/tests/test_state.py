@@ -1,6 +1,8 @@
 """Transactions, the digest and snapshots, without a replica."""
 
+import gc
 import io
+import weakref
 
 import pytest
 
@@ -84,3 +86,15 @@ def test_table_with_row_ids_is_refused(tmp_path):
     service.schema = "CREATE TABLE items (value)"
     with pytest.raises(ValueError, match="'items' must be WITHOUT ROWID"):
         State(service, tmp_path / "state")
+
+
+def test_blocks_and_restores_keep_no_memory_per_row(tmp_path):
+    def count_references():
+        return sum(type(item) is weakref.ref for item in gc.get_objects())
+
+    state, row_count = State(StatementRunner(), tmp_path / "state"), 5000
+    numbers = f"WITH numbers(key) AS (SELECT 1 UNION ALL SELECT key + 1 FROM numbers LIMIT {row_count})"
+    initial_count = count_references()
+    apply_statements(state, 1, f"{numbers} INSERT INTO items SELECT key, 0 FROM numbers")
+    state.restore_snapshot(1, io.BytesIO(encode_snapshot(state)))
+    assert count_references() - initial_count < row_count / 2

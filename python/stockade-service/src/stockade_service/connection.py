@@ -187,7 +187,10 @@ class Connection(sqlite3.Connection):
 
     def run_statement(self, statement: str, *parameters: object) -> sqlite3.Cursor:
         """Run a statement of the library. The comment keeps it apart from the service's in the statement cache."""
-        return sqlite3.Cursor(self).execute(f"/* stockade */ {statement}", parameters)
+        # The connection keeps a weak reference to each cursor. Only its method `cursor` removes the dead ones.
+        cursor = super().cursor()
+        cursor.row_factory = None
+        return cursor.execute(f"/* stockade */ {statement}", parameters)
 
     def read_pragma(self, name: str) -> object:
         return self.run_statement(f"PRAGMA {name}").fetchone()[0]

@@ -125,7 +125,7 @@ class Restorer:
         row = dict(zip(columns, values, strict=True))
         generated, others = ({name: row[name] for name in row if columns[name] == own} for own in (True, False))
         ordered_values = [*generated.values(), *others.values()]
-        placeholders = dict(zip([*generated, *others], format_placeholders(ordered_values), strict=True))
+        placeholders = dict(zip([*generated, *others], format_placeholders(map(type, ordered_values)), strict=True))
         assignments = ", ".join(f"{name} = {placeholders[name]}" for name in generated)
         conditions = (f"{name} IS {placeholders[name]} COLLATE {collations.get(name, 'BINARY')}" for name in others)
         statement = f"UPDATE OR ABORT main.{quote_name(table)} SET {assignments} WHERE {' AND '.join(conditions)}"

@@ -1,7 +1,8 @@
 """The encoding of rows that snapshots and the digest share: one JSON array with the table's name and the values."""
 
+import functools
 import json
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from .connection import LOCAL_TABLES, SCHEMA_TABLE, Connection, quote_name
 
@@ -11,6 +12,7 @@ VIRTUAL_COLUMN, STORED_COLUMN = 2, 3
 # A row with this name corrects the STORED generated columns of an earlier row, which a restore has computed again.
 # It has the name of the table, and the values of all its stored columns. No table can have this name.
 CORRECTION_NAME = "sqlite_generated_values"
+ROW_DECODER = json.JSONDecoder(object_hook=lambda value: bytes.fromhex(value["hex"]))
 
 
 def read_columns(database: Connection) -> dict[str, list[str]]:
@@ -89,7 +91,7 @@ def encode_table(database: Connection, table: str, columns: list[str]) -> Iterat
 
 
 def decode_row(line: bytes) -> tuple[str, list[Value]]:
-    table, *values = json.loads(line, object_hook=lambda value: bytes.fromhex(value["hex"]))
+    table, *values = ROW_DECODER.decode(line.decode())
     return table, values
 
 
@@ -98,15 +100,19 @@ def decode_text(database: Connection, value: Value) -> str:
     return str(value).encode(errors="surrogateescape").decode(str(database.read_pragma("encoding")))
 
 
-def format_placeholders(values: list[Value]) -> list[str]:
-    return [format_text_cast("?") if isinstance(value, str) else "?" for value in values]
+def format_placeholders(value_types: Iterable[type]) -> list[str]:
+    return [format_text_cast("?") if value_type is str else "?" for value_type in value_types]
 
 
 def list_parameters(values: list[Value]) -> list[Value]:
     return [value.encode(errors="surrogateescape") if isinstance(value, str) else value for value in values]
 
 
-def insert_row(database: Connection, table: str, values: list[Value]) -> None:
+@functools.lru_cache
+def format_insert(table: str, *value_types: type) -> str:
     """ABORT overrides the table's conflict clauses, which could skip the row or end the transaction."""
-    statement = f"INSERT OR ABORT INTO main.{quote_name(table)} VALUES ({', '.join(format_placeholders(values))})"
-    database.run_statement(statement, *list_parameters(values))
+    return f"INSERT OR ABORT INTO main.{quote_name(table)} VALUES ({', '.join(format_placeholders(value_types))})"
+
+
+def insert_row(database: Connection, table: str, values: list[Value]) -> None:
+    database.run_statement(format_insert(table, *map(type, values)), *list_parameters(values))
