@@ -47,7 +47,9 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [The leader's budget: established load and one delay controller](budget-controller.md) | Superseded by [allocation](allocation.md) |
 | [One allocation, derived from the log](allocation.md) | |
 | [Releasing the deduplication table evenly](table-release.md) | |
-| [Admission by the service's backlog](service-backlog.md) | |
+| [Admitting mixed lifetimes to the deduplication table](table-allowance.md) | |
+| [Admission by the service's backlog](service-backlog.md) | Superseded by [service-shares](service-shares.md) |
+| [Dividing the services' time](service-shares.md) | |
 | [Pacing blocks by the hosts' CPU](host-pace.md) | |
 | [Overload](overload.md) | |
 | [Saturation and overload of a CPU-limited group](saturation.md) | |
@@ -72,6 +74,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [One reconciler for missing, damaged and unconfirmed blocks](one-reconciler.md) | |
 | [Snapshots stay while they are in use](snapshot-pin.md) | |
 | [Summaries across a gap](gap-summaries.md) | |
+| [Filling a gap while the members prune it](racing-the-pruning.md) | |
 | [A replay that does not gain on the group](slow-replay.md) | |
 | [Catch-up under a load of large messages](catch-up-rate.md) | |
 | [Services and certified snapshots](snapshots.md) | |
@@ -88,6 +91,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Start-up, indexes and damage](storage-indexes.md) | |
 | [A scrub that covers the whole log](scrub-position.md) | |
 | [Storage: hostile hosts, abandoned forks and blocks below a snapshot](storage-faults.md) | Its blocks below a snapshot are superseded by [log-with-gaps](log-with-gaps.md) |
+| [How a backup shows that it is complete](complete-backups.md) | |
 | [A recovery keeps the union of its sources](union-of-backups.md) | |
 | [Recovering a group that lost more than `f` disks](disaster-recovery.md) | Its merge of backups is superseded by [union-of-backups](union-of-backups.md) |
 | [The read lease](read-lease.md) | |
@@ -127,6 +131,10 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | Entry | Status |
 |---|---|
 | [Result proofs](result-proofs.md) | |
+| [Who has a result](result-holdings.md) | |
+| [When a served proof is stored](storing-recent-proofs.md) | |
+| [Restoring each Python snapshot before it is complete](restore-check.md) | |
+| [Finding results that other members contradict](contradicted-results.md) | |
 | [The cost of results](result-cost.md) | |
 | [Durability of results](result-durability.md) | Its last section is superseded by [kept-roots](kept-roots.md) |
 | [Roots of pruned results](kept-roots.md) | |

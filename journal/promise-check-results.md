@@ -88,7 +88,7 @@ A member answered `pruned` after one failed fetch. It now uses the followers' ru
 A member's claim includes the results that it has yet to compute, so a quorum of inventories without the index shows both. A field with the passed index was rejected, since it would change the inventory with every block.
 `crash_during_block` failed in 6 of 8 runs before the change, and in 0 of 8 after it, with release builds and one seed.
 
-- A member without any stored result claims nothing, and so counts as having passed every index. A group's first results can therefore still get a [false `pruned`](../docs/known-issues.md#lost-results).
+- A member without any stored result claims nothing, and so counts as having passed every index. A group's first results can therefore still get a [false `pruned`](../docs/known-issues.md#lost-data).
   If such a member claimed every index, its peers would request the whole history from it after an upgrade. That option was not built.
 - A result that nobody has stays `unavailable` while a hostile member claims it, or while a member with over 64 ranges has merged its gap. Pruned blocks and results are not affected.
 

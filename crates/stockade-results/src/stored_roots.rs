@@ -12,8 +12,6 @@ use crate::ResultProver;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum StoredRoots {
-    /// It is the body of a failed request too.
-    Unknown,
     /// The statement of the member's blocks has the requested root.
     Equal,
     /// `blocks` are in ascending order of height.
@@ -24,7 +22,6 @@ impl StoredRoots {
     /// Returns what the member has in place of the requester's block `own`.
     pub fn find_block(&self, own: BlockResults) -> Option<BlockResults> {
         match self {
-            Self::Unknown => None,
             Self::Equal => Some(own),
             Self::Different { blocks, .. } => {
                 blocks.binary_search_by_key(&own.height, |block| block.height).ok().map(|index| blocks[index])
