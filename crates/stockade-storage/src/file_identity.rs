@@ -66,3 +66,22 @@ impl Provenance {
         Ok(self.copied_progress.is_some())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the copy counts as the original")]
+    fn detects_a_copy_with_a_reused_inode_number_and_no_birth_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|name| {
+            let path = directory.path().join(name);
+            std::fs::write(&path, "segment").unwrap();
+            let mut file_id = FileId::read_from(&path).unwrap();
+            (file_id.inode_number, file_id.birth_time) = (12, None);
+            file_id
+        });
+        assert!(!original.is_same_file(copy), "the copy counts as the original");
+    }
+}

@@ -225,4 +225,14 @@ mod tests {
             assert_sole_ranges(&member, &[other], expected);
         }
     }
+
+    /// The third member states blocks that it lacks.
+    #[test]
+    #[should_panic(expected = "one unverified claim releases the only copy")]
+    fn claim_of_one_hostile_member_does_not_release_the_only_archive() {
+        let pruning = json!({"retention_s": 60, "held_ranges": [[1_900, 2_000]], "expired_height": 1_899});
+        let others = [&pruning, &pruning, &json!({})].map(create_history);
+        let sole_ranges = list_sole_ranges(&create_history(&json!({})), &others);
+        assert!(!sole_ranges.is_empty(), "one unverified claim releases the only copy");
+    }
 }

@@ -163,6 +163,13 @@ def test_snapshot_fails_until_a_message_drops_an_index_that_the_rows_do_not_dete
     assert (b'["items", 3, "[1]"]' in encode_snapshot(state)) == is_rejected
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the restored index has other entries")
+def test_snapshot_succeeds_beside_an_index_that_the_rows_do_not_determine(tmp_path):
+    state = create_state(tmp_path, ExpressionService(), [PLAIN_TABLE, INSERT_ITEMS])
+    apply_statements(state, 2, "CREATE INDEX by_array ON items (json_array(value))", INSERT_JSON)
+    encode_snapshot(state)
+
+
 @pytest.mark.parametrize("is_strict", [False, True])
 def test_added_default_of_any_type_passes_the_check(tmp_path, is_strict):
     kinds = ["ANY", "TEXT", "REAL", "INTEGER", "BLOB"]

@@ -351,6 +351,20 @@ fn response_that_every_member_lost_is_pruned_until_f_plus_one_new_disks_replay_i
 }
 
 #[test]
+#[should_panic(expected = "every member has given up the result")]
+fn result_survives_a_lost_response_at_every_member_of_a_service_that_refuses_an_earlier_height() {
+    let counters = CounterGroup::start(|_| {});
+    counters.save_with_result(0..4);
+    for service in &counters.services {
+        let mut state = service.lock_state();
+        (state.loses_response, state.refuses_snapshots) = (true, true);
+    }
+    let index = &counters.group.save_message(0, "add")["index"];
+    let is_lost = (0..4).all(|replica| counters.read_error(replica, index)["code"] == "pruned");
+    assert!(!is_lost, "every member has given up the result");
+}
+
+#[test]
 fn large_results_are_all_kept_and_count_toward_the_disk() {
     let counters = CounterGroup::start(|_| {});
     counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);

@@ -492,6 +492,12 @@ fn gives_a_pruning_member_the_whole_log_if_no_backup_has_a_snapshot() {
     assert_eq!(recover_from_archive(&[], Some(0)), 1);
 }
 
+#[test]
+#[should_panic(expected = "the member gets the whole archive")]
+fn gives_a_pruning_member_only_the_retained_blocks_if_no_backup_has_a_snapshot() {
+    assert!(recover_from_archive(&[], Some(0)) > 1, "the member gets the whole archive");
+}
+
 /// Block 6 has no certificate, so a log that ends below block 7 lacks the snapshot at height 6.
 fn build_chain_with_uncertified_block(fixture: &Fixture) -> Vec<TestBlock> {
     let mut chain = fixture.build_expiring_chain(9);

@@ -93,6 +93,21 @@ fn saves_messages_soon_after_most_clocks_were_90_seconds_ahead() {
     assert!(is_saved, "no message was saved within 30 s after the clocks were corrected");
 }
 
+#[test]
+#[should_panic(expected = "the new message has expired")]
+fn admits_a_lifetime_of_30_seconds_after_most_clocks_were_90_seconds_ahead() {
+    let mut simulation = start_group(Config::new(4, 0)).unwrap();
+    for offset_ms in [90_000, 0] {
+        (0..3)
+            .try_for_each(|host| simulation.apply_fault(Fault::SetClockOffset { host, offset_ms }))
+            .unwrap();
+        simulation.run_for(Duration::from_secs(3)).unwrap();
+    }
+    let message = simulation.create_message(16, Duration::from_secs(30));
+    let admission = simulation.offer_message(1, message);
+    assert!(!matches!(admission, Admission::PastExpiry), "the new message has expired");
+}
+
 fn set_clock_offsets(simulation: &mut Simulation, offset_ms: i64) -> TestResult {
     (0..4).try_for_each(|host| simulation.apply_fault(Fault::SetClockOffset { host, offset_ms }))
 }

@@ -250,6 +250,14 @@ fn one_low_disk_beside_f_false_claims_gives_busy_until_it_has_space() -> TestRes
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "a member with free space replies busy")]
+fn admits_messages_beside_one_low_disk_and_f_false_claims() {
+    let mut simulation = start_group_with_false_space_claims(&[0, 1, 2]).unwrap();
+    let admission = offer_payload(&mut simulation, 0, 100);
+    assert!(!matches!(admission, Admission::Busy { .. }), "a member with free space replies busy");
+}
+
 /// The group makes no newer snapshot without the vote of host 3, whose next block is pruned.
 #[test]
 fn restores_a_snapshot_below_reported_damage_if_the_group_needs_its_vote() -> TestResult {

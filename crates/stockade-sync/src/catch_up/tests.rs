@@ -323,6 +323,13 @@ fn archive_beside_a_false_claim_restores_only_once_it_has_links_to_the_correct_m
 }
 
 #[test]
+#[should_panic(expected = "the archive downloads no snapshot")]
+fn archive_with_links_to_only_a_quorum_restores_despite_a_false_claim() {
+    let second = Fixture::with_archives(&[0], &[1, 4_000]).find_download_second(0..60, 0, 40);
+    assert!(second.is_some(), "the archive downloads no snapshot");
+}
+
+#[test]
 fn replaces_a_download_only_once_it_stalls_or_at_most_f_peers_hold_its_snapshot() {
     let mut fixture = Fixture::new(5, &[90; 3], &[100]);
     assert_eq!(fixture.run_steps(1), Some(CatchUpBlocker::Download(100)));

@@ -204,4 +204,24 @@ mod tests {
             [None, Some(1), Some(2)].map(|other| create_sample(Some(1)).confirms(&create_sample(other)));
         assert_eq!(verdicts, [true, true, false]);
     }
+
+    /// Peer 1 has been upgraded, and the hostile peers 2 and 3 state its runtime. All states are equal.
+    #[test]
+    #[should_panic(expected = "one upgraded member and f echoes stop the service")]
+    fn echoes_of_one_members_runtime_do_not_stop_the_service() {
+        let (mut monitor, peers) =
+            (DivergenceMonitor::default(), (1..7).map(ReplicaId::from_index).collect());
+        let create_sample = |is_upgraded: bool| StateSample {
+            height: 100,
+            state_digest: Some(Digest::ZERO),
+            runtime_digest: Some(Digest([is_upgraded.into(); 32])),
+            ..StateSample::default()
+        };
+        monitor.add_sample(create_sample(false), peers);
+        for index in 1..7 {
+            monitor.handle_samples(ReplicaId::from_index(index), &[create_sample(index <= 3)]);
+        }
+        monitor.compare_samples(peers, TestGroup::new(7).membership.thresholds);
+        assert_eq!(monitor.get_diverged_height(), None, "one upgraded member and f echoes stop the service");
+    }
 }

@@ -309,4 +309,11 @@ mod tests {
         assert_eq!(result["retired_signers"], json!([2]));
         assert!(text.contains("retired keys of replicas 2") && text.contains("--confirm"), "{text}");
     }
+
+    #[test]
+    #[should_panic(expected = "evidence that was signed after the removal is valid")]
+    fn refuses_evidence_that_a_removed_members_key_signs_later() {
+        let result = verify_proof_of_retired_key(remove_replica);
+        assert!(result.is_err(), "evidence that was signed after the removal is valid");
+    }
 }

@@ -649,3 +649,50 @@ fn mistakes_in_the_manifest_are_named() {
     }
     assert_eq!(list_files(path.into()).len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "the departing host lacks the denied key")]
+fn apply_installs_denied_keys_on_a_departing_host() {
+    let fleet = Fleet::install();
+    fleet.edit_manifest("\"host3\"]", "\"host4\"]");
+    fleet.run_on_host("keygen", 4);
+    let certificate = fleet.read_file("state/host0/tls.d/client.pem");
+    fs::write(fleet.get_path().join("fleet/certificates/denied-keys.pem"), &certificate).unwrap();
+    run_command(fleet.get_path(), CREATE);
+    let denies_key = |host| {
+        fleet.apply_manifest(host);
+        fleet.read_file(&format!("state/host{host}/tls.d/denied-keys.pem")).contains(certificate.trim())
+    };
+    assert!(denies_key(2));
+    assert!(denies_key(3), "the departing host lacks the denied key");
+}
+
+#[test]
+#[should_panic(expected = "the removed group is still a target")]
+fn group_that_leaves_the_manifest_is_no_prometheus_target() {
+    let fleet = Fleet::install();
+    fleet.edit_manifest("[groups.votes]", "");
+    run_command(fleet.get_path(), CREATE);
+    let targets = fs::read_to_string(fleet.get_path().join("fleet/targets/votes.json")).unwrap_or_default();
+    assert!(!targets.contains("127.0.0.1"), "the removed group is still a target");
+}
+
+#[test]
+#[should_panic(expected = "does not hold the authority of")]
+fn create_accepts_an_authority_whose_file_ends_with_a_blank_line() {
+    let fleet = Fleet::install();
+    fs::write(fleet.get_path().join("private/server.pem"), fleet.read_file("private/server.pem") + "\n")
+        .unwrap();
+    run_command(fleet.get_path(), CREATE);
+}
+
+#[test]
+#[should_panic(expected = "doctor blames the group")]
+fn doctor_names_a_client_key_that_does_not_match_its_certificate() {
+    let fleet = Fleet::install();
+    let arguments = "doctor --group fleet/groups/orders.toml --profile state/host0/profile.toml \
+                     --tls-key-file state/host1/tls.d/host.key";
+    let output = create_command(fleet.get_path(), arguments).output().unwrap();
+    assert!(!String::from_utf8_lossy(&output.stdout).contains("UNREACHABLE"), "doctor blames the group");
+    assert_command_fails(fleet.get_path(), arguments, "host.key");
+}

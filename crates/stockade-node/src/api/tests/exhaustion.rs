@@ -74,3 +74,23 @@ async fn burst_of_small_batches_does_not_end_the_stream() {
     tokio::spawn(async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await });
     wait_until(|| server.lock_replica().indexes.len() == 2000).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "idle uploads exclude a large message")]
+async fn idle_uploads_of_two_addresses_do_not_exclude_a_large_message() {
+    let server = TestServer::start(ApiConfig { request_timeout_ms: 600_000, ..ApiConfig::default() });
+    let head = b"POST /v1/messages HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 1000000\r\n\r\n";
+    let mut uploads = Vec::new();
+    for host in [2, 3].repeat(12) {
+        let mut stream = server.connect_from(host).await;
+        stream.write_all(head).await.unwrap();
+        // The server answers after it has charged or refused the declared length.
+        stream.read_u8().await.unwrap();
+        uploads.push(stream);
+    }
+    let submission = proto::Submission { payload: vec![0; 2_000_000].into(), ..Default::default() };
+    if let Err(status) = server.create_stub().submit(submission).await {
+        assert!(status.message().contains("max_in_flight_bytes"), "{status}");
+        panic!("idle uploads exclude a large message");
+    }
+}

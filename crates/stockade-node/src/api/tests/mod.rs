@@ -2,6 +2,7 @@
 
 mod access;
 mod connections;
+mod denied_keys;
 mod evidence;
 mod exhaustion;
 mod fairness;

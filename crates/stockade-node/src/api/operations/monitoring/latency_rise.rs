@@ -111,4 +111,18 @@ mod tests {
         let spikes = [[0.0, 130.0, 280.0, 160.0], [0.0, 130.0, 280.0, 60.0]];
         assert_eq!(list_stages(&spikes), ["sync", "voting"].map(Some));
     }
+
+    /// No stage has the wait of a message that is delivered before the stalled service has admitted it.
+    #[test]
+    #[should_panic(expected = "the unchanged votes are named")]
+    fn does_not_blame_the_votes_for_a_rise_that_they_do_not_explain() {
+        let mut detector = RiseDetector::default();
+        let mut add_second = |p99_ms| {
+            let maxima =
+                StageMaxima { admission_ms: 0.0, to_leader_ms: 20.0, ordering_ms: 56.0, sync_ms: 1.0 };
+            detector.add_sample(p99_ms, maxima).map(|rise| rise.stage_name)
+        };
+        (0..60).for_each(|_| assert_eq!(add_second(56.0), None));
+        assert_ne!(add_second(1049.0), Some("voting"), "the unchanged votes are named");
+    }
 }
