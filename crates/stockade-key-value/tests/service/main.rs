@@ -10,6 +10,7 @@ mod fetched_results;
 mod followers;
 mod forged_signatures;
 mod harness;
+mod initial_state;
 mod processes;
 mod read_lease;
 mod results;

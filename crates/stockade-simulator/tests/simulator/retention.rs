@@ -181,6 +181,24 @@ fn correct_leader_stays_if_batches_wait_when_space_becomes_low() -> TestResult {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "admitted messages have expired unsaved")]
+fn saves_large_messages_that_were_admitted_just_before_space_became_low() {
+    let mut config = create_wide_area_config(4);
+    config.parameters.capacity_bytes_per_s = 4_500_000;
+    let mut simulation = start_steady_group(config).unwrap();
+    let (lifetime, mut admitted_count) = (Duration::from_secs(30), 0);
+    for _ in 0..30 {
+        let message = simulation.create_message(1_000_000, lifetime);
+        admitted_count += u64::from(matches!(simulation.offer_message(1, message), Admission::Admitted));
+        simulation.run_for(Duration::from_millis(100)).unwrap();
+    }
+    (2..4).try_for_each(|host| simulation.apply_fault(Fault::SetSpaceLow { host, is_low: true })).unwrap();
+    simulation.run_for(lifetime).unwrap();
+    let saved_count = simulation.get_status(1).unwrap().message_count;
+    assert_eq!(saved_count, admitted_count, "admitted messages have expired unsaved");
+}
+
 /// The remaining rate of each lane lets governance records through, and the leader cannot tell them from filler.
 #[test]
 fn filler_gets_only_the_limited_rate_while_f_plus_one_members_have_low_space() -> TestResult {

@@ -696,3 +696,20 @@ fn doctor_names_a_client_key_that_does_not_match_its_certificate() {
     assert!(!String::from_utf8_lossy(&output.stdout).contains("UNREACHABLE"), "doctor blames the group");
     assert_command_fails(fleet.get_path(), arguments, "host.key");
 }
+
+/// SIGHUP does not reload the certificate with which a follower calls its upstreams.
+#[test]
+#[should_panic(expected = "apply requests no restart of the follower")]
+fn apply_names_a_follower_whose_certificate_is_renewed() {
+    let fleet = Fleet::new();
+    let follower = "[followers.archive]\ngroup = 'orders'\nhost = 'host4'\nport = 7200\n[groups.votes]";
+    fleet.edit_manifest("[groups.votes]", follower);
+    (0..5).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    let [(first_certificate, _), (second_certificate, states)] = [(); 2].map(|()| {
+        run_command(fleet.get_path(), CREATE);
+        let states = fleet.apply_manifest(4);
+        (fleet.read_file("state/host4/tls.d/client.pem"), states)
+    });
+    assert_ne!(first_certificate, second_certificate);
+    assert_ne!(states, ["unchanged"], "apply requests no restart of the follower");
+}
