@@ -12,6 +12,9 @@ with a withdrawal or a quorum's explicit answers. The findings' directory is now
 
 The first version refused every result while the finding stood, also the earlier ones that a quorum had signed. It now refuses those from the first contradicted block on.
 
+A second model tester found that the reset then withdrew everything above an old refuted result, which at an only archive lost the later, proven ones. A reset now keeps what a quorum has signed,
+and the chain heads of those entries are ignored (`refuted_member_keeps_the_later_results_that_a_quorum_has_signed`).
+
 **Cost.** None while a quorum signs. After an even split, the right side answers only once the other side has withdrawn its results; a reset alone no longer suffices.
 
 **Tests.** `contradictions::` in `stockade-key-value` and in `stockade-results`, with two planted bugs. `even_split_of_the_results_is_diverged_and_withdraws_none` required that

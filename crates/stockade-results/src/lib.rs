@@ -34,6 +34,7 @@ mod stored_roots;
 #[cfg(test)]
 mod tests;
 mod valid_roots;
+mod withdrawal;
 
 pub use appended::StoredIndexes;
 pub use buffer::ResultBuffer;

@@ -101,8 +101,10 @@ impl ResultRecorder {
         height: u64,
         read_summary: impl Fn(u64) -> Option<DeliverySummary>,
     ) -> io::Result<ResultChain> {
+        // The heads of a later entry can include withdrawn results.
+        let withdrawn_height = self.store.list_withdrawn_heights().get_first_height();
         let entry = self.store.appended.find_last_entry(height)?.filter(|entry| {
-            !self.store.is_withdrawn(entry.get_height())
+            withdrawn_height.is_none_or(|withdrawn_height| entry.get_height() < withdrawn_height)
                 && read_summary(entry.get_height()).map(|block| block.compute_digest())
                     == Some(entry.summary_digest)
         });

@@ -85,3 +85,23 @@ fn late_even_split_gives_no_result_until_one_side_withdraws_its_own() {
     (0..2).for_each(|replica| assert_eq!(counters.group.wait_for_result(replica, index), "2"));
     assert_eq!(counters.group.wait_for_result(3, &counters.save_with_result(0..4)), "3");
 }
+
+#[test]
+fn right_results_above_a_withdrawn_one_do_not_make_the_service_diverge_again() {
+    let mut counters = CounterGroup::create(|config| config.snapshots.interval_blocks = Some(32));
+    (0..4).for_each(|replica| counters.start_node(replica));
+    counters.save_with_result(0..4);
+    counters.services[3].lock_state().offset = 9;
+    let wrong = counters.group.save_message(0, "add");
+    wait_until("the wrong result is computed", || counters.services[3].lock_state().total == 2);
+    counters.services[3].lock_state().offset = 0;
+    counters.save_with_result(0..3);
+    counters.wait_for_finding(3, "/contradiction/refuted_height");
+    counters.wait_for_snapshots_above_results(0..3);
+    counters.reset_service(3, 0);
+    counters.wait_for_state(3, "current");
+    assert_eq!(counters.read_error(3, &wrong["index"])["code"], "pruned");
+    counters.start_node(3);
+    counters.wait_for_state(3, "current");
+    counters.check_current_after_samples();
+}

@@ -22,7 +22,7 @@ impl CounterGroup {
 
     /// Saves messages until several samples are compared.
     #[track_caller]
-    fn check_current_after_samples(&self) {
+    pub fn check_current_after_samples(&self) {
         let get_timestamp_ms = || self.group.get_status(3)["block_timestamp_ms"].as_u64().unwrap();
         let end_timestamp_ms = get_timestamp_ms() + 3_000;
         wait_until("several samples are compared", || {

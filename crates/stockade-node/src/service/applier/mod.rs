@@ -169,8 +169,11 @@ impl Applier {
         }
         let refuted_height = lock(&self.progress.health).get_refuted_height();
         if let Some(first_height) = refuted_height {
-            let heights =
-                self.results.store.withdraw_results(first_height).map_err(blocks::describe_store_failure)?;
+            let heights = self
+                .results
+                .prover
+                .withdraw_unconfirmed_results(first_height)
+                .map_err(blocks::describe_store_failure)?;
             tracing::warn!(?heights, "withdrew the results that a quorum has refuted");
         }
         let mut health = lock(&self.progress.health);

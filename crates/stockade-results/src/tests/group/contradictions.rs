@@ -1,6 +1,6 @@
 //! Members that have stored different results for one block.
 
-use super::{BLOCK_COUNT, Behavior, Group, MEMBER_COUNT};
+use super::{BLOCK_COUNT, Behavior, Group, MEMBER_COUNT, list_result_heights};
 use crate::Contradiction;
 
 const WRONG_HEIGHT: u64 = 12;
@@ -64,4 +64,17 @@ fn split_lasts_through_silence_and_restarts_until_one_side_withdraws() {
     group.run_for(10);
     (0..MEMBER_COUNT).for_each(|index| assert_eq!(get_contradiction(&group, index), None));
     assert!(group.list_proven_heights(0).contains(&WRONG_HEIGHT));
+}
+
+#[test]
+fn refuted_member_keeps_the_later_results_that_a_quorum_has_signed() {
+    let mut group = Group::new(|index, height| Some(u8::from(index == 0 && height == WRONG_HEIGHT)));
+    group.run_for(30);
+    assert_eq!(get_contradiction(&group, 0), create_contradiction(true));
+    let withdrawn_heights = group.members[0].prover.withdraw_unconfirmed_results(WRONG_HEIGHT).unwrap();
+    assert_eq!(withdrawn_heights, (WRONG_HEIGHT..=WRONG_HEIGHT).into());
+    group.run_for(5);
+    assert_eq!(get_contradiction(&group, 0), None);
+    let expected = Vec::from_iter(list_result_heights().into_iter().filter(|&height| height != WRONG_HEIGHT));
+    assert_eq!(group.list_proven_heights(0), expected);
 }
