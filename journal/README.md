@@ -185,6 +185,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 
 | Entry | Status |
 |---|---|
+| [What the fixes of losses and halts cost](cost-of-fixes.md) | |
 | [Forty members on real processes](reference-runs.md) | |
 | [Where the time goes](where-the-time-goes.md) | |
 | [Is the tail worse than the release's?](tail-against-release.md) | |

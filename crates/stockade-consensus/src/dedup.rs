@@ -6,7 +6,8 @@
 //! split by expiry into several tables, so that the ones being filled stay in the CPU's cache.
 //! Invariant: each member has reserved entries that no other can take. The reserves are half of the table, and the
 //! other half is a pool, in which a member may hold twice as many entries as are free. Admission stops well before that
-//! and leaves most of the free entries to the other members, so only hostile lanes make delivery skip an admitted message.
+//! and leaves most of the free entries to the other members, so delivery skips an admitted message only if those
+//! fill the pool while it waits: hostile lanes, or correct ones while its entry replica is cut off.
 //! Memory: at most `max_live_messages` entries of [`crate::DEDUPLICATION_ENTRY_BYTES`].
 
 mod allowance;
@@ -235,7 +236,7 @@ impl DedupTable {
         (free_reserved_count + pool_room).min(shares.max_count.saturating_sub(self.total_count))
     }
 
-    /// Returns how many unordered messages of `owner` delivery accepts, whatever the other correct members admit.
+    /// Returns how many unordered messages of `owner` delivery accepts, whatever the other correct members have admitted by now.
     fn count_free_entries(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
         let Occupancy { free_reserved_count, own_pooled_count, pooled_count } =
             self.get_occupancy(owner, shares);

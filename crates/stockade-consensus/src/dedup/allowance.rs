@@ -4,7 +4,7 @@
 //! tokens evenly over the time that remains. A message takes a token from every second in which it is live.
 //!
 //! Invariants:
-//! - Tokens never exceed the room, so delivery accepts every admitted message unless hostile lanes fill the pool.
+//! - Tokens never exceed the room, so delivery accepts every admitted message unless other lanes fill the pool while it waits.
 //! - Every second with room gains tokens, so no mix of lifetimes stops admission while the table has room.
 //! - The heaviest client leaves an eighth of a burst in every second, and that part is refilled first.
 //!
