@@ -209,7 +209,11 @@ fn proven_result_survives_the_loss_of_the_other_disks_before_the_periodic_certif
             counters.group.save_message(0, "add");
             !is_below_snapshot || (0..4).all(has_snapshot)
         });
+        // Unlike this stop, a crash stores no recent proofs.
+        let path = counters.list_result_files(0, "certificates").remove(0);
+        let certificates = fs::read(&path).unwrap();
         counters.nodes = Default::default();
+        fs::write(path, certificates).unwrap();
         counters.discard_results(1..4);
         counters.start_node(0);
         (0..4).for_each(|replica| assert_eq!(counters.group.wait_for_result(replica, &index), "2"));
