@@ -40,6 +40,16 @@ The first two rows are simulated, with round trips of 100 ms.
 | In the simulator, one member restarted beside filler, and the view rose from 0 to 4. The filler always waits, so that member's count of it would stay too low for ever | Members state whom they excuse, and `f + 1` statements count. Counts also fade over 30 s | Still view 4, with a lag of 17.5 s |
 | That was the second cause. The first: the starting member and the filler both stated no limit, so no quorum stated one, and the leader ordered all filler | The leader's quantile counts absent members as faulty | No view change, lag 3.9 s |
 
+Refusals withheld the messages that correct an estimate, [of stopped services](bugs/stopped-services-freeze-the-rate.md) and [of idle ones](bugs/large-costly-block-blocks-admission.md). These options were compared by reasoning.
+
+| Service | Option | Outcome |
+|---|---|---|
+| Idle | Its stated time fades to no limit | Each pause would let a burst of filler through |
+| | The pause lowers the estimate's weight, and the lower of the plain and the weighted mean counts | **Chosen.** Only a measurement raises the rate |
+| Stopped | It repeats the rate of the `f + 1`-th fastest peer | Keeps a limit on filler, but stays frozen beside at most `f` running services |
+| | It states no limit after 5 s | **Chosen.** A short restart keeps the limit |
+| Unresponsive | Either of those, once a call has taken 5 s | Also applies during a costly block, when the rate must keep falling. It stays open |
+
 ## Results
 
 | Simulated case | Result |

@@ -4,6 +4,8 @@
 //! - A service that keeps up states its measured rate. Until it has begun a message, it states no limit.
 //! - A service that falls behind states less, down to [`MIN_RATE_FRACTION`] of that. This corrects for the time that it
 //!   spends on empty blocks, queries and snapshots, and drains what was ordered at a rate that proved too high.
+//! - Refusals cannot preserve the estimate that causes them: the first cheap messages after a pause outweigh it, and a
+//!   service that applies no blocks withdraws it.
 //!
 //! Memory: constant.
 
@@ -18,6 +20,10 @@ use super::ServiceCapacity;
 const AVERAGED_DURATION: Duration = Duration::from_secs(1);
 /// The time constant, in block time, with which the work of a service that is mostly idle is forgotten.
 const FORGETTING_DURATION: Duration = Duration::from_secs(10);
+/// The longest pause that lowers the weight of earlier work, to 5%. One imprecise block thus cannot lift the limit.
+const MAX_FORGETTING_PAUSE: Duration = Duration::from_secs(30);
+/// A service in an outage states its estimate for this much block time, so that a restart does not lift the limit.
+const OUTAGE_ESTIMATE_LIFETIME: Duration = Duration::from_secs(5);
 /// A message may wait for this fraction of the longest lag, since a leader orders more than correct members admit.
 const LAG_PER_WAIT: u32 = 4;
 /// A shorter wait would not cover the time in which the members learn of a block.
@@ -52,6 +58,8 @@ pub struct ServiceBacklog {
     applied: Option<(u64, u64)>,
     /// The block time from which the service has had unapplied blocks, or that of the newest applied one if it is later.
     waiting_since_ms: Option<u64>,
+    /// The timestamp of the first block delivered since the service last applied one. A new position does not reset it.
+    stalled_since_ms: Option<u64>,
     /// The mean time that the service takes for a block without messages. Larger blocks do not add to it.
     empty_block_duration: Option<Duration>,
     /// The time that it has spent on messages beyond that, and the same with each block weighted by its messages. The
@@ -66,6 +74,7 @@ pub struct ServiceBacklog {
 impl ServiceBacklog {
     pub fn record_delivery(&mut self, summary: &DeliverySummary) {
         self.delivered = Some(*summary);
+        self.stalled_since_ms.get_or_insert(summary.timestamp_ms);
         // The time before this block is no lag if the service had nothing to apply in it.
         if self.waiting_since_ms.is_none()
             || self.applied.is_some_and(|(height, _)| height + 1 == summary.height)
@@ -87,6 +96,7 @@ impl ServiceBacklog {
     pub fn record_applied_block(&mut self, summary: &DeliverySummary, duration: Duration) {
         self.applied = Some((summary.height, summary.get_end_index()));
         (self.waiting_since_ms, self.started) = (Some(summary.timestamp_ms), None);
+        self.stalled_since_ms = None;
         if summary.message_count == 0 {
             let mean_duration = self.empty_block_duration.unwrap_or(duration);
             self.empty_block_duration = Some((3 * mean_duration + duration) / 4);
@@ -99,29 +109,48 @@ impl ServiceBacklog {
     fn add_work(&self, summary: &DeliverySummary, duration: Duration) -> [WorkSums; 2] {
         let messages_duration = duration.saturating_sub(self.empty_block_duration.unwrap_or_default());
         let weight = AVERAGED_DURATION.div_duration_f64(messages_duration.max(AVERAGED_DURATION));
-        // A long pause says nothing against the earlier measurements.
         let gap = Duration::from_millis(summary.timestamp_ms.saturating_sub(self.worked_timestamp_ms));
-        let age = messages_duration.min(AVERAGED_DURATION).div_duration_f64(AVERAGED_DURATION)
-            + gap.min(AVERAGED_DURATION).div_duration_f64(FORGETTING_DURATION);
-        let (decay, count) = ((-age).exp(), f64::from(summary.message_count));
-        let add_block = |sums: WorkSums, weight: f64| WorkSums {
-            duration_s: sums.duration_s * decay + weight * messages_duration.as_secs_f64(),
-            message_count: sums.message_count * decay + weight * count,
+        let work_age = messages_duration.min(AVERAGED_DURATION).div_duration_f64(AVERAGED_DURATION);
+        let count = f64::from(summary.message_count);
+        let add_block = |sums: WorkSums, weight: f64, max_gap: Duration| {
+            let decay = (-work_age - gap.min(max_gap).div_duration_f64(FORGETTING_DURATION)).exp();
+            WorkSums {
+                duration_s: sums.duration_s * decay + weight * messages_duration.as_secs_f64(),
+                message_count: sums.message_count * decay + weight * count,
+            }
         };
-        [add_block(self.work[0], weight), add_block(self.work[1], weight * count)]
+        // The weighted sums outlast a pause, so that the jitter of the next small block does not lower the rate.
+        [
+            add_block(self.work[0], weight, MAX_FORGETTING_PAUSE),
+            add_block(self.work[1], weight * count, AVERAGED_DURATION),
+        ]
     }
 
     /// Returns the block time by which the log is ahead of the service, whatever the service is doing.
     pub fn get_lag(&self) -> Duration {
-        let timestamps_ms = self.delivered.map(|summary| summary.timestamp_ms).zip(self.waiting_since_ms);
+        self.get_block_time_since(self.waiting_since_ms)
+    }
+
+    fn get_block_time_since(&self, since_ms: Option<u64>) -> Duration {
+        let timestamps_ms = self.delivered.map(|summary| summary.timestamp_ms).zip(since_ms);
         Duration::from_millis(
             timestamps_ms.map_or(0, |(newest_ms, since_ms)| newest_ms.saturating_sub(since_ms)),
         )
     }
 
-    /// Returns the capacity of a service that has no backlog, or that applies no blocks and so would not drain one.
-    pub fn get_measured_capacity(&self, max_lag: Duration) -> ServiceCapacity {
-        create_capacity(self.work[1].get_message_time_s(), max_lag)
+    fn get_measured_capacity(&self, max_lag: Duration) -> ServiceCapacity {
+        let [mean_time_s, weighted_time_s] = self.work.map(WorkSums::get_message_time_s);
+        create_capacity(mean_time_s.min(weighted_time_s), max_lag)
+    }
+
+    /// Returns the capacity of a service that applies no blocks, and so neither drains a backlog nor corrects its
+    /// estimate. After [`OUTAGE_ESTIMATE_LIFETIME`] it states no limit, which leaves the rate to the running services.
+    pub fn get_outage_capacity(&self, max_lag: Duration) -> ServiceCapacity {
+        if self.get_block_time_since(self.stalled_since_ms) > OUTAGE_ESTIMATE_LIFETIME {
+            create_capacity(0.0, max_lag)
+        } else {
+            self.get_measured_capacity(max_lag)
+        }
     }
 
     /// Returns the capacity of a service that has been applying the started block, if any, for `applying_duration`.
@@ -135,6 +164,9 @@ impl ServiceBacklog {
         let started_work = started.map_or(self.work, |summary| self.add_work(&summary, applying_duration));
         let [mean_time_s, weighted_time_s] = [0, 1]
             .map(|index| self.work[index].get_message_time_s().max(started_work[index].get_message_time_s()));
+        // The weights only remove the overhead of small blocks. Where those are cheaper, a large block is outdated, and
+        // the small blocks that its estimate admits would never outweigh it.
+        let weighted_time_s = weighted_time_s.min(mean_time_s);
         let (block_count, message_count) =
             self.delivered.zip(self.applied).map_or((0, 0), |(newest, applied)| {
                 (newest.height.saturating_sub(applied.0), newest.get_end_index().saturating_sub(applied.1))
@@ -145,7 +177,7 @@ impl ServiceBacklog {
         let [start, end] = SLOWING_LAG_FRACTIONS;
         // Small blocks can also hold the costly messages, which a backlog then shows.
         let mean_fraction = (lag_fraction / start).min(1.0);
-        let message_time_s = weighted_time_s + mean_fraction * (mean_time_s - weighted_time_s).max(0.0);
+        let message_time_s = weighted_time_s + mean_fraction * (mean_time_s - weighted_time_s);
         let slowing = ((lag_fraction - start) / (end - start)).clamp(0.0, 1.0);
         create_capacity(message_time_s / (1.0 - slowing * (1.0 - MIN_RATE_FRACTION)), max_lag)
     }
@@ -223,6 +255,54 @@ mod tests {
             log.apply_block(count, Duration::from_micros(100) * count);
         }
         assert!(log.get_rate(Duration::ZERO) >= 200, "the rate is {}", log.get_rate(Duration::ZERO));
+    }
+
+    /// Returns the rate after 500 messages of 100 ms, a pause, and `block_count` blocks of two messages of 100 µs.
+    fn measure_rate_after_costly_block(pause_ms: u64, block_count: usize) -> u64 {
+        let mut log = Log::default();
+        log.apply_block(500, Duration::from_secs(50));
+        log.timestamp_ms += pause_ms;
+        assert_eq!(log.get_rate(Duration::ZERO), 10);
+        (0..block_count).for_each(|_| log.apply_block(2, Duration::from_micros(200)));
+        log.get_rate(Duration::ZERO)
+    }
+
+    #[test]
+    fn small_cheap_blocks_outweigh_a_large_costly_one() {
+        let rate = measure_rate_after_costly_block(0, 100);
+        assert!(rate >= 200, "the rate is {rate}");
+    }
+
+    #[test]
+    fn pause_lowers_the_weight_of_a_costly_block_without_lifting_the_limit() {
+        let rate = measure_rate_after_costly_block(3_600_000, 5);
+        assert!((200..250).contains(&rate), "the rate is {rate}");
+    }
+
+    #[test]
+    fn jitter_of_a_small_block_after_a_pause_does_not_lower_the_rate() {
+        let mut log = Log::default();
+        log.apply_block(200, Duration::from_millis(20));
+        log.timestamp_ms += 3_600_000;
+        log.apply_block(1, Duration::from_millis(5));
+        assert!(log.get_rate(Duration::ZERO) > 9_500, "the rate is {}", log.get_rate(Duration::ZERO));
+    }
+
+    /// A failing service reports its position again before each attempt.
+    #[test]
+    fn service_in_an_outage_withdraws_its_estimate_until_it_applies_a_block() {
+        let mut log = Log::default();
+        log.apply_block(1, Duration::from_millis(500));
+        let first_unapplied = log.deliver_block(1);
+        for expected_time_ns in [500_000_000, 500_000_000, 0, 0] {
+            log.backlog.reset_position();
+            log.timestamp_ms += 2_000;
+            log.deliver_block(1);
+            assert_eq!(log.backlog.get_outage_capacity(MAX_LAG).message_time_ns, expected_time_ns);
+        }
+        log.backlog.record_applied_block(&first_unapplied, Duration::from_millis(500));
+        log.deliver_block(1);
+        assert!(log.backlog.get_outage_capacity(MAX_LAG).is_limited());
     }
 
     #[test]

@@ -224,7 +224,7 @@ impl Progress {
         let (health, max_lag) = (lock(&self.health), Duration::from_millis(self.max_lag_ms));
         let applying_duration = health.applying_since.map_or(Duration::ZERO, |since| since.elapsed());
         match health.outage {
-            Some(_) => lock(&self.backlog).get_measured_capacity(max_lag),
+            Some(_) => lock(&self.backlog).get_outage_capacity(max_lag),
             None => lock(&self.backlog).get_capacity(applying_duration, max_lag, self.max_lag_blocks),
         }
     }

@@ -35,6 +35,8 @@ struct SimulatedService {
     /// The time that it has spent on the next block.
     applying_duration: Duration,
     max_lag: Duration,
+    /// Whether it applies no blocks, while its replica keeps running.
+    is_stopped: bool,
 }
 
 impl SimulatedService {
@@ -43,6 +45,9 @@ impl SimulatedService {
         let blocks = simulation.get_blocks();
         blocks[self.delivered_count..].iter().for_each(|block| self.backlog.record_delivery(&block.summary));
         self.delivered_count = blocks.len();
+        if self.is_stopped {
+            return;
+        }
         self.applying_duration += STEP;
         for block in &blocks[self.applied_count..] {
             let duration = Duration::from_millis(1) + self.message_time * count_work(block);
@@ -143,6 +148,14 @@ impl ServiceGroup {
         Self { simulation, services, filler_cost: 1, is_leader_censoring }
     }
 
+    fn set_message_time(&mut self, message_time: Duration) {
+        self.services.iter_mut().flatten().for_each(|service| service.message_time = message_time);
+    }
+
+    fn stop_service(&mut self, host: HostId) {
+        self.services[host].as_mut().unwrap().is_stopped = true;
+    }
+
     fn run_services(&mut self, is_report_due: bool) {
         let is_hostile: Vec<_> = self.services.iter().map(Option::is_none).collect();
         let count_work = |block: &FinalBlock| {
@@ -153,8 +166,11 @@ impl ServiceGroup {
             let Some(service) = service else { continue };
             service.run_step(&self.simulation, count_work);
             if is_report_due {
-                let capacity =
-                    service.backlog.get_capacity(service.applying_duration, MAX_LAG, MAX_LAG_BLOCKS);
+                let capacity = if service.is_stopped {
+                    service.backlog.get_outage_capacity(MAX_LAG)
+                } else {
+                    service.backlog.get_capacity(service.applying_duration, MAX_LAG, MAX_LAG_BLOCKS)
+                };
                 self.simulation.report_service_capacity(host, capacity);
             }
         }
@@ -397,10 +413,92 @@ fn services_that_become_slower_cost_no_leader() {
     assert_eq!(get_highest_view(&group.simulation), 0);
 }
 
+/// Beside a single running service, the other members state nothing, so their last statements must expire too.
 #[test]
-fn simultaneous_bursts_at_all_members_leave_the_services_current() {
+fn stopped_services_leave_the_rate_to_the_running_ones() {
+    for (running_count, settling_s) in [(2, 7), (1, 11)] {
+        let mut group = ServiceGroup::start(&[50_000; 4], claim_no_service);
+        group.run_loads(&[], 1);
+        group.set_message_time(Duration::from_micros(100));
+        (running_count..4).for_each(|host| group.stop_service(host));
+        let loads = create_loads(0..running_count, 100);
+        group.run_loads(&loads, settling_s);
+        let outcome = group.run_loads(&loads, 5);
+        assert_eq!(outcome.refused_count, 0, "running_count={running_count}: {outcome:?}");
+    }
+}
+
+/// A call that never returns cannot be told from a costly block, during which the rate must fall.
+#[test]
+#[should_panic(expected = "the running services' members refuse messages")]
+fn unresponsive_services_leave_the_rate_to_the_running_ones() {
+    let mut group = ServiceGroup::start(&[100; 4], claim_no_service);
+    group.services[2..]
+        .iter_mut()
+        .flatten()
+        .for_each(|service| service.message_time = Duration::from_hours(1));
+    group.run_loads(&create_loads(0..2, 100), 15);
+    let outcome = group.run_loads(&create_loads(0..2, 100), 5);
+    assert_eq!(outcome.refused_count, 0, "the running services' members refuse messages: {outcome:?}");
+}
+
+#[test]
+fn filler_beside_a_stopped_service_leaves_the_running_ones_current() {
+    let mut group = ServiceGroup::start(&[2_000, 2_000, 2_000, 0], claim_no_service);
+    group.stop_service(2);
+    group.assert_harmless_filler(&[create_loads(0..2, 50), create_loads([3], 3_000)], 3);
+}
+
+/// The stopped service counts as the fastest, so a quorum appears to have no limit.
+#[test]
+#[should_panic(expected = "services stay current")]
+fn filler_of_a_leader_beside_a_stopped_service_leaves_the_running_ones_current() {
+    let mut group = ServiceGroup::start(&[0, 2_000, 2_000, 2_000], claim_no_service);
+    group.stop_service(3);
+    group.run_loads(&create_loads(1..3, 10), 7);
+    group
+        .run_loads(&[create_loads(1..3, 10), create_loads([0], 2_000)].concat(), 15)
+        .assert_current_services(3);
+}
+
+#[test]
+fn filler_after_a_pause_leaves_the_services_current() {
+    let mut group = ServiceGroup::start(&[2_000, 2_000, 2_000, 0], claim_no_service);
+    group.run_loads(&[], 40);
+    group.assert_harmless_filler(&[create_loads(0..3, 50), create_loads([3], 3_000)], 3);
+}
+
+#[test]
+fn idle_services_admit_a_light_load_after_large_costly_blocks() {
+    let mut group = ServiceGroup::start(&[100; 4], claim_no_service);
+    group.set_message_time(Duration::from_millis(100));
+    let burst = Load { entry: 1, messages_per_s: 500, payload_bytes: 16 };
+    group.run_loads(&[burst], 1);
+    group.run_loads(&[], 55);
+    group.set_message_time(Duration::from_micros(100));
+    group.run_loads(&create_loads(0..4, 50), 2);
+    let outcome = group.run_loads(&create_loads(0..4, 50), 5);
+    assert_eq!(outcome.refused_count, 0, "{outcome:?}");
+}
+
+fn run_simultaneous_bursts() -> (ServiceGroup, Outcome) {
     let mut group = ServiceGroup::start(&[5_000; 13], claim_no_service);
     let outcome = group.run_loads(&create_loads(0..13, 1_500), 10);
+    (group, outcome)
+}
+
+/// The members admit their shares before any of them learns of the others' messages.
+#[test]
+#[should_panic(expected = "a lag exceeds 3.2 s")]
+fn simultaneous_bursts_at_all_members_wait_for_a_few_seconds() {
+    let (_, outcome) = run_simultaneous_bursts();
+    let is_bounded = outcome.max_lags.iter().all(|&lag| lag <= Duration::from_millis(3_200));
+    assert!(is_bounded, "a lag exceeds 3.2 s: {outcome:?}");
+}
+
+#[test]
+fn simultaneous_bursts_at_all_members_leave_the_services_current() {
+    let (group, outcome) = run_simultaneous_bursts();
     outcome.assert_current_services(13);
     assert!(outcome.max_latency < MAX_LAG, "{outcome:?}");
     assert_eq!(get_highest_view(&group.simulation), 0);
