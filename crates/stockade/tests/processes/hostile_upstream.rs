@@ -105,6 +105,7 @@ impl Replication for MockUpstream {
             intact_heights: all.clone().into(),
             result_indexes: all.clone().into(),
             stored_result_indexes: all.into(),
+            resultless_indexes: encode(&HeightRanges::default()).into(),
             keeps_all_results: false,
             snapshot_offers: vec![255; 40].into(),
         };
@@ -422,4 +423,22 @@ fn follower_accepts_a_result_only_with_f_plus_one_current_keys_of_its_history() 
     wait_until("the follower serves the proven result", || {
         group.get(FOLLOWER, &path).1["result"] == "c2lnbmVk"
     });
+}
+
+#[test]
+fn inventory_has_the_empty_resultless_indexes_that_a_follower_of_0b23896e_decodes() {
+    let mut group = Group::start("");
+    group.start_follower(FOLLOWER, "");
+    for source in [0, FOLLOWER] {
+        let inventory = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let address = format!("http://{}", group.get_address(source));
+            let channel = tonic::transport::Endpoint::from_shared(address).unwrap().connect_lazy();
+            let mut client = ReplicationClient::new(channel);
+            client.get_inventory(proto::InventoryRequest {}).await.unwrap().into_inner()
+        });
+        assert_eq!(
+            HeightRanges::try_from_slice(&inventory.resultless_indexes).unwrap(),
+            HeightRanges::default()
+        );
+    }
 }

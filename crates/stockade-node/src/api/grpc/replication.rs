@@ -124,6 +124,7 @@ impl Replication for ReplicationService {
                 intact_heights: encode(&intact_heights).into(),
                 result_indexes: encode(&result_indexes).into(),
                 stored_result_indexes: encode(&HeightRanges::from_iter(stored_indexes)).into(),
+                resultless_indexes: encode(&HeightRanges::default()).into(),
                 keeps_all_results,
                 snapshot_offers: Bytes::from(encode(&offers.unwrap_or_default())),
             })
