@@ -278,3 +278,18 @@ fn merged_claims_cause_no_lasting_requests_for_resultless_blocks() {
     group.run_for(120);
     assert_eq!(group.request_count, request_count);
 }
+
+#[test]
+#[should_panic(expected = "a block without results counts as lost")]
+fn learner_takes_over_the_resultless_blocks_that_only_the_archive_remembers() {
+    let (mut group, height) = (Group::new(|_, _| None), list_result_heights()[0]);
+    let archive = &group.members[ARCHIVE];
+    archive.prover.record_resultless_block(&archive.replica.get_block(height)).unwrap();
+    group.members.push(group.create_member(LEARNER, |_| None));
+    group.departing = MemberSet::EMPTY.with(ReplicaId::from_index(ARCHIVE));
+    group.run_for(10);
+    assert_eq!(group.run_demand(ARCHIVE, height, Group::run_step), Some(Denial::Resultless));
+    let denial = group.run_demand(LEARNER, height, Group::run_step);
+    assert!(denial.is_some());
+    assert_eq!(denial, Some(Denial::Resultless), "a block without results counts as lost");
+}
