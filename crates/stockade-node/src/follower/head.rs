@@ -18,14 +18,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     inventories::Inventories,
     snapshots::download_snapshot,
+    stall_timeout::{SLOW_LINK_TIMEOUT, STALL_TIMEOUT, StallTimeout},
     stream_proofs::StreamProofs,
     upstream::{LogInput, Report, Upstream},
 };
 
-/// An idle group makes a block every second.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// On a link that is too slow for one block, the timeout doubles up to this many times.
-const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 /// A failed source is retried after a delay that doubles between these, unless it has worked for the longer one.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -57,15 +54,17 @@ struct HeadCopy {
     retries: BTreeMap<ReplicaId, (Instant, Duration)>,
     /// The failures since the last block, in this round of all sources.
     failures: BTreeMap<ReplicaId, FailureKind>,
-    /// The timeouts without a block since the log last reached a confirmed height.
-    timeout_count: usize,
+    stall_timeout: StallTimeout,
     proofs: StreamProofs,
 }
 
 pub async fn follow_head(upstream: Arc<Upstream>) {
-    let (retries, failures, proofs) = Default::default();
-    let mut copy = HeadCopy { upstream: upstream.clone(), retries, failures, timeout_count: 0, proofs };
+    let (retries, failures, stall_timeout, proofs) = Default::default();
+    let mut copy = HeadCopy { upstream: upstream.clone(), retries, failures, stall_timeout, proofs };
     loop {
+        if *upstream.is_head_paused.borrow() {
+            copy.stall_timeout.record_pause();
+        }
         upstream.is_head_paused.subscribe().wait_for(|is_paused| !is_paused).await.ok();
         upstream.wait_for_confirmation().await;
         let mut state = upstream.ask_event_loop(LogInput::GetState).await;
@@ -146,12 +145,11 @@ impl HeadCopy {
         sleep(ROUND_DELAY).await;
     }
 
-    /// It doubles only once a correct source must have timed out too.
     fn get_timeout(&self) -> Duration {
         let client = &self.upstream.client;
         let source_count =
             client.list_followers().len() + client.get_epochs().get_newest().thresholds.one_honest;
-        STALL_TIMEOUT * (1 << (self.timeout_count / source_count).min(MAX_TIMEOUT_DOUBLINGS))
+        self.stall_timeout.get_duration(source_count)
     }
 
     fn start_deadline(&self, state: &LedgerState) -> Deadline {
@@ -212,6 +210,10 @@ impl HeadCopy {
         let (mut block, head) = (std::pin::pin!(stream.receive_block()), &state.head);
         loop {
             if deadline.remaining.is_zero() {
+                // Otherwise the short timeout would return, or one source would stay, while the log is that far behind.
+                if self.get_timeout() == SLOW_LINK_TIMEOUT {
+                    deadline.confirmed_height = self.upstream.get_confirmed_height();
+                }
                 let (has_block, is_current) =
                     (head.height > deadline.start_height, head.height >= deadline.confirmed_height);
                 if !(has_block && (is_current || head.timestamp_ms >= deadline.sufficient_timestamp_ms)) {
@@ -221,12 +223,14 @@ impl HeadCopy {
                         deadline.confirmed_height.max(head.height + 1),
                         self.get_timeout()
                     );
-                    self.timeout_count += usize::from(!has_block);
+                    self.stall_timeout.record_timeout(source, has_block);
                     let failure =
                         ReplicaFailure { replica: source, kind: FailureKind::Timeout, detail: detail.into() };
                     return Err(StreamEnd::Failed(failure));
                 }
-                self.timeout_count *= usize::from(!is_current);
+                if is_current {
+                    self.stall_timeout = StallTimeout::default();
+                }
                 *deadline = self.start_deadline(state);
             }
             let started_at = Instant::now();
