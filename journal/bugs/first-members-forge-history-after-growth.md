@@ -15,7 +15,8 @@ Requiring only more than the newest `f` signers was not enough. After a growth f
 
 Result proofs, the ledger's imports, followers' snapshots and recovery notices already used the newest epoch's thresholds. The checker compares each receipt with the replicas' histories.
 
-**Cost.** Any growth that raises `f` costs what a retired key does. Each earlier certificate takes a client one call per member. A backup from before the growth is restored into an empty directory without its last 256 blocks, or, once the
+**Cost.** Any growth that raises `f` costs what a retired key does. Each earlier certificate takes a client one call per member. If a quorum has pruned the block and the new `f` reaches its attesters, each new client
+also reads [the summaries of the rest of the epoch](long-pruned-epoch-is-unverifiable.md), at one sequential call per 1,024 blocks. A backup from before the growth is restored into an empty directory without its last 256 blocks, or, once the
 new `f` reaches its attesters, only with `--allow-unverified-state`. Blocks below a gap whose summaries no member has become unverifiable. The forged and the true data are alike in these cases.
 
 **Tests.** `certificate_of_a_closed_epoch_must_outweigh_the_hostile_members_of_the_grown_group`, `grown_group_proves_its_pruned_history_and_nothing_that_f_of_its_first_members_sign`, and

@@ -17,8 +17,8 @@ The member that served such a block now proves it with the summaries of its desc
 a block 1,024 heights later: no release holds that many blocks above the final ones, so the first correct member that prepared it had finalized the earlier block. Otherwise
 the client follows the summaries down from the epoch's closing block, and keeps one digest per 1,024 heights.
 
-That walk reads every later block record of the epoch once per client. In a long epoch it exceeds the request timeout, so calls fail as `unavailable` until their
-repetitions have completed it. A replica of an earlier release cannot serve the call.
+That walk reads every later block record of the epoch once per client. In a long epoch it exceeds the request timeout, so calls failed as `unavailable` until their
+repetitions had completed it. [The libraries now repeat them](long-pruned-epoch-is-unverifiable.md). A replica of an earlier release cannot serve the call.
 
 **Tests.** `refuses_a_dropped_block_whose_certificate_one_retired_key_completes`, `descendants_prove_pruned_blocks_that_rest_on_retired_keys`,
 `refuses_a_forged_block_at_a_height_that_a_quorum_has_pruned`, and `test_retired_keys.py`.

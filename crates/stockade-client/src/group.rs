@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::AtomicU64},
     time::{Duration, SystemTime},
 };
 
@@ -46,6 +46,8 @@ pub(crate) struct Group {
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
+    /// The ranges of summaries that have led below all `closing_ancestors` of their epoch.
+    pub new_range_count: Arc<AtomicU64>,
     pub connections: Connections,
     pub exact_query_permits: Arc<Semaphore>,
     /// The digests of the result certificates whose signatures are verified.
@@ -66,6 +68,7 @@ impl Group {
             history_failure: Mutex::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
+            new_range_count: Arc::default(),
             exact_query_permits: Arc::new(Semaphore::new(MAX_EXACT_QUERIES)),
             connections: Connections::default(),
             result_certificates: Arc::default(),
@@ -84,6 +87,7 @@ impl Group {
             history_failure: Mutex::default(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
+            new_range_count: self.new_range_count.clone(),
             exact_query_permits: self.exact_query_permits.clone(),
             connections: Connections::default(),
             result_certificates: self.result_certificates.clone(),

@@ -308,8 +308,23 @@ async fn ask_followers_and_members<Q: Query>(
     }
 }
 
-/// For history that the members have pruned, a busy follower is retried until `timeout`, like a busy member.
+/// Repeats the query, beyond `timeout`, while each attempt extends the chain of summaries that an unproven block needs.
 pub(crate) async fn run_query<Q: Query>(
+    group: &Arc<Group>,
+    query: Q,
+    timeout: Duration,
+) -> Result<Q::Output, ClientError> {
+    loop {
+        let range_count = group.get_new_range_count();
+        match attempt_query(group, query.clone(), timeout).await {
+            Err(ClientError::Unavailable(failures)) if group.is_proof_advancing(&failures, range_count) => {}
+            result => return result,
+        }
+    }
+}
+
+/// For history that the members have pruned, a busy follower is retried until `timeout`, like a busy member.
+async fn attempt_query<Q: Query>(
     group: &Arc<Group>,
     query: Q,
     timeout: Duration,

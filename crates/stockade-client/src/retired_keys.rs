@@ -5,15 +5,16 @@
 //! history that a quorum has pruned, a chain of summaries leads from it to the epoch's closing block or to a distant
 //! descendant that a correct member has attested. Each part of that chain may come from any member or follower.
 //! Bound: one call per member for each such certificate, and one `request_timeout` for the chain. Memory: `MAX_ANCESTORS` digests.
+//! A query or subscription repeats an attempt that has extended the chain, so other replicas are asked in between.
 
-use std::task::Poll;
+use std::{sync::atomic::Ordering, task::Poll};
 
 use rand::seq::SliceRandom;
 use stockade_types::{BlockProof, Certificate, DeliverySummary, Digest, EpochChain, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::{
-    FailureKind, ReplicaFailure,
+    FailureKind, Failures, ReplicaFailure,
     connections::Stub,
     group::Group,
     mutex::lock,
@@ -91,6 +92,16 @@ impl Group {
             epochs.get_newest().thresholds.one_honest
         );
         Err(ReplicaFailure::new(replica, FailureKind::Unproven, detail))
+    }
+
+    pub fn get_new_range_count(&self) -> u64 {
+        self.new_range_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether `failures` include an unproven block, and a chain has grown since `previous_range_count` was read.
+    pub fn is_proof_advancing(&self, failures: &Failures, previous_range_count: u64) -> bool {
+        self.get_new_range_count() > previous_range_count
+            && failures.iter().any(|failure| failure.kind == FailureKind::Unproven)
     }
 
     /// Returns a linked chain of summaries from `height` on. Its certificate is not verified, and is `None` in a gap.
@@ -200,6 +211,9 @@ impl Group {
             (proven_height, proven_digest) = (height, summaries[0].compute_digest());
             if height > summary.height {
                 let (mut ancestors, mut is_kept) = (lock(&self.closing_ancestors), false);
+                if ancestors.range((closing.summary, 0)..=(closing.summary, height)).next().is_none() {
+                    self.new_range_count.fetch_add(1, Ordering::Relaxed);
+                }
                 if ancestors.len() >= MAX_ANCESTORS {
                     ancestors.retain(|_, _| {
                         is_kept = !is_kept;

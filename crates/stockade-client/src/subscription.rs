@@ -201,6 +201,8 @@ pub struct Subscription {
     has_results: bool,
     /// The value of `next_index` when this round began.
     round_index: u64,
+    /// The group's `new_range_count` when this round began.
+    round_range_count: u64,
     /// The value of `next_index` for which a possible archive is retried, and when those retries end.
     archive_deadline: Option<(u64, Instant)>,
     /// A block that holds the message before `next_index`, or follows it.
@@ -250,6 +252,7 @@ impl Client {
             next_index: from_index,
             has_results: false,
             round_index: from_index,
+            round_range_count: self.group.get_new_range_count(),
             archive_deadline: None,
             position: None,
             checked_recovery: membership.last_recovery,
@@ -561,7 +564,9 @@ impl Subscription {
         if matches!(error, Some(ClientError::Pruned(_)))
             && let Some(failures) = archive_failures
         {
-            if failures.iter().any(|failure| failure.kind == FailureKind::Unproven) {
+            if self.group.is_proof_advancing(&failures, self.round_range_count) {
+                error = None;
+            } else if failures.iter().any(|failure| failure.kind == FailureKind::Unproven) {
                 error = Some(ClientError::Unavailable(failures));
             } else {
                 // An archive may be behind a slow link.
@@ -574,6 +579,7 @@ impl Subscription {
             (shuffle_members(&membership), shuffle_followers(&self.group));
         self.membership = membership;
         self.round_index = self.next_index;
+        self.round_range_count = self.group.get_new_range_count();
         error.map_or(Ok(()), Err)
     }
 }

@@ -116,6 +116,35 @@ def test_descendants_prove_the_history_that_only_one_member_has(create_mocked_cl
         assert [client.read_messages(index, 1)[0].payload for index in range(20)] == payloads
 
 
+def subscribe_to_first_message(forward, request, context):
+    request.limit = 1
+    return forward(request)
+
+
+def test_read_and_subscription_continue_while_summaries_are_verified(create_mocked_client, create_group, monkeypatch):
+    def time_out_twice(forward, request, context):
+        heights.append(request.height)
+        # An attempt first asks for a distant certificate, so each of the first two verifies one range.
+        if len(heights) in (3, 6):
+            context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "timeout")
+        return forward(request)
+
+    monkeypatch.setattr("stockade_client.connections.MAX_DESCENDANT_COUNT", 1)
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        for number in range(8):
+            client.submit_message(b"%d" % number)
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+    refusals = dict.fromkeys(("Read", "Subscribe", "GetBlock", "GetBlockRange"), refuse_as_pruned)
+    handlers = {**refusals, 0: {"GetBlockRange": time_out_twice, "Subscribe": subscribe_to_first_message}}
+    for read_page in (lambda client: client.read_messages(0, 1), lambda client: client.subscribe().receive_messages()):
+        heights = []
+        assert read_page(create_mocked_client(handlers, range(4), group, stall_timeout_s=20))[0].payload == b"0"
+        assert len(heights) > 6
+
+
 def test_summaries_come_from_another_member_than_the_block(create_mocked_client, create_group, monkeypatch):
     monkeypatch.setattr("stockade_client.connections.MAX_DESCENDANT_COUNT", 1)
     group = create_group()

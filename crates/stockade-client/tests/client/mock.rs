@@ -116,6 +116,8 @@ pub struct Log {
     pub submission_counts: [usize; SERVER_COUNT],
     /// The calls of `GetBlockRange`.
     pub block_range_count: usize,
+    /// The time that a replica takes to answer `GetBlockRange`.
+    pub block_range_delay: Duration,
     /// The time that a replica takes to answer a batch of submissions.
     pub commit_latency: Duration,
     /// Added to the height of each replica's service. Each query first raises it by `blocks_per_query`.
@@ -583,6 +585,10 @@ impl Stockade for MockReplica {
         request: Request<proto::BlockRangeRequest>,
     ) -> Reply<proto::BlockResponse> {
         self.check_retention()?;
+        let delay = self.log.lock().unwrap().block_range_delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         let (proto::BlockRangeRequest { height, descendant_count, .. }, mut log) =
             (request.into_inner(), self.log.lock().unwrap());
         if log.is_block_pruned(self.index, height) {
@@ -683,6 +689,7 @@ impl MockGroup {
             page_transfer_time: Duration::ZERO,
             submission_counts: [0; SERVER_COUNT],
             block_range_count: 0,
+            block_range_delay: Duration::ZERO,
             commit_latency: Duration::ZERO,
             service_height: 0,
             blocks_per_query: 0,

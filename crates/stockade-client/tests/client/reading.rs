@@ -225,3 +225,42 @@ async fn refuses_a_forged_block_at_a_height_that_a_quorum_has_pruned() {
         assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
     }
 }
+
+/// Only replica 0 has the closed epoch, and it takes `range_delay` for each of its four ranges of summaries. Returns
+/// whether the first read of a new client, and the first page of another's subscription, have the first message.
+async fn read_distant_archive(behavior: Behavior, range_delay: Duration) -> [bool; 2] {
+    let pruned = Behavior::Refuse(ErrorCode::Pruned);
+    let (group, expected) = start_with_history(&[behavior, pruned, pruned, pruned]);
+    (0..3_100).for_each(|_| group.lock_log().append_block(0, &[]));
+    group.lock_log().replace_keys();
+    group.lock_log().pruned_replicas = vec![1, 2, 3];
+    group.lock_log().block_range_delay = range_delay;
+    let [reader, subscriber] = [(); 2].map(|()| group.create_client(ClientConfig::default()));
+    reader.refresh_epochs().await.unwrap();
+    subscriber.refresh_epochs().await.unwrap();
+    let read_pages =
+        async { [reader.read_messages(0, 1).await, subscriber.subscribe(0).receive_messages().await] };
+    let pages = tokio::time::timeout(Duration::from_secs(120), read_pages).await.unwrap();
+    pages.map(|page| match page {
+        Ok(page) => {
+            assert!(page[0].message == expected[0], "the client returned a message of a forged block");
+            true
+        }
+        Err(ClientError::Unavailable(_)) => false,
+        Err(error) => panic!("{error}"),
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_and_subscription_continue_while_summaries_are_verified() {
+    assert_eq!(read_distant_archive(Behavior::Honest, Duration::from_millis(1_200)).await, [true; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_and_subscription_end_once_no_new_summaries_are_verified() {
+    assert_eq!(read_distant_archive(Behavior::Honest, Duration::from_secs(6)).await, [false; 2]);
+    assert_eq!(
+        read_distant_archive(Behavior::ForgeFirstBlock, Duration::from_millis(1_200)).await,
+        [false; 2]
+    );
+}

@@ -88,6 +88,8 @@ class Connections:
         self._certificate_lock = threading.Lock()
         # The digests of a closing summary's ancestors, by the digest of that summary and their height.
         self._closing_ancestors: dict[tuple[bytes, int], bytes] = {}
+        # The ranges of summaries that have led below all `_closing_ancestors` of their epoch.
+        self.new_range_count = 0
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
         self.exact_query_permits = threading.Semaphore(MAX_EXACT_QUERIES)
@@ -382,10 +384,17 @@ class Connections:
             proven_height, proven_digest = height, ancestor.digest
             if height > summary.height:
                 with self._certificate_lock:
+                    self.new_range_count += not any(
+                        key[0] == closing[1] and key[1] <= height for key in self._closing_ancestors
+                    )
                     if len(self._closing_ancestors) >= MAX_CACHED_ANCESTORS:
                         self._closing_ancestors = dict(sorted(self._closing_ancestors.items())[::2])
                     self._closing_ancestors[closing[1], height] = proven_digest
         return proven_digest == summary.digest
+
+    def is_proof_advancing(self, failures: Failures, previous_range_count: int) -> bool:
+        """Return whether `failures` include an unproven block, and a chain has grown since `previous_range_count`."""
+        return self.new_range_count > previous_range_count and bool(list_claimants(failures, "unproven"))
 
     def _confirm_summary(self, sender: int, position: LogPosition) -> None:
         """Raise ReplicaError unless f + 1 members of the newest epoch return the summary of `position` for its height.

@@ -100,6 +100,20 @@ class QueryRun(Generic[T, Claim]):
         self._follower_answers = FollowerAnswers(connections.follower_addresses if query.HAS_PROOFS else {})
 
     def collect_result(self) -> T:
+        """Repeat the query until the deadline while each attempt extends the summaries that an unproven block needs."""
+        while True:
+            range_count = self._connections.new_range_count
+            try:
+                return self._attempt_query()
+            except UnavailableError:
+                is_advancing = self._connections.is_proof_advancing(
+                    self._failures | self._follower_answers.failures, range_count
+                )
+                if not is_advancing or time.monotonic() >= self._deadline:
+                    raise
+            self._follower_answers.failures.clear()
+
+    def _attempt_query(self) -> T:
         # The followers get at most half of the time before the members are asked.
         end_time = (time.monotonic() + self._deadline) / 2
         if self._query.HAS_PROOFS and (

@@ -53,6 +53,8 @@ class Subscription:
         self._stream_index = from_index
         # The value of `_stream_index` when this round began.
         self._round_index = from_index
+        # The value of `new_range_count` when this round began.
+        self._round_range_count = connections.new_range_count
         # The value of `_stream_index` for which a possible archive is retried, and when those retries end.
         self._retried_index: int | None = None
         self._archive_deadline = 0.0
@@ -253,8 +255,12 @@ class Subscription:
         followers = self._follower_answers
         source_failures = self._failures | followers.failures
         has_slow_archive = bool(self._slow_replicas & list_claimants(source_failures, "stalled"))
+        is_proof_advancing = self._connections.is_proof_advancing(source_failures, self._round_range_count)
+        self._round_range_count = self._connections.new_range_count
         # Every member has been asked for this index. One that sends only empty pages has no failure.
         is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
+        if is_proof_advancing:
+            return
         if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
             may_be_retained = len(list_claimants(self._failures, "pruned")) < len(self._epoch.members)
             may_be_retained |= bool(followers.possible_archives)
