@@ -73,3 +73,26 @@ def test_member_with_a_new_disk_passes_the_blocks_of_a_dropped_version(activatio
             last_index = client.submit_message(b"add", entry=3).index
         expected = [f"{count} v{version}" for count, version in enumerate((1, *activations, activations[-1]), 1)]
         assert [group.read_result(3, index) for index in range(last_index + 1)] == expected
+
+
+@pytest.mark.parametrize("activations", [(), (2,), (2, 1)])
+def test_recovery_advises_a_reset_only_if_the_log_has_one_version(activations):
+    with VersionedGroup("--set", "service.socket_path=service.sock") as group:
+        group.start_members()
+        for version in activations:
+            group.activate_version(version)
+        assert group.read_result(0, group.save_message()) != "pruned"
+        group.kill_processes()
+        for path in group.get_path(0, "data").glob("results/*.certificates"):
+            path.unlink()
+        backup = group.directory / "backup"
+        run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+        for replica in REPLICAS:
+            shutil.rmtree(group.get_path(replica, "data"))
+        options = ["--backup", backup, "--plan", group.directory / "recovery.plan"]
+        run_command("recovery", "plan", "--group", group.group_file, *options)
+        for replica in [0, 1, 2] * 2:
+            run_command("recovery", "sign", "--config", group.get_config_path(replica), *options)
+        report = json.loads(run_command("recovery", "apply", "--json", "--config", group.get_config_path(0), *options))
+        assert report["omitted_results"]["unproven_indexes"] == [[0, 0]]
+        assert report["must_reset_service"] == (not activations)

@@ -6,13 +6,18 @@ use anyhow::Context;
 use serde_json::json;
 use stockade_node::ABANDONED_FILE;
 use stockade_recovery::{ApplyOutcome, apply_plan_with_report, describe_losses};
-use stockade_types::HeightRanges;
+use stockade_types::{EpochChain, HeightRanges};
 
 use super::{PlanFiles, report::describe_loss};
 use crate::{
     backup::{describe_damage, describe_omitted_results, load_member},
     group_update::store_recovered_epochs,
 };
+
+fn has_one_service_version(epochs: &EpochChain) -> bool {
+    let first_version = epochs.get_genesis().epoch.parameters.service_version;
+    epochs.get_proofs().iter().all(|proof| proof.epoch.parameters.service_version == first_version)
+}
 
 pub fn run_apply(
     config_path: &Path,
@@ -54,13 +59,15 @@ pub fn run_apply(
         describe_losses(&results.lost_results, &[]).into_iter().map(|loss| format!("Missing: {loss}"));
     let result_notes = lost_results.chain(describe_omitted_results(&results)).map(|line| line + "\n");
     let notes: String = replacement_notes.chain(pruning_note).chain(result_notes).collect();
-    // With a snapshot, the replica recomputes them by itself. With a pruned log, a reset would lose the service's state.
+    // With a snapshot, the replica recomputes them by itself. A reset would lose the service's state if the log is pruned,
+    // or has blocks of a `service_version` that the service may have dropped.
     let must_reset_service = !results.omitted_results.unproven_indexes.is_empty()
         && backup_report.snapshot_heights.is_empty()
         && missing_heights.is_empty()
+        && has_one_service_version(recovery.get_epochs())
         && backup_report.damaged_heights.is_empty();
     let service_step = match must_reset_service {
-        true => "Reset its service first, so that it recomputes the results without a proof".to_owned(),
+        true => "Reset its service first, so that it recomputes the results without a proof. Keep a copy of its state until it has replayed the log".to_owned(),
         false => format!(
             "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
         ),
