@@ -38,9 +38,7 @@ One table of 82-byte rows with one index, through `State`, while another thread 
 So a snapshot takes about six times the CPU, and a file of the database's size. The first chunk, which blocks wait for, took at most 6 ms. Without a snapshot, the last run's blocks took 3 ms in the median.
 The read transaction lasts longer too, so the WAL holds that period's writes: 431 MB in the last run. A replica takes fewer snapshots if they outlast their interval.
 
-`CreateSnapshot` has no timeout, except for the state before the log's first message: that message waits at most 2 s for each chunk.
-With more than about 100,000 *initial* rows, the comparison exceeds that, and the replica continues without that state. It is needed only if all replicas miss, before the first snapshot,
-results beyond the 64 blocks or 64 MiB that the library repeats. This follows from the times above, and was not run on processes.
+The log's first message waited for the snapshot of the initial state, so the check [stalled it](bugs/initial-state-stalls-first-message.md).
 
 ## The model
 

@@ -264,6 +264,13 @@ fn recover_after_unstored_proofs(mut counters: CounterGroup) -> bool {
     let path = counters.list_result_files(0, "certificates").remove(0);
     let certificates = fs::read(&path).unwrap();
     (0..4).for_each(|replica| counters.start_node(replica));
+    recover_after_deleted_proofs(counters, |_| fs::write(path, certificates).unwrap())
+}
+
+fn recover_after_deleted_proofs(
+    mut counters: CounterGroup,
+    delete_proofs: impl FnOnce(&CounterGroup),
+) -> bool {
     let index = counters.save_with_result(0..4);
     let expected = counters.group.wait_for_result(0, &index);
     (0..80).for_each(|_| _ = counters.save_with_result(0..1));
@@ -274,10 +281,13 @@ fn recover_after_unstored_proofs(mut counters: CounterGroup) -> bool {
         counters.group.get_status(0)["height"].as_u64() > height
     });
     counters.nodes = Default::default();
-    fs::write(path, certificates).unwrap();
+    delete_proofs(&counters);
     recover_group(&counters.group, 1, |_| {});
 
-    counters.services.iter().for_each(|service| service.lock_state().is_down = false);
+    for service in &counters.services {
+        let mut state = service.lock_state();
+        (state.is_down, state.restored_height) = (false, None);
+    }
     (0..4).for_each(|replica| counters.start_node(replica));
     counters.save_with_result(0..4);
     let is_recomputed =
@@ -292,6 +302,17 @@ fn recover_after_unstored_proofs(mut counters: CounterGroup) -> bool {
 #[test]
 fn recovery_recomputes_the_results_whose_proofs_the_survivor_has_not_stored() {
     assert!(recover_after_unstored_proofs(CounterGroup::start_with_old_result().0));
+}
+
+#[test]
+fn recovery_recomputes_the_results_whose_predecessors_are_not_stored() {
+    let (mut counters, _) = CounterGroup::start_with_old_result();
+    counters.nodes = Default::default();
+    counters.group.configs.iter_mut().for_each(|config| config.snapshots.interval_blocks = Some(1 << 20));
+    (0..4).for_each(|replica| counters.start_node(replica));
+    assert!(recover_after_deleted_proofs(counters, |counters| {
+        fs::remove_dir_all(counters.group.configs[0].data_directory.join("results")).unwrap();
+    }));
 }
 
 #[test]

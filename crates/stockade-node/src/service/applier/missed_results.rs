@@ -9,7 +9,6 @@ use std::{
     fs,
     ops::RangeInclusive,
     path::PathBuf,
-    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -21,18 +20,14 @@ use super::{
     Applier, RETRY_DELAY,
     blocks::{describe_store_failure, read_service_block},
 };
-use crate::service::{
-    ServiceState, lock,
-    snapshots::{ServiceReader, SnapshotStore},
-    state::Outage,
-};
+use crate::service::{ServiceState, lock, snapshots::SnapshotStore, state::Outage};
 
 /// Below the data directory. It has the service's state before the log's first message, until a snapshot is certified.
 const INITIAL_STATE_DIRECTORY: &str = "initial-state";
 /// The peers may have crashed too, and need this time to repeat the block.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// For each chunk of the initial state, since the first message waits for it.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The first message waits this long for the write of the initial state, which then continues during later blocks.
+const INITIAL_STATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Applier {
     /// Call it for an attached service at `applied_height`. It may leave the service at a lower height.
@@ -81,18 +76,20 @@ impl Applier {
         }
     }
 
+    /// Returns whether a service at `applied_height` has yet to pass the last recovery.
+    fn precedes_recovery(&self, applied_height: u64) -> bool {
+        let epochs = lock(&self.epochs);
+        let closed_epoch =
+            epochs.get_newest().last_recovery.and_then(|recovery| recovery.epoch.checked_sub(1));
+        let proof = closed_epoch.and_then(|number| epochs.get_proofs().get(number as usize));
+        proof.is_some_and(|proof| proof.closing_header.height >= applied_height)
+    }
+
     /// Returns the height up to which the results are stored here, or can be fetched with their proofs.
     fn find_covered_height(&self, applied_height: u64) -> u64 {
-        let recovery_height = {
-            let epochs = lock(&self.epochs);
-            let closed_epoch =
-                epochs.get_newest().last_recovery.and_then(|recovery| recovery.epoch.checked_sub(1));
-            closed_epoch
-                .and_then(|number| Some(epochs.get_proofs().get(number as usize)?.closing_header.height))
-        };
         let mut height = applied_height.saturating_sub(MAX_UNSYNCED_BLOCKS);
         // A recovery leaves no quorum with the results after the last stored proof. Those up to a snapshot have theirs.
-        if recovery_height >= Some(applied_height) {
+        if self.precedes_recovery(applied_height) {
             let snapshot_heights = self.store.list_ids().into_iter().map(|id| id.height);
             height = snapshot_heights.filter(|&snapshot_height| snapshot_height <= height).max().unwrap_or(0);
         }
@@ -100,7 +97,7 @@ impl Applier {
     }
 
     /// Returns the first block above the covered height whose messages directly follow a stored result, or start the log,
-    /// and have none.
+    /// and have none. After a recovery they need not follow one, since the new disk may lack every earlier result.
     fn find_missed_height(&self, applied_height: u64) -> Result<Option<u64>, Outage> {
         // A follower fetches what it has missed, and signs nothing.
         if self.results.prover.get_signer().is_none() {
@@ -108,8 +105,13 @@ impl Applier {
         }
         let (store, heights) =
             (&self.results.store, self.find_covered_height(applied_height) + 1..=applied_height);
+        let min_index = match self.precedes_recovery(applied_height) {
+            true => (self.reader.read_block(*heights.start()))
+                .map_or(self.reader.get_first_index(), |block| block.summary.first_index),
+            false => 0,
+        };
         let stored_indexes = store.list_stored_indexes(1).map_err(describe_store_failure)?;
-        let gaps = HeightRanges::from(0..=u64::MAX).compute_difference(&stored_indexes);
+        let gaps = HeightRanges::from(min_index..=u64::MAX).compute_difference(&stored_indexes);
         let mut first_heights =
             gaps.iter_ranges().filter_map(|gap| self.reader.find_height(*gap.start()).ok());
         Ok(first_heights.find(|&height| heights.contains(&height) && !store.is_withdrawn(height)))
@@ -135,6 +137,9 @@ impl Applier {
 
     /// Returns whether the service now has a state from which it replays the block at `height`.
     fn restore_state_below(&mut self, height: u64, applied_height: u64) -> Result<bool, Outage> {
+        if let Some(completion) = self.result_history.initial_state_completion.take() {
+            completion.recv().ok();
+        }
         let min_height =
             (self.reader.get_first_height() - 1).max(self.find_last_unsupported_height().unwrap_or(0));
         let (store, path) = (self.store.clone(), self.get_initial_state_path());
@@ -176,11 +181,13 @@ impl Applier {
             return;
         }
         let height = block.height - 1;
-        let store_state = || -> Result<_, crate::ServiceError> {
+        let mut store_state = || -> Result<_, crate::ServiceError> {
             let store = SnapshotStore::open(self.get_initial_state_path())?;
             if store.list_ids().is_empty() {
-                let state = ServiceReader::start(self.application.create_snapshot(height)?, Arc::default())?;
-                store.create_snapshot(height, |_| Ok(0), Some(Box::new(state.limit_wait(CHUNK_TIMEOUT))))?;
+                let state = self.application.create_snapshot(height)?;
+                let completion = self.jobs.store_initial_state(store, height, state);
+                completion.recv_timeout(INITIAL_STATE_TIMEOUT).ok();
+                self.result_history.initial_state_completion = Some(completion);
             }
             Ok(())
         };

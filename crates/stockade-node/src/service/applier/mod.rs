@@ -21,7 +21,7 @@ pub(super) mod tests;
 mod versions;
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -57,6 +57,8 @@ pub(super) struct ResultHistory {
     /// Whether the service was reset after it had diverged, and has restored no snapshot since.
     is_repairing: bool,
     has_attempted_initial_state: bool,
+    /// It closes once the write of the initial state has ended.
+    initial_state_completion: Option<mpsc::Receiver<()>>,
 }
 
 pub(super) struct Applier {

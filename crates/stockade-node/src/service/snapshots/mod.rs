@@ -27,9 +27,9 @@ use stockade_replica::{
 };
 use stockade_storage::Reader;
 
+pub(super) use self::retention::Retention;
 pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
-pub(super) use self::{retention::Retention, service_reader::ServiceReader};
-use self::{schedule::SnapshotSchedule, store::PartialSnapshot};
+use self::{schedule::SnapshotSchedule, service_reader::ServiceReader, store::PartialSnapshot};
 use super::{lock, spawn_thread};
 use crate::notifier::Notifier;
 
@@ -41,6 +41,13 @@ type ServiceBytes = Option<Box<dyn Read + Send>>;
 
 enum Job {
     Create(Arc<SnapshotSource>, ServiceBytes),
+    /// `completion` is dropped at the job's end.
+    StoreInitialState {
+        store: SnapshotStore,
+        height: u64,
+        state: Box<dyn Read + Send>,
+        completion: mpsc::Sender<()>,
+    },
     Output(ServiceOutput),
     Stop,
 }
@@ -116,6 +123,19 @@ impl SnapshotJobs {
         Ok(())
     }
 
+    /// Writes the service's `state` at `height` to `store`. The returned channel closes once that has ended.
+    pub fn store_initial_state(
+        &self,
+        store: SnapshotStore,
+        height: u64,
+        state: Box<dyn Read + Send>,
+    ) -> mpsc::Receiver<()> {
+        let (completion, receiver) = mpsc::channel();
+        self.pending_count.fetch_add(1, Ordering::Relaxed);
+        self.sender.send(Job::StoreInitialState { store, height, state, completion }).ok();
+        receiver
+    }
+
     pub fn execute_output(&self, output: ServiceOutput) {
         self.sender.send(Job::Output(output)).ok();
     }
@@ -142,6 +162,15 @@ impl Worker {
                     }
                     self.notifier.send_storage_input(StorageInput::SnapshotInProgress(None));
                     pending_count.fetch_sub(1, Ordering::Relaxed);
+                }
+                Job::StoreInitialState { store, height, state, completion } => {
+                    let result = ServiceReader::start(state, self.is_stopping.clone())
+                        .and_then(|state| store.create_snapshot(height, |_| Ok(0), Some(Box::new(state))));
+                    if let Err(error) = result {
+                        tracing::warn!(height, %error, "cannot store the service's initial state");
+                    }
+                    pending_count.fetch_sub(1, Ordering::Relaxed);
+                    drop(completion);
                 }
                 Job::Stop => return,
                 Job::Output(output) => {

@@ -10,7 +10,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -26,7 +26,6 @@ pub(in crate::service) struct ServiceReader {
     /// `None` after the end.
     unread: Option<Bytes>,
     is_stopping: Arc<AtomicBool>,
-    chunk_timeout: Duration,
 }
 
 impl ServiceReader {
@@ -48,24 +47,13 @@ impl ServiceReader {
                 }
             }
         })?;
-        Ok(Self { chunks, unread: Some(Bytes::new()), is_stopping, chunk_timeout: Duration::MAX })
-    }
-
-    pub fn limit_wait(self, chunk_timeout: Duration) -> Self {
-        Self { chunk_timeout, ..self }
+        Ok(Self { chunks, unread: Some(Bytes::new()), is_stopping })
     }
 
     fn receive_chunk(&self) -> io::Result<Bytes> {
-        let started_at = Instant::now();
         while !self.is_stopping.load(Ordering::Relaxed) {
             match self.chunks.recv_timeout(STOP_POLL_INTERVAL) {
-                Err(mpsc::RecvTimeoutError::Timeout) if started_at.elapsed() < self.chunk_timeout => {}
-                Err(mpsc::RecvTimeoutError::Timeout) => {
-                    return Err(io::Error::other(format!(
-                        "the service sent no chunk within {:?}",
-                        self.chunk_timeout
-                    )));
-                }
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
                 result => {
                     return result
                         .map_err(|_| io::Error::other("the read of the service's state has panicked"))?;
