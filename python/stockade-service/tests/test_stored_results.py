@@ -240,6 +240,8 @@ def test_recovery_keeps_the_results_of_a_backup_and_serves_none_of_an_abandoned_
         for path in group.get_path(replica, "").glob("counter.db*"):
             path.unlink()
         group.start_service(replica, increment=5)
+    for replica in REPLICAS:
+        wait_until("the replica is ready", lambda replica=replica: group.call_api(replica, "/readyz")[0] == 200)
     assert group.save_message() == 1
     assert [group.read_results(index) for index in (0, 1)] == [["1"] * 4, ["6"] * 4]
 
