@@ -5,9 +5,15 @@ Found by a model tester, before a release: with a link of 1.3 times the load and
 **Cause.** The head pauses for the gap, and resumes just above the members' pruning. No source could reach twice the speed of block time, so it changed the source every 3 s.
 Each change wastes the bytes in flight, and the head ran slower than the log.
 
-**Fix.** After a pause, or once the slow sources must include a correct one, each source gets 15 s, until the log has reached the newest confirmed height.
-Three runs lost no later message, and the follower became ready in each. A first version ended the long timeout at the height that was confirmed 15 s earlier: it lost nothing, but stayed about 10 s behind.
+**Fix.** Once `f + 1` members have been too slow, the link is the limit. A source then stays for up to 60 s, as long as the lag has grown by at most 3 s.
 
-**Cost.** While such a follower catches up, a silent or hostile source delays it by 15 s per turn instead of 3 s.
+| Later messages lost of about 1,900, per run on a busy machine | 0b23896e | 15 s for every source | The fix |
+|---|---|---|---|
+| A link of 1.3 times the load | 0 | 0, 0 | 0, 0 |
+| The same, and one member that sends 0.3 times the load | 0, 0 | 49, 130, 296 | 0, 0, 0 |
 
-**Test.** `timeout_grows_on_a_slow_link_but_not_for_one_slow_source` covers the rule. No test in the project shapes the link.
+The longer timeout came first. It probably failed because the slow member got it too, while the head was near the pruning.
+
+**Cost.** While such a follower catches up, a hostile source can hold its lag constant for 60 s. That was not run.
+
+**Test.** `slow_link_keeps_a_source_that_is_faster_than_block_time_for_a_bounded_time` covers the rule. No test in the project shapes the link.

@@ -3,12 +3,17 @@
 //! Invariants:
 //! - A block is passed on only if it continues the previous summary and each lane, so its execution yields its summary.
 //! - A source is replaced when it sends anything invalid, and after a timeout in which the log neither reaches the height
-//!   that the members had confirmed before, nor advances at twice the speed of block time.
+//!   that the members had confirmed before, nor advances at twice the speed of block time. Once a correct source must have
+//!   missed that speed too, the link is the limit, and [`StreamProgress::is_sufficient_on_slow_link`] suffices.
 //! - A snapshot replaces blocks only after every source has failed or given no inventory, and `f + 1` members have said `pruned`.
 //!
 //! Memory: one entry per source.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use stockade_client::{BlockStream, ErrorCode, FailureKind, ReplicaFailure, VerifiedBlock};
 use stockade_consensus::LedgerState;
@@ -18,16 +23,21 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     inventories::Inventories,
     snapshots::download_snapshot,
-    stall_timeout::{SLOW_LINK_TIMEOUT, STALL_TIMEOUT, StallTimeout},
     stream_proofs::StreamProofs,
     upstream::{LogInput, Report, Upstream},
 };
 
+/// An idle group makes a block every second.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// On a link that is too slow for one block, the timeout doubles up to this many times.
+const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 /// A failed source is retried after a delay that doubles between these, unless it has worked for the longer one.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Pause after every source has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
+/// On a slow link, a source below twice the speed of block time is replaced after this long, since another may be faster.
+const MAX_SLOW_STREAM_DURATION: Duration = Duration::from_secs(60);
 
 /// Why a stream has ended.
 enum StreamEnd {
@@ -46,6 +56,23 @@ struct Deadline {
     start_height: u64,
     confirmed_height: u64,
     sufficient_timestamp_ms: u64,
+    progress: StreamProgress,
+}
+
+/// Covers all deadlines of one stream.
+#[derive(Clone, Copy)]
+struct StreamProgress {
+    start_timestamp_ms: u64,
+    wait_duration: Duration,
+}
+
+impl StreamProgress {
+    /// Returns whether the lag has grown by at most [`STALL_TIMEOUT`]. That margin covers the previous stream's bytes in
+    /// flight, which occupy the link at first.
+    fn is_sufficient_on_slow_link(&self, timestamp_ms: u64) -> bool {
+        let block_time = Duration::from_millis(timestamp_ms.saturating_sub(self.start_timestamp_ms));
+        self.wait_duration < MAX_SLOW_STREAM_DURATION && self.wait_duration <= block_time + STALL_TIMEOUT
+    }
 }
 
 struct HeadCopy {
@@ -54,17 +81,18 @@ struct HeadCopy {
     retries: BTreeMap<ReplicaId, (Instant, Duration)>,
     /// The failures since the last block, in this round of all sources.
     failures: BTreeMap<ReplicaId, FailureKind>,
-    stall_timeout: StallTimeout,
+    /// The timeouts without a block since the log last reached a confirmed height.
+    timeout_count: usize,
+    /// The sources that have sent blocks too slowly since then.
+    slow_sources: BTreeSet<ReplicaId>,
     proofs: StreamProofs,
 }
 
 pub async fn follow_head(upstream: Arc<Upstream>) {
-    let (retries, failures, stall_timeout, proofs) = Default::default();
-    let mut copy = HeadCopy { upstream: upstream.clone(), retries, failures, stall_timeout, proofs };
+    let (retries, failures, slow_sources, proofs) = Default::default();
+    let mut copy =
+        HeadCopy { upstream: upstream.clone(), retries, failures, timeout_count: 0, slow_sources, proofs };
     loop {
-        if *upstream.is_head_paused.borrow() {
-            copy.stall_timeout.record_pause();
-        }
         upstream.is_head_paused.subscribe().wait_for(|is_paused| !is_paused).await.ok();
         upstream.wait_for_confirmation().await;
         let mut state = upstream.ask_event_loop(LogInput::GetState).await;
@@ -145,20 +173,28 @@ impl HeadCopy {
         sleep(ROUND_DELAY).await;
     }
 
+    /// It doubles only once a correct source must have timed out too.
     fn get_timeout(&self) -> Duration {
         let client = &self.upstream.client;
         let source_count =
             client.list_followers().len() + client.get_epochs().get_newest().thresholds.one_honest;
-        self.stall_timeout.get_duration(source_count)
+        STALL_TIMEOUT * (1 << (self.timeout_count / source_count).min(MAX_TIMEOUT_DOUBLINGS))
     }
 
-    fn start_deadline(&self, state: &LedgerState) -> Deadline {
+    /// Returns whether `f + 1` members have been too slow.
+    fn is_link_slow(&self) -> bool {
+        let members = self.slow_sources.iter().filter(|source| source.to_follower_index().is_none());
+        members.count() >= self.upstream.client.get_epochs().get_newest().thresholds.one_honest
+    }
+
+    fn start_deadline(&self, state: &LedgerState, progress: StreamProgress) -> Deadline {
         let remaining = self.get_timeout();
         Deadline {
             remaining,
             start_height: state.head.height,
             confirmed_height: self.upstream.get_confirmed_height(),
             sufficient_timestamp_ms: state.head.timestamp_ms.saturating_add(2 * remaining.as_millis() as u64),
+            progress,
         }
     }
 
@@ -169,7 +205,10 @@ impl HeadCopy {
     ) -> Result<std::convert::Infallible, StreamEnd> {
         let (upstream, first_height) = (self.upstream.clone(), state.head.height + 1);
         let stream = upstream.client.subscribe_blocks(source, first_height..=u64::MAX).await;
-        let (mut stream, mut deadline) = (stream.map_err(StreamEnd::Failed)?, self.start_deadline(state));
+        let progress =
+            StreamProgress { start_timestamp_ms: state.head.timestamp_ms, wait_duration: Duration::ZERO };
+        let (mut stream, mut deadline) =
+            (stream.map_err(StreamEnd::Failed)?, self.start_deadline(state, progress));
         let preferred =
             Vec::from_iter(upstream.client.list_followers().into_iter().take_while(|&id| id != source));
         loop {
@@ -210,35 +249,59 @@ impl HeadCopy {
         let (mut block, head) = (std::pin::pin!(stream.receive_block()), &state.head);
         loop {
             if deadline.remaining.is_zero() {
-                // Otherwise the short timeout would return, or one source would stay, while the log is that far behind.
-                if self.get_timeout() == SLOW_LINK_TIMEOUT {
-                    deadline.confirmed_height = self.upstream.get_confirmed_height();
-                }
                 let (has_block, is_current) =
                     (head.height > deadline.start_height, head.height >= deadline.confirmed_height);
-                if !(has_block && (is_current || head.timestamp_ms >= deadline.sufficient_timestamp_ms)) {
+                let is_fast_enough = head.timestamp_ms >= deadline.sufficient_timestamp_ms
+                    || (self.is_link_slow()
+                        && deadline.progress.is_sufficient_on_slow_link(head.timestamp_ms));
+                if !(has_block && (is_current || is_fast_enough)) {
                     let detail = format!(
                         "it has reached only height {} of at least {} within {:?}",
                         head.height,
                         deadline.confirmed_height.max(head.height + 1),
                         self.get_timeout()
                     );
-                    self.stall_timeout.record_timeout(source, has_block);
+                    self.timeout_count += usize::from(!has_block);
+                    self.slow_sources.extend(has_block.then_some(source));
                     let failure =
                         ReplicaFailure { replica: source, kind: FailureKind::Timeout, detail: detail.into() };
                     return Err(StreamEnd::Failed(failure));
                 }
                 if is_current {
-                    self.stall_timeout = StallTimeout::default();
+                    (self.timeout_count, self.slow_sources) = Default::default();
                 }
-                *deadline = self.start_deadline(state);
+                *deadline = self.start_deadline(state, deadline.progress);
             }
             let started_at = Instant::now();
             let result = timeout(deadline.remaining, &mut block).await;
-            deadline.remaining = deadline.remaining.saturating_sub(started_at.elapsed());
+            let elapsed = started_at.elapsed();
+            deadline.remaining = deadline.remaining.saturating_sub(elapsed);
+            deadline.progress.wait_duration += elapsed;
             if let Ok(result) = result {
                 return result.map_err(StreamEnd::Failed);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns after how many seconds a source is replaced that sends `block_time_ms` per second. The previous stream
+    /// occupies the link for the first 2 s.
+    fn compute_stream_duration_s(block_time_ms: u64) -> Option<u64> {
+        (3..600).step_by(3).find(|&second| {
+            let progress =
+                StreamProgress { start_timestamp_ms: 9_000, wait_duration: Duration::from_secs(second) };
+            !progress.is_sufficient_on_slow_link(9_000 + (second - 2) * block_time_ms)
+        })
+    }
+
+    #[test]
+    fn slow_link_keeps_a_source_that_is_faster_than_block_time_for_a_bounded_time() {
+        assert_eq!(compute_stream_duration_s(1_300), Some(60));
+        assert_eq!(compute_stream_duration_s(1_000), Some(60));
+        assert_eq!(compute_stream_duration_s(500), Some(6));
     }
 }

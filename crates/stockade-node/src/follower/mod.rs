@@ -24,7 +24,6 @@ mod inventories;
 mod pruning_race;
 mod results;
 mod snapshots;
-mod stall_timeout;
 mod stream_proofs;
 mod upstream;
 
