@@ -1,6 +1,6 @@
 //! Withdraws the results of a service that a quorum has refuted.
 //!
-//! Invariant: a result that a quorum has signed is never withdrawn here, since this member may have its only copy.
+//! Invariant: a result with a stored certificate of a quorum is never withdrawn here, since this member may have its only copy.
 //! Memory: one window of entries, and one range per run of withdrawn blocks.
 
 use std::io;

@@ -90,15 +90,19 @@ def test_learner_neither_denies_nor_drops_a_result_of_a_departing_archive_that_i
         run_command("replica", "init", "--learner", *options)
         # This file keeps the learner from fetching the result before the archive stops.
         blocking_path = group.get_path(LEARNER, "data/results")
+        # Beside the archive, its replay could end before its download. Its service would then compute the result.
+        group.kill_process("replica", ARCHIVE)
         group.start_replica(LEARNER)
 
-        def has_blocks_and_snapshot():
+        def has_restored_snapshot():
             status = group.get_status(LEARNER)
-            return status.get("first_height") == 1 and status["height"] > 0 and status["certified_snapshot_height"]
+            return status.get("height", 0) > 0 and status["certified_snapshot_height"]
 
         wait_until("the learner runs", lambda: group.get_status(LEARNER))
         blocking_path.write_text("a file instead of the directory")
-        wait_until("the learner has every block and a snapshot", has_blocks_and_snapshot)
+        wait_until("the learner has restored a snapshot", has_restored_snapshot)
+        group.start_replica(ARCHIVE)
+        wait_until("the learner has every block", lambda: group.get_status(LEARNER).get("first_height") == 1)
         group.kill_process("replica", ARCHIVE)
         blocking_path.unlink()
         group.start_service(LEARNER)

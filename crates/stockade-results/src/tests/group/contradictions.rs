@@ -78,3 +78,11 @@ fn refuted_member_keeps_the_later_results_that_a_quorum_has_signed() {
     let expected = Vec::from_iter(list_result_heights().into_iter().filter(|&height| height != WRONG_HEIGHT));
     assert_eq!(group.list_proven_heights(0), expected);
 }
+
+#[test]
+#[should_panic(expected = "right results are withdrawn")]
+fn refuted_member_keeps_the_later_right_results_whose_certificates_it_has_yet_to_store() {
+    let group = Group::new(|index, height| Some(u8::from(index == 0 && height == WRONG_HEIGHT)));
+    let withdrawn_heights = group.members[0].prover.withdraw_unconfirmed_results(WRONG_HEIGHT).unwrap();
+    assert_eq!(withdrawn_heights, (WRONG_HEIGHT..=WRONG_HEIGHT).into(), "right results are withdrawn");
+}
