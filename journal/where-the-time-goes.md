@@ -11,6 +11,9 @@ One machine with 32 cores cannot answer these. Its packets cost a few microsecon
 4. On 1,000 hosts, once, with `fleet.toml` and the default parameters: do 60 groups save every message and stay within 800 ms under the three failures, and do they recover from the loss of a region?
    No smaller run has the fleet's slowest hosts, and the current code has never been cut off from a region on real hosts.
    At most 500 hosts were available again, so the run has 30 groups at the same density. Groups share only hosts, so the full fleet would differ by having twice as many chances of a slow host.
+5. On 13 one-core hosts: what does a receive cost, apart from a send? The earlier figure of 190 µs is for both together. The answer decides whether a full host must also receive less.
+6. On 50 hosts, for each prototype by itself: how many sends does a full host make, are honest leaders replaced, and what is p99 under the three failures and under filler? The imitated slow host has no real steal time.
+7. On 50 hosts, beside the release and the skeleton, and then once on 1,000: the same for the merged changes.
 
 ## Method
 
