@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use stockade_consensus::Pace;
 use stockade_types::Instant;
 
-const READ_INTERVAL: Duration = Duration::from_secs(1);
+/// Every second status of the node has a new reading, so the pace follows a change of the load within a second.
+const READ_INTERVAL: Duration = Duration::from_millis(400);
 const WINDOW: Duration = Duration::from_secs(10);
 /// A shorter period is dominated by the start.
 const MIN_PERIOD: Duration = Duration::from_secs(3);

@@ -79,6 +79,7 @@ impl BorshSerialize for Status {
                 batch.is_some(),
                 position.is_abstaining,
                 services.is_some(),
+                position.is_host_full,
             ],
             writer,
         )?;
@@ -123,6 +124,7 @@ impl BorshDeserialize for Status {
             has_batch,
             is_abstaining,
             has_services,
+            is_host_full,
         ] = read_flags(reader)?;
         let vote_count = u8::deserialize_reader(reader)?;
         let position = PeerState {
@@ -135,6 +137,7 @@ impl BorshDeserialize for Status {
             is_suspicion_early,
             has_service_outage,
             is_abstaining,
+            is_host_full,
             epoch: read_varint(reader)?,
             view: read_varint(reader)?,
             height: read_varint(reader)?,
