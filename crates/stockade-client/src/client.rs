@@ -14,6 +14,7 @@ use crate::{
     ClientError, Failures, ReplicaFailure, ReplicaStatus, SavedMessage, SubmitOptions, SubmitOutcome,
     config::ClientConfig,
     connections::Stub,
+    delay_line::DelayLine,
     dispatcher::{Command, run_dispatcher},
     group::Group,
     proto,
@@ -33,15 +34,18 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn new(epochs: EpochChain, config: ClientConfig) -> Self {
-        let (client, dispatcher) = Self::from_group(Group::new(epochs, config));
+        let (client, dispatcher) = Self::from_group(Group::new(epochs, config), DelayLine::default());
         tokio::spawn(dispatcher);
         client
     }
 
     /// The caller runs the returned dispatcher, which ends after the last clone and the last pending message.
-    pub(crate) fn from_group(group: Group) -> (Self, impl Future<Output = ()> + use<>) {
+    pub(crate) fn from_group(
+        group: Group,
+        delay_line: DelayLine,
+    ) -> (Self, impl Future<Output = ()> + use<>) {
         let (group, (commands, receiver)) = (Arc::new(group), mpsc::unbounded_channel());
-        (Self { group: group.clone(), commands }, run_dispatcher(group, receiver))
+        (Self { group: group.clone(), commands }, run_dispatcher(group, delay_line, receiver))
     }
 
     /// Returns the digest of the group's first epoch.

@@ -27,6 +27,7 @@ pub use schedule::{ConstantLoad, ScheduledMessage};
 use stockade_types::MAX_PAYLOAD_BYTES;
 use tokio::sync::watch;
 
+pub use crate::delay_line::LinkDelays;
 use crate::{Client, mutex::lock};
 pub use outcome::MessageOutcome;
 use recorder::{Progress, Recorder, Totals};
@@ -58,6 +59,17 @@ pub fn start_batched_load(
     schedule: impl IntoIterator<Item = ScheduledMessage, IntoIter: Send + 'static>,
     handle_outcomes: impl Fn(&[MessageOutcome]) + Send + Sync + 'static,
 ) -> LoadRun {
+    start_located_load(client, schedule, None, handle_outcomes)
+}
+
+/// Like [`start_batched_load`], for a network without delays. The client of each message without duplicates is located at
+/// its `entry`: `delays` apply to each attempt at another replica, and to that attempt's result.
+pub fn start_located_load(
+    client: &Client,
+    schedule: impl IntoIterator<Item = ScheduledMessage, IntoIter: Send + 'static>,
+    delays: Option<LinkDelays>,
+    handle_outcomes: impl Fn(&[MessageOutcome]) + Send + Sync + 'static,
+) -> LoadRun {
     let mut payloads = vec![0; MAX_PAYLOAD_BYTES + PAYLOAD_OFFSET_COUNT];
     rand::rng().fill_bytes(&mut payloads);
     let (taken, recent) = (Tally::new(), (0..=MAX_SHARDS).map(|_| Mutex::new(Tally::new())).collect());
@@ -66,7 +78,8 @@ pub fn start_batched_load(
     let progress = Arc::new(Progress { started_at, is_stopped: AtomicBool::new(false), totals, recent });
     let (sender, is_running) = watch::channel(());
     let handle_outcomes = Box::new(handle_outcomes);
-    let recorder = Recorder { progress: progress.clone(), payloads, handle_outcomes, _is_running: sender };
+    let recorder =
+        Recorder { progress: progress.clone(), payloads, delays, handle_outcomes, _is_running: sender };
     spawn_submitter("load-schedule", client, recorder.into(), 0, move |submitter| {
         Generator::new(submitter).offer_schedule(schedule)
     });

@@ -8,6 +8,7 @@ use std::{
 use tokio::sync::watch;
 
 use super::{outcome::MessageOutcome, report::Tally};
+use crate::delay_line::LinkDelays;
 
 pub(super) struct Totals {
     /// Everything that was taken from `Progress::recent`.
@@ -32,6 +33,7 @@ pub(super) type OutcomeHandler = Box<dyn Fn(&[MessageOutcome]) + Send + Sync>;
 pub(super) struct Recorder {
     pub progress: Arc<Progress>,
     pub payloads: Vec<u8>,
+    pub delays: Option<LinkDelays>,
     pub handle_outcomes: OutcomeHandler,
     pub _is_running: watch::Sender<()>,
 }

@@ -1,8 +1,11 @@
-use std::{sync::mpsc, time::Duration};
+use std::{
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
 
 use stockade_client::{
     Client, ClientConfig, ClientError, ErrorCode, FailureKind, SubmitOptions, SubmitOutcome,
-    load::{ConstantLoad, ScheduledMessage, start_load},
+    load::{ConstantLoad, LinkDelays, ScheduledMessage, start_load, start_located_load},
 };
 use stockade_types::{ReplicaId, testing::TestGroup};
 use tokio::io::AsyncWriteExt;
@@ -192,6 +195,42 @@ async fn load_reports_every_scheduled_message_once() {
         .wait_until_finished()
         .await;
     assert_eq!((report.busy_count, report.saved_count, report.p50_ms), (100, 0, f64::INFINITY));
+}
+
+const SEND_DELAY: Duration = Duration::from_millis(300);
+const RETURN_DELAY: Duration = Duration::from_millis(500);
+
+/// Submits one message at the first replica, and returns its outcome, its latency, and the time until another replica had it.
+async fn submit_located_message(group: &MockGroup) -> (SubmitOutcome, Duration, Option<Duration>) {
+    let delays: LinkDelays =
+        Arc::new(|sender, _| if sender == FIRST_REPLICA { SEND_DELAY } else { RETURN_DELAY });
+    let entry = Some(FIRST_REPLICA);
+    let schedule = [ScheduledMessage { offset: Duration::ZERO, entry, payload_bytes: 8, duplicate_count: 0 }];
+    let (client, (sender, outcomes)) = (group.create_client(ClientConfig::default()), mpsc::channel());
+    let (started_at, mut arrival_time) = (Instant::now(), None);
+    let run = start_located_load(&client, schedule, Some(delays), move |batch| {
+        sender.send(batch[0].clone()).unwrap()
+    });
+    while !run.is_finished() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        if group.lock_log().submission_counts[1..].iter().any(|&count| count > 0) {
+            arrival_time.get_or_insert(started_at.elapsed());
+        }
+    }
+    let message = outcomes.recv().unwrap();
+    (message.outcome, message.latency, arrival_time)
+}
+
+/// The clock is not paused, so only lower bounds are asserted.
+#[tokio::test]
+async fn located_load_delays_each_remote_attempt_and_its_result() {
+    let busy = Behavior::RefuseSubmissions(ErrorCode::Busy);
+    for (behaviors, is_saved) in [(&[busy][..], true), (&[busy; 4], false)] {
+        let (outcome, latency, arrival_time) = submit_located_message(&MockGroup::start(behaviors)).await;
+        assert_eq!(outcome.result.is_ok(), is_saved, "{outcome:?}");
+        assert!(arrival_time >= Some(SEND_DELAY), "arrival_time={arrival_time:?}");
+        assert!(latency >= SEND_DELAY + RETURN_DELAY, "latency={latency:?}");
+    }
 }
 
 /// The load generator has threads of its own, so the clock is not paused.

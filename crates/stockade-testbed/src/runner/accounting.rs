@@ -2,6 +2,8 @@
 //!
 //! Invariant: neither a failover nor a late receipt of an old block makes the group look faster than it is.
 
+use std::time::Duration;
+
 use stockade_types::ReplicaId;
 
 use crate::emulator::Network;
@@ -9,20 +11,23 @@ use crate::emulator::Network;
 /// After a longer time without progress, only the receipt of a message that is at most this old shows progress.
 const MAX_RECEIPT_AGE_S: f64 = 2.0;
 
-/// Returns the time that the network would have added for a client at `entry` that got its outcome from
-/// `responders`. Clients reach every replica over loopback, so the emulator does not add it.
+/// Returns the one-way delay between the locations of two replicas. Clients reach every replica over loopback, so the
+/// emulator does not add it.
+pub(crate) fn compute_link_delay(network: &Network, sender: ReplicaId, receiver: ReplicaId) -> Duration {
+    let [first, second] = [sender, receiver].map(|replica| replica.to_index() % network.regions.len());
+    Duration::from_secs_f64(if sender == receiver { 0.0 } else { network.get_delay_ms(first, second) / 1e3 })
+}
+
+/// Returns the round trip from a client at `entry` to the farthest of `responders`.
 pub(crate) fn compute_failover_delay_s(
     network: &Network,
     entry: ReplicaId,
     responders: impl IntoIterator<Item = ReplicaId>,
 ) -> f64 {
-    let get_region = |replica: ReplicaId| replica.to_index() % network.regions.len();
-    let get_round_trip_ms = |responder| {
-        let (first, second) = (get_region(entry), get_region(responder));
-        network.get_delay_ms(first, second) + network.get_delay_ms(second, first)
+    let get_round_trip = |responder| {
+        compute_link_delay(network, entry, responder) + compute_link_delay(network, responder, entry)
     };
-    responders.into_iter().filter(|&responder| responder != entry).map(get_round_trip_ms).fold(0.0, f64::max)
-        / 1e3
+    responders.into_iter().map(get_round_trip).max().unwrap_or_default().as_secs_f64()
 }
 
 /// Selects the receipts that show that the group is finalizing blocks now.

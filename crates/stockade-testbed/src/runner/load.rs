@@ -1,7 +1,7 @@
 //! Offers the scenario's load for this host's entry replicas, and records each outcome.
 //!
 //! Invariant: a message is attributed to the entry replica that the schedule chose, also if the client turned to
-//! another, and its latency then includes the round trip to that replica.
+//! another, and its latency then includes the round trip to that replica. On an inventory, the network supplies that.
 //! Memory: 32 bytes per index up to the greatest one that has a receipt.
 
 use std::{
@@ -19,7 +19,7 @@ use rand::{
 };
 use stockade_client::{
     Client, ClientConfig, SavedMessage, SubmitOptions,
-    load::{ScheduledMessage, start_batched_load},
+    load::{ScheduledMessage, start_located_load},
 };
 use stockade_types::ReplicaId;
 use tokio::{sync::mpsc, task::JoinSet};
@@ -125,7 +125,8 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
         let started_s = Arc::new(OnceLock::new());
         let shared_started_s = started_s.clone();
         let schedule = create_schedule(scenario, shares, seed, origin_s)?;
-        let load = start_batched_load(&client, schedule, move |messages| {
+        let delays = lock(&group.load).create_link_delays();
+        let load = start_located_load(&client, schedule, delays, move |messages| {
             let mut recorder = lock(&group.load);
             for message in messages {
                 let scheduled_s = origin_s + message.scheduled.offset.as_secs_f64();

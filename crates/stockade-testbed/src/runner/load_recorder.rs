@@ -3,13 +3,17 @@
 use std::{
     fs::File,
     io::{self, Write},
+    sync::Arc,
 };
 
-use stockade_client::{ClientError, ErrorCode, SavedMessage, load::MessageOutcome};
+use stockade_client::{
+    ClientError, ErrorCode, SavedMessage,
+    load::{LinkDelays, MessageOutcome},
+};
 use stockade_types::{Digest, ReplicaId};
 
 use super::{
-    accounting::{ProgressFilter, compute_failover_delay_s},
+    accounting::{ProgressFilter, compute_failover_delay_s, compute_link_delay},
     message_log::{MessageLog, MessageRecord},
     retention::RetentionCheck,
     timed_message::{TimedMessage, is_index_sampled},
@@ -86,6 +90,12 @@ impl LoadRecorder {
             .get_mut(index)
     }
 
+    /// Returns the delays that the load generator must apply.
+    pub fn create_link_delays(&self) -> Option<LinkDelays> {
+        let network = self.emulated_network.clone().filter(|_| self.charges_failover)?;
+        Some(Arc::new(move |sender, receiver| compute_link_delay(&network, sender, receiver)))
+    }
+
     fn get_failover_delay_s(&self, entry: ReplicaId, message: &MessageOutcome) -> f64 {
         let (Some(network), outcome) = (&self.emulated_network, &message.outcome) else { return 0.0 };
         let duplicate_count = u32::from(message.scheduled.duplicate_count);
@@ -122,15 +132,19 @@ impl LoadRecorder {
             (&message.outcome, message.scheduled.entry.expect("the schedule names each entry"));
         let completed_s = scheduled_s + message.latency.as_secs_f64();
         let located_delay_s = self.get_failover_delay_s(entry, message);
-        let failover_delay_s = if self.charges_failover { located_delay_s } else { 0.0 };
-        let latency_us = message.latency.as_micros() as u64;
+        // The load generator has then applied the round trip, so the latency of a nearby client is what remains.
+        let is_delayed = self.charges_failover && message.scheduled.duplicate_count == 0;
+        let failover_delay_s = if self.charges_failover && !is_delayed { located_delay_s } else { 0.0 };
+        let (latency_us, located_delay_us) =
+            (message.latency.as_micros() as u64, (located_delay_s * 1e6) as u64);
+        let near_latency_us = latency_us.saturating_sub(if is_delayed { located_delay_us } else { 0 });
         let count_outcome = |bin: &mut LoadBin| {
             bin.busy_count +=
                 outcome.refusals.iter().filter(|(_, code)| *code == ErrorCode::Busy).count() as u64;
             bin.redirected_count +=
                 u64::from(outcome.result.as_ref().is_ok_and(|saved| saved.replica != entry));
             match &outcome.result {
-                Ok(_) => bin.record_saved_message(latency_us, (located_delay_s * 1e6) as u64),
+                Ok(_) => bin.record_saved_message(near_latency_us, located_delay_us),
                 Err(error) => {
                     bin.record_unsaved_message();
                     match error {

@@ -42,7 +42,7 @@ use crate::{
     measurements::{HostMeasurements, MEASUREMENTS_FORMAT_VERSION, RunKind},
     scenario::Scenario,
 };
-pub(crate) use accounting::compute_failover_delay_s;
+pub(crate) use accounting::{compute_failover_delay_s, compute_link_delay};
 pub use disk::list_files;
 use group::Group;
 pub(crate) use hostile::create_plan;

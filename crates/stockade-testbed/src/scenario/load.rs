@@ -23,7 +23,7 @@ pub struct Load {
     pub client_skew: f64,
     /// Share of the messages that are also sent to a second replica.
     pub duplicate_percent: f64,
-    /// Whether an answer from another replica than the entry replica costs the round trip between the two.
+    /// Whether attempts at another replica than the entry replica, and their results, are delayed by the link between the two.
     pub charges_failover: bool,
     /// A client gives a message up after this time. The message expires after three quarters of it.
     pub timeout_s: f64,

@@ -149,7 +149,10 @@ impl<'a> Recorder<'a> {
         let (entry, second_count) = (layout.leader_order[delivery.entry], self.small_ms.len());
         let receipt = delivery.receipt.map(|(host, received_at)| {
             let delay_s = compute_failover_delay_s(&scenario.network, entry, [layout.leader_order[host]]);
-            ((received_at - delivery.submitted_at).as_micros() as u64, (delay_s * 1e6) as u64)
+            let (latency_us, delay_us) =
+                ((received_at - delivery.submitted_at).as_micros() as u64, (delay_s * 1e6) as u64);
+            // With `charges_failover`, the model has applied the round trip.
+            (latency_us.saturating_sub(if scenario.load.charges_failover { delay_us } else { 0 }), delay_us)
         });
         let latency_ms = receipt.map_or(f64::INFINITY, |(latency_us, delay_us)| {
             (latency_us + if scenario.load.charges_failover { delay_us } else { 0 }) as f64 / 1e3
