@@ -10,7 +10,7 @@ use stockade_replica::{
 };
 use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
 
-use crate::{Disk, HostId, MembershipChange, Simulation, Violation, clients::RetryPolicy};
+use crate::{Disk, HostId, MembershipChange, Simulation, SlowHost, Violation, clients::RetryPolicy};
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -59,6 +59,11 @@ pub enum Fault {
     SetClockOffset {
         host: HostId,
         offset_ms: i64,
+    },
+    /// Makes the host pay for its sends and receives. A heal does not end it.
+    SetSlowHost {
+        host: HostId,
+        slow_host: SlowHost,
     },
     /// Drops all packets between these hosts and the others.
     Partition(Vec<HostId>),
@@ -196,6 +201,7 @@ impl Simulation {
             }
             Fault::SetSpaceLow { host, is_low } => self.push_input(host, Input::SpaceLow(is_low)),
             Fault::SetClockOffset { host, offset_ms } => self.hosts[host].clock_offset_ms = offset_ms,
+            Fault::SetSlowHost { host, slow_host } => self.hosts[host].cpu.slow_host = Some(slow_host),
             Fault::Partition(side) => {
                 let others: Vec<_> = (0..self.hosts.len()).filter(|host| !side.contains(host)).collect();
                 self.block_paths(&side, &others);

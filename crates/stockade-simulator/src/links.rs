@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stockade_replica::{Input, PathState};
-use stockade_types::{Channel, MAX_PACKET_BYTES};
+use stockade_types::{Channel, Instant, MAX_PACKET_BYTES};
 
 use crate::{HostId, Simulation, event::Event, network::CHANNELS};
 
@@ -136,8 +136,29 @@ impl Simulation {
 
     pub(crate) fn deliver_stream(&mut self, sender: HostId, receiver: HostId, channel: Channel) {
         let Some(link) = self.network.paths[sender][receiver].link else { return };
-        while let Some(frame) = self.network.paths[sender][receiver].pop_frame(self.events.now, channel) {
-            self.deliver_frame(sender, receiver, link, frame);
+        while let Some((frame, send_count)) =
+            self.network.paths[sender][receiver].pop_frame(self.events.now, channel)
+        {
+            let cpu = &mut self.hosts[receiver].cpu;
+            let read_at = cpu.queue_receive(self.events.now, true, send_count, frame.len());
+            self.deliver_frame_at(read_at, sender, receiver, link, frame);
+        }
+    }
+
+    pub(crate) fn deliver_frame_at(
+        &mut self,
+        read_at: Option<Instant>,
+        sender: HostId,
+        receiver: HostId,
+        link: u64,
+        frame: Bytes,
+    ) {
+        match read_at {
+            Some(time) if time == self.events.now => self.deliver_frame(sender, receiver, link, frame),
+            Some(time) => {
+                self.events.schedule_event(time, Event::FrameRead { sender, receiver, link, frame })
+            }
+            None => {}
         }
     }
 }

@@ -12,7 +12,9 @@ use stockade_types::{
 };
 
 use crate::{
-    FrameKind, HostId, NetworkConfig, draw_duration,
+    FrameKind, HostId, NetworkConfig,
+    cpu::is_stream,
+    draw_duration,
     event::{Event, EventQueue},
 };
 
@@ -52,8 +54,8 @@ pub struct Envelope {
 
 #[derive(Default)]
 struct Stream {
-    /// With the earliest time of arrival, which does not decrease.
-    frames: VecDeque<(Instant, Bytes)>,
+    /// With the earliest time of arrival, which does not decrease, and the number of sends that each starts.
+    frames: VecDeque<(Instant, Bytes, u32)>,
     queued_bytes: usize,
 }
 
@@ -77,11 +79,12 @@ impl Path {
     }
 
     /// Removes the next frame of `channel` if it has arrived.
-    pub fn pop_frame(&mut self, now: Instant, channel: Channel) -> Option<Bytes> {
+    pub fn pop_frame(&mut self, now: Instant, channel: Channel) -> Option<(Bytes, u32)> {
         let stream = &mut self.streams[channel as usize];
-        let (_, frame) = stream.frames.pop_front_if(|(arrival, _)| *arrival <= now && !self.is_blocked)?;
+        let (_, frame, send_count) =
+            stream.frames.pop_front_if(|(arrival, ..)| *arrival <= now && !self.is_blocked)?;
         stream.queued_bytes -= frame.len();
-        Some(frame)
+        Some((frame, send_count))
     }
 }
 
@@ -146,7 +149,14 @@ impl Network {
         round_trip * 3 / 2 + (round_trip + Duration::from_millis(100)) * self.draw_loss_count(3) as u32
     }
 
-    pub fn send_frame(&mut self, events: &mut EventQueue, envelope: Envelope) {
+    /// The frame leaves its sender's core at `departure`, and starts `send_count` sends.
+    pub fn send_frame(
+        &mut self,
+        events: &mut EventQueue,
+        envelope: Envelope,
+        departure: Instant,
+        send_count: u32,
+    ) {
         let Envelope { sender, receiver, channel, frame } = envelope;
         let path = &self.paths[sender][receiver];
         let Some(link) = path.link else { return };
@@ -159,12 +169,9 @@ impl Network {
         let (round_trip, is_blocked) = (path.round_trip, path.is_blocked);
         let jitter = draw_duration(&mut self.rng, &(Duration::ZERO..=self.config.jitter));
         let mut arrival =
-            self.reserve_uplink(events.now, sender, channel, frame.len()) + round_trip / 2 + jitter;
+            self.reserve_uplink(departure, sender, channel, frame.len()) + round_trip / 2 + jitter;
         let mut packet_count = frame.len().div_ceil(PACKET_PAYLOAD_BYTES).max(1);
-        if matches!(
-            channel,
-            Channel::Datagram | Channel::Duplicated | Channel::Cumulative | Channel::Protected
-        ) {
+        if !is_stream(channel) {
             let parity_count = match channel {
                 Channel::Datagram => 0,
                 Channel::Duplicated => 2,
@@ -177,7 +184,7 @@ impl Network {
                 }
             };
             if !is_blocked && self.draw_loss_count(packet_count + parity_count) <= parity_count {
-                events.schedule_event(arrival, Event::Datagram { sender, receiver, link, frame });
+                events.schedule_event(arrival, Event::Datagram { sender, receiver, link, frame, send_count });
             }
             return;
         }
@@ -188,9 +195,9 @@ impl Network {
             arrival = arrival + round_trip + LOSS_DETECTION_DELAY;
         }
         let stream = &mut self.paths[sender][receiver].streams[channel as usize];
-        let arrival = stream.frames.back().map_or(arrival, |(previous, _)| arrival.max(*previous));
+        let arrival = stream.frames.back().map_or(arrival, |(previous, ..)| arrival.max(*previous));
         stream.queued_bytes += frame.len();
-        stream.frames.push_back((arrival, frame));
+        stream.frames.push_back((arrival, frame, send_count));
         events.schedule_event(arrival, Event::StreamReady { sender, receiver, channel });
     }
 

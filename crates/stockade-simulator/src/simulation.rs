@@ -21,6 +21,7 @@ use crate::{
     Config, Disk, Envelope, Fault, HostId, Invariant, Violation,
     checkers::{Checkers, check_proven_faults},
     clients::Clients,
+    cpu::{CPU_REPORT_INTERVAL, Cpu, CpuUsage},
     driver::{Counters, Host, START_UNIX_MS},
     event::{Event, EventQueue},
     network::Network,
@@ -85,6 +86,7 @@ impl Simulation {
         simulation.events.schedule_event(Instant(1), Event::LinkTick);
         simulation.events.schedule_event(Instant(1), Event::Inspection);
         simulation.events.schedule_event(Instant(1), Event::NewMessage);
+        simulation.events.schedule_event(Instant(0) + CPU_REPORT_INTERVAL, Event::CpuReport);
         Ok(simulation)
     }
 
@@ -106,6 +108,7 @@ impl Simulation {
             process: None,
             start_count: 0,
             counters: Counters::default(),
+            cpu: Cpu::new(self.config.seed, self.hosts.len()),
         });
         let host = self.hosts.len() - 1;
         self.start_process(host)?;
@@ -144,7 +147,12 @@ impl Simulation {
             Event::BackgroundSync { host, start_count, record_count } => {
                 self.complete_background_sync(host, start_count, record_count)
             }
-            Event::Datagram { sender, receiver, link, frame } => {
+            Event::Datagram { sender, receiver, link, frame, send_count } => {
+                let cpu = &mut self.hosts[receiver].cpu;
+                let read_at = cpu.queue_receive(self.events.now, false, send_count, frame.len());
+                self.deliver_frame_at(read_at, sender, receiver, link, frame)
+            }
+            Event::FrameRead { sender, receiver, link, frame } => {
                 self.deliver_frame(sender, receiver, link, frame)
             }
             Event::StreamReady { sender, receiver, channel } => {
@@ -152,6 +160,7 @@ impl Simulation {
             }
             Event::HandshakeDone { first, second } => self.complete_handshake(first, second),
             Event::LinkTick => self.handle_link_tick(),
+            Event::CpuReport => self.report_cpu_waits(),
             Event::Inspection => self.inspect_hosts()?,
             Event::NewMessage => self.generate_message(),
             Event::OperatorRetry => self.retry_changes()?,
@@ -233,6 +242,20 @@ impl Simulation {
     /// Tells the replica of `host` that its event loop has waited for a core for `waiting_share` of the last second.
     pub fn report_cpu_wait(&mut self, host: HostId, waiting_share: f64) {
         self.push_input(host, Input::CpuWait(waiting_share));
+    }
+
+    fn report_cpu_waits(&mut self) {
+        self.events.schedule_event(self.events.now + CPU_REPORT_INTERVAL, Event::CpuReport);
+        for host in 0..self.hosts.len() {
+            let waiting_share = self.hosts[host].cpu.measure_waiting_share(self.events.now);
+            if let Some(waiting_share) = waiting_share.filter(|_| self.hosts[host].is_running()) {
+                self.report_cpu_wait(host, waiting_share);
+            }
+        }
+    }
+
+    pub fn get_cpu_usage(&self, host: HostId) -> CpuUsage {
+        self.hosts[host].cpu.get_usage(self.events.now)
     }
 
     /// Exempts `host` from the checkers, because the script uses its key.

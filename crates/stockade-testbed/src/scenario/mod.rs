@@ -72,6 +72,8 @@ pub struct Scenario {
     pub expect: Expectations,
     pub validity: Validity,
     pub simulated_clients: SimulatedClients,
+    /// Real runs ignore them. A later entry replaces an earlier one for its members.
+    pub simulated_hosts: Vec<SimulatedHosts>,
 }
 
 impl Default for Scenario {
@@ -102,6 +104,7 @@ impl Default for Scenario {
             expect: Expectations::default(),
             validity: Validity::default(),
             simulated_clients: SimulatedClients::Routing,
+            simulated_hosts: Vec::new(),
         }
     }
 }
@@ -120,6 +123,28 @@ pub enum SimulatedClients {
     Routing,
     /// They retry at their entry replica every second, which shows what the replicas achieve by themselves.
     Pinned,
+}
+
+/// One-core hosts, as [`stockade_simulator::SlowHost`] models them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SimulatedHosts {
+    pub members: Selection,
+    #[serde(default)]
+    pub start_s: f64,
+    /// The links of all replicas on the host. Each is assumed to cost as much as a link of the simulated member.
+    pub link_count: u16,
+    /// The least and the most of a second.
+    pub steal_percent: [f64; 2],
+}
+
+impl SimulatedHosts {
+    fn validate(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        check_range("start_s", self.start_s, 0.0, scenario.duration_s)?;
+        check_range("steal_percent.0", self.steal_percent[0], 0.0, 99.0)?;
+        check_range("steal_percent.1", self.steal_percent[1], self.steal_percent[0], 99.0)?;
+        self.members.validate(scenario)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -320,6 +345,9 @@ impl Scenario {
                 validate_strategy(&strategy.name, &strategy.parameters)
                     .with_context(|| format!("hostile.strategies.{index}"))?;
             }
+        }
+        for (index, hosts) in self.simulated_hosts.iter().enumerate() {
+            hosts.validate(self).with_context(|| format!("simulated_hosts.{index}"))?;
         }
         for (index, fault) in self.faults.iter().enumerate() {
             self.check_times(&format!("faults.{index}"), fault.start_s, None)?;

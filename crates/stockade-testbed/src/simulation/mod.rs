@@ -1,10 +1,12 @@
 //! Runs a scenario's baseline and attack in the deterministic simulator, and compares them.
 //!
 //! Rationale: processing takes no simulated time, so the ratios show the protocol's share without the machine's
-//! noise. The transport's quotas, CPU, memory and clients of hostile entry replicas need real processes.
+//! noise. Only `simulated_hosts` pay for sends and receives. The transport's quotas, other CPU, memory and clients of
+//! hostile entry replicas need real processes.
 
 mod client;
 mod execution;
+mod hosts;
 mod outcome;
 mod setup;
 
@@ -14,6 +16,7 @@ use anyhow::Context;
 use serde::Serialize;
 
 pub use execution::simulate_run;
+pub use hosts::HostSecond;
 pub use outcome::{Outcome, Second};
 
 use crate::{
@@ -93,12 +96,18 @@ fn render_rows(rows: &[Row<'_>], has_timeline: bool) -> Result<String, std::fmt:
             write!(text, "; INVALID: strategies {missing_strategies:?} did not take place")?;
         }
         text.push_str(if *is_within_limits { "\n" } else { "; MISS\n" });
+        if !outcome.host_seconds.is_empty() {
+            let measured = outcome.host_seconds.iter().filter(|second| second.is_measured);
+            writeln!(text, "    mean of the seconds: {}", HostSecond::compute_mean(measured))?;
+        }
         if has_timeline {
             for (second, sample) in outcome.seconds.iter().enumerate() {
                 let Second { p50_ms, p99_ms, epoch, view } = sample;
+                let hosts =
+                    outcome.host_seconds.get(second).map_or(String::new(), |hosts| format!("; {hosts}"));
                 writeln!(
                     text,
-                    "    {second:4} s: p50 {p50_ms:4.0} ms, p99 {p99_ms:4.0} ms, epoch {epoch}, view {view}"
+                    "    {second:4} s: p50 {p50_ms:4.0} ms, p99 {p99_ms:4.0} ms, epoch {epoch}, view {view}{hosts}"
                 )?;
             }
             outcome.counters.iter().try_for_each(|(name, value)| writeln!(text, "    {name}: {value:.0}"))?;

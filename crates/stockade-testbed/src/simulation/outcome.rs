@@ -9,6 +9,7 @@ use stockade_types::Instant;
 
 use super::{
     client::Delivery,
+    hosts::HostSecond,
     setup::{Group, STARTUP},
 };
 use crate::{
@@ -50,6 +51,8 @@ pub struct Outcome {
     /// Summed over the hostile members.
     pub counters: BTreeMap<String, f64>,
     pub seconds: Vec<Second>,
+    /// Empty without `simulated_hosts`.
+    pub host_seconds: Vec<HostSecond>,
     #[serde(skip)]
     pub run: MeasuredRun,
 }

@@ -5,7 +5,9 @@
 use std::{rc::Rc, time::Duration};
 
 use anyhow::{anyhow, bail};
-use stockade_simulator::{Config, Fault, HostId, NetworkConfig, Simulation, Violation, WrapperFactory};
+use stockade_simulator::{
+    Config, Fault, HostId, NetworkConfig, Simulation, SlowHost, Violation, WrapperFactory,
+};
 use stockade_types::{MemberSet, ReplicaId};
 
 use crate::{
@@ -116,6 +118,15 @@ impl Group<'_> {
                     partitions.extend(end_s.map(|end_s| (end_s, Fault::UnblockPaths)));
                 }
                 _ => bail!("fault {} needs real processes; use `run`", fault.get_description()),
+            }
+        }
+        for hosts in &self.scenario.simulated_hosts {
+            let [min_share, max_share] = hosts.steal_percent.map(|percent| percent / 100.0);
+            let cost_factor = f64::from(hosts.link_count) / (self.layout.members.len() - 1) as f64;
+            let slow_host = SlowHost { cost_factor, steal_share: min_share..=max_share };
+            let start_s = if hosts.start_s == 0.0 { -STARTUP.as_secs_f64() } else { hosts.start_s };
+            for host in self.get_hosts(self.layout.select_initially(&hosts.members)?) {
+                faults.push((start_s, Fault::SetSlowHost { host, slow_host: slow_host.clone() }));
             }
         }
         Ok([faults, partitions].concat())
