@@ -1,7 +1,7 @@
 //! Why a replica replies busy, and whose messages it refuses first.
 
 /// The limit that a refused message has met.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum BusyCause {
     #[error(
         "this replica's lane carries its share of the group's rate; spread the load over more replicas, or raise \
@@ -29,6 +29,8 @@ pub enum BusyCause {
     GroupDiskSpace,
     #[error("this replica's batches become final late; submit to another replica")]
     Late,
+    #[error("this replica's earlier batches are not being ordered; submit to another replica")]
+    LaneStalled,
     #[error("this replica's disk or event loop is behind")]
     HostQueue,
     #[error(
@@ -52,6 +54,7 @@ impl BusyCause {
             Self::DiskSpace => "disk_space",
             Self::GroupDiskSpace => "group_disk_space",
             Self::Late => "late",
+            Self::LaneStalled => "lane_stalled",
             Self::HostQueue => "host_queue",
             Self::Service => "service",
         }

@@ -1,9 +1,11 @@
 //! The replica's own lanes: [`admission`] accepts or refuses a client's message, [`sealing`] puts it into a signed
-//! batch, and [`forwarding`] brings the batch to the leader. This module passes on the events that concern several.
+//! batch unless [`deferral`] holds it, and [`forwarding`] brings the batch to the leader. This module passes on the
+//! events that concern several.
 //!
 //! Memory: the bounds of the lane writer and the lane senders.
 
 mod admission;
+mod deferral;
 mod forwarding;
 mod queue_delay;
 mod sealing;
@@ -17,6 +19,7 @@ use stockade_types::{Batch, Instant, LaneId, LaneTip, ReplicaId, SecretKey};
 
 pub(crate) use self::{
     admission::{AdmissionControl, ReplicaCondition},
+    deferral::GroupCondition,
     forwarding::LaneForwarder,
     sealing::LaneSealer,
     service_limit::count_service_allowance,
@@ -80,6 +83,12 @@ impl OwnLanes {
         is_current
     }
 
+    /// Call it on each tick.
+    pub fn update_deferral(&mut self, context: &Context, orderer: &Orderer, condition: GroupCondition) {
+        let max_unproposed_bulk_bytes = self.admission.get_max_unproposed_bulk_bytes(context, orderer);
+        self.sealer.update_deferral(context, orderer, condition, max_unproposed_bulk_bytes);
+    }
+
     /// Call it for each new block.
     pub fn record_proposed_block(
         &mut self,
@@ -88,7 +97,7 @@ impl OwnLanes {
         gossip: &mut Gossip,
         lane_wait: LaneWait,
     ) {
-        self.admission.record_proposed_block(context, orderer, &mut self.sealer);
+        self.admission.record_proposed_block(context, orderer, &self.sealer);
         self.sealer.record_proposed_block(context, orderer);
         self.forwarder.record_proposed_block(context, orderer, gossip, lane_wait);
     }

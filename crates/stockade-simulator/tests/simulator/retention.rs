@@ -182,8 +182,7 @@ fn correct_leader_stays_if_batches_wait_when_space_becomes_low() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "admitted messages have expired unsaved")]
-fn saves_large_messages_that_were_admitted_just_before_space_became_low() {
+fn saves_or_refuses_large_messages_that_were_admitted_just_before_space_became_low() {
     let mut config = create_wide_area_config(4);
     config.parameters.capacity_bytes_per_s = 4_500_000;
     let mut simulation = start_steady_group(config).unwrap();
@@ -196,7 +195,8 @@ fn saves_large_messages_that_were_admitted_just_before_space_became_low() {
     (2..4).try_for_each(|host| simulation.apply_fault(Fault::SetSpaceLow { host, is_low: true })).unwrap();
     simulation.run_for(lifetime).unwrap();
     let saved_count = simulation.get_status(1).unwrap().message_count;
-    assert_eq!(saved_count, admitted_count, "admitted messages have expired unsaved");
+    let withdrawn_count = simulation.list_withdrawn_ids().len() as u64;
+    assert_eq!(saved_count + withdrawn_count, admitted_count, "admitted messages have expired unsaved");
 }
 
 /// The remaining rate of each lane lets governance records through, and the leader cannot tell them from filler.

@@ -113,6 +113,41 @@ async fn dropped_message_is_answered_before_the_timeout_with_its_cause() {
 }
 
 #[tokio::test]
+async fn withdrawal_refuses_the_admitted_copies_of_a_message_but_not_one_that_is_saved_later() {
+    use stockade_replica::{BusyCause, DropCause};
+    let body = format!(r#"{{"payload": "", "nonce": "AA==", "expires_at_ms": {LATE_EXPIRY_MS}}}"#);
+    for (cause, expected_error) in [
+        (DropCause::Withdrawn(BusyCause::LaneStalled), json!(["busy", "lane_stalled", 1_000])),
+        (DropCause::WithdrawnWithoutQuorum, json!(["unavailable", "no_quorum", 1_000])),
+    ] {
+        let server = TestServer::start(ApiConfig::default());
+        server.lock_replica().is_delivering = false;
+        let requests =
+            [server.send_request(1, SUBMIT, &body).await, server.send_request(1, SUBMIT, &body).await];
+        wait_until(|| server.lock_replica().admitted.len() == 2).await;
+        // The third copy has its waiter, and reaches the replica only after the withdrawal.
+        server.lock_replica().is_judging = false;
+        let late_request = server.send_request(1, SUBMIT, &body).await;
+        let mut submissions = Vec::new();
+        wait_until(|| {
+            submissions.extend(server.lock_replica().driver.take_submissions());
+            !submissions.is_empty()
+        })
+        .await;
+        let message = std::mem::take(&mut server.lock_replica().admitted).remove(0);
+        let message_ids = vec![message.get_id()];
+        server.lock_replica().driver.push_event(NodeEvent::Dropped { cause, message_ids });
+        for request in requests {
+            let error = &read_response(request).await.2["error"];
+            assert_eq!(json!([error["code"], error["cause"], error["retry_after_ms"]]), expected_error);
+        }
+        server.lock_replica().admitted.push(message);
+        server.lock_replica().is_delivering = true;
+        assert_eq!(read_response(late_request).await.0, 200);
+    }
+}
+
+#[tokio::test]
 async fn subscriber_receives_pages_beside_stalled_ones_of_its_address() {
     let server = TestServer::start(ApiConfig::default());
     let client = server.create_client();

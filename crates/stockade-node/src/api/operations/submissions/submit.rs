@@ -135,6 +135,7 @@ impl Submissions {
                 arrived_at: now,
                 admitted_at: None,
                 is_admitted: false,
+                is_queued: false,
                 message: (!is_after_barrier).then(|| message.clone()),
                 serial: token + admitted.len() as u64,
                 rejection: None,
