@@ -31,7 +31,7 @@ use super::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// On a link that is too slow for one block, the timeout doubles up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: usize = 6;
-/// A failed source is retried after a delay that doubles between these, unless it has worked for the longer one.
+/// The bounds of [`compute_retry_delay`].
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Pause after every source has failed.
@@ -68,7 +68,7 @@ struct StreamProgress {
 
 impl StreamProgress {
     /// Returns whether the lag has grown by at most [`STALL_TIMEOUT`]. That margin covers the previous stream's bytes in
-    /// flight, which occupy the link at first.
+    /// flight, which occupy the link at first. The lag can grow by one more timeout before the next check.
     fn is_sufficient_on_slow_link(&self, timestamp_ms: u64) -> bool {
         let block_time = Duration::from_millis(timestamp_ms.saturating_sub(self.start_timestamp_ms));
         self.wait_duration < MAX_SLOW_STREAM_DURATION && self.wait_duration <= block_time + STALL_TIMEOUT
@@ -117,6 +117,24 @@ fn continues_lanes(state: &LedgerState, record: &FinalBlock) -> bool {
         || is_bug_planted("follower_accepts_any_lane_range")
 }
 
+/// Returns how long a failed source is avoided. The delay doubles, unless the stream has worked for the longest delay.
+/// On a slow link a long stream shows no speed, so the other sources then get at least as much time.
+fn compute_retry_delay(previous: Option<Duration>, stream_duration: Duration, is_link_slow: bool) -> Duration {
+    let doubled = previous.map_or(MIN_RETRY_DELAY, |delay| 2 * delay);
+    if is_link_slow {
+        doubled.max(stream_duration).min(MAX_RETRY_DELAY)
+    } else if stream_duration >= MAX_RETRY_DELAY {
+        MIN_RETRY_DELAY
+    } else {
+        doubled.min(MAX_RETRY_DELAY)
+    }
+}
+
+/// Returns whether `slow_sources` must include a correct member. Any number of upstreams can be hostile.
+fn is_link_slow(slow_sources: &BTreeSet<ReplicaId>, one_honest: usize) -> bool {
+    slow_sources.iter().filter(|source| source.to_follower_index().is_none()).count() >= one_honest
+}
+
 impl HeadCopy {
     fn is_due(&self, source: ReplicaId) -> bool {
         self.retries.get(&source).is_none_or(|&(retry_at, _)| retry_at <= Instant::now())
@@ -131,8 +149,8 @@ impl HeadCopy {
     }
 
     async fn record_failure(&mut self, failure: ReplicaFailure, started_at: Instant) {
-        let previous = self.retries.get(&failure.replica).filter(|_| started_at.elapsed() < MAX_RETRY_DELAY);
-        let delay = previous.map_or(MIN_RETRY_DELAY, |&(_, delay)| MAX_RETRY_DELAY.min(2 * delay));
+        let previous = self.retries.get(&failure.replica).map(|&(_, delay)| delay);
+        let delay = compute_retry_delay(previous, started_at.elapsed(), self.is_link_slow());
         // A source that has delayed the log is avoided for longer than that.
         let retry_at = Instant::now() + delay + started_at.elapsed().min(STALL_TIMEOUT);
         self.retries.insert(failure.replica, (retry_at, delay));
@@ -181,10 +199,8 @@ impl HeadCopy {
         STALL_TIMEOUT * (1 << (self.timeout_count / source_count).min(MAX_TIMEOUT_DOUBLINGS))
     }
 
-    /// Returns whether `f + 1` members have been too slow.
     fn is_link_slow(&self) -> bool {
-        let members = self.slow_sources.iter().filter(|source| source.to_follower_index().is_none());
-        members.count() >= self.upstream.client.get_epochs().get_newest().thresholds.one_honest
+        is_link_slow(&self.slow_sources, self.upstream.client.get_epochs().get_newest().thresholds.one_honest)
     }
 
     fn start_deadline(&self, state: &LedgerState, progress: StreamProgress) -> Deadline {
@@ -303,5 +319,29 @@ mod tests {
         assert_eq!(compute_stream_duration_s(1_300), Some(60));
         assert_eq!(compute_stream_duration_s(1_000), Some(60));
         assert_eq!(compute_stream_duration_s(500), Some(6));
+    }
+
+    #[test]
+    fn source_that_held_the_head_on_a_slow_link_is_avoided_for_as_long() {
+        let compute_delay_s = |previous_s: Option<u64>, stream_s, is_link_slow| {
+            let previous = previous_s.map(Duration::from_secs);
+            compute_retry_delay(previous, Duration::from_secs(stream_s), is_link_slow).as_secs()
+        };
+        assert_eq!(compute_delay_s(None, MAX_SLOW_STREAM_DURATION.as_secs() + 3, true), 60);
+        assert_eq!(compute_delay_s(Some(1), 57, true), 57);
+        assert_eq!(compute_delay_s(Some(8), 3, true), 16);
+        assert_eq!(compute_delay_s(Some(8), 57, false), 16);
+        assert_eq!(compute_delay_s(Some(40), 3, false), 60);
+        assert_eq!(compute_delay_s(Some(40), 60, false), 1);
+    }
+
+    #[test]
+    fn link_is_slow_only_once_a_correct_member_must_have_been_slow() {
+        let mut slow_sources = BTreeSet::from_iter((0..3).filter_map(ReplicaId::from_follower_index));
+        slow_sources.insert(ReplicaId::from_index(0));
+        assert_eq!(slow_sources.len(), 4);
+        assert!(!is_link_slow(&slow_sources, 2));
+        slow_sources.insert(ReplicaId::from_index(1));
+        assert!(is_link_slow(&slow_sources, 2));
     }
 }
