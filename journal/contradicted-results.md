@@ -20,5 +20,5 @@ as soon as the members that have yet to answer could not complete a contradictio
 ## What remains
 
 - A late service's proof can be served until the comparison, which takes up to about 6 s. That needs more than `f` wrong services.
-- A follower keeps a proven result that it copied before a split was found.
+- A follower serves a proven result of either side until its next inspection of that block, which can take a minute.
 - If the other side prunes a contradicted block without withdrawing it, its answer is "unknown", and an archive stays `diverged` until it withdraws that block or its findings are deleted.

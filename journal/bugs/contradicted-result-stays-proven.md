@@ -13,7 +13,7 @@ with a withdrawal or a quorum's explicit answers. The findings' directory is now
 The first version refused every result while the finding stood, also the earlier ones that a quorum had signed. It now refuses those from the first contradicted block on.
 
 A second model tester found that the reset then withdrew everything above an old refuted result, which at an only archive lost the later, proven ones. A reset now keeps what a quorum has signed,
-and the chain heads of those entries are ignored (`refuted_member_keeps_the_later_results_that_a_quorum_has_signed`). A third found that it still withdraws the right results of the last seconds, whose certificates are not stored yet. That is open.
+and the chain heads of those entries are ignored (`refuted_member_keeps_the_later_results_that_a_quorum_has_signed`). A third found that it still withdraws the right results of the last seconds, whose certificates are not stored yet. That has [its own fix](reset-withdrew-right-results.md).
 
 **Cost.** None while a quorum signs. After an even split, the right side answers only once the other side has withdrawn its results; a reset alone no longer suffices.
 

@@ -15,10 +15,10 @@ use crate::{
     RESULT_DIRECTORY, ResultLog, ResultLoss, ResultStore,
     buffer::copy_range,
     certificates::CertificateStore,
-    files,
     inspection::{BodyDamage, ProofCheck, visit_segments},
     roots::RootStore,
     segment::StoredBlock,
+    withdrawal::Withdrawals,
 };
 
 pub(crate) const SEGMENT_BYTES: u64 = 64 << 20;
@@ -101,20 +101,20 @@ fn copy_all_results(
     log: Option<TargetLog>,
 ) -> io::Result<ResultCopyReport> {
     let source = source_data_directory.join(RESULT_DIRECTORY);
+    let withdrawals = Withdrawals::read_from(&source)?;
     let mut copy = ResultCopy {
         target: ResultStore::open(target_data_directory, SEGMENT_BYTES)?,
         max_height,
         log,
-        withdrawn_heights: files::list_withdrawn_heights(&source)?,
+        withdrawn_heights: withdrawals.compute_union(),
         damage: BodyDamage::default(),
         proofs: ProofCheck::open(&source)?,
         report: ResultCopyReport::default(),
     };
     // Elsewhere, the target can have right results, or get them from its peers.
     let appended_heights = HeightRanges::from(copy.target.get_last_height().saturating_add(1)..=max_height);
-    for heights in copy.withdrawn_heights.compute_intersection(&appended_heights).iter_ranges() {
-        copy.target.withdraw_range(heights)?;
-    }
+    copy.target.withdraw_heights(&withdrawals.permanent.compute_intersection(&appended_heights))?;
+    copy.target.suspend_heights(&withdrawals.suspended.compute_intersection(&appended_heights))?;
     let entry_loss = visit_segments(&source, |blocks| copy.copy_blocks(blocks))?;
     copy.target.sync_results()?;
     let (certificates, mut loss) = (CertificateStore::open(&source)?, ResultLoss::default());

@@ -3,15 +3,13 @@
 use std::{
     fs::{self, File},
     io,
-    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{HeightRanges, encode};
+use stockade_types::encode;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const WITHDRAWAL_SUFFIX: &str = ".withdrawn";
 /// A record's size and checksum.
 pub const RECORD_PREFIX_BYTES: usize = 12;
 
@@ -41,12 +39,8 @@ pub fn get_path(directory: &Path, kind: FileKind, first_height: u64) -> PathBuf 
     directory.join(format!("{first_height:020}{}", kind.get_suffix()))
 }
 
-pub fn get_withdrawal_path(directory: &Path, heights: &RangeInclusive<u64>) -> PathBuf {
-    directory.join(format!("{}-{}{WITHDRAWAL_SUFFIX}", heights.start(), heights.end()))
-}
-
 /// Returns the names that end with `suffix`, without it. A missing directory is empty.
-fn list_stems(directory: &Path, suffix: &str) -> io::Result<Vec<String>> {
+pub fn list_stems(directory: &Path, suffix: &str) -> io::Result<Vec<String>> {
     let entries = match fs::read_dir(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result?,
@@ -64,14 +58,6 @@ pub fn list_heights(directory: &Path, kind: FileKind) -> io::Result<Vec<u64>> {
     let mut first_heights = Vec::from_iter(stems.iter().filter_map(|stem| stem.parse::<u64>().ok()));
     first_heights.sort_unstable();
     Ok(first_heights)
-}
-
-pub fn list_withdrawn_heights(directory: &Path) -> io::Result<HeightRanges> {
-    let parse_heights = |stem: &String| {
-        let (first, last) = stem.split_once('-')?;
-        Some(first.parse().ok()?..=last.parse().ok()?)
-    };
-    Ok(list_stems(directory, WITHDRAWAL_SUFFIX)?.iter().filter_map(parse_heights).collect())
 }
 
 /// Returns the size of the encoded `value`, its checksum under `key`, and the encoding.

@@ -134,6 +134,7 @@ impl ResultProver {
         position: LogPosition,
     ) -> io::Result<Vec<ResultHolding>> {
         let window = get_window(*heights.start());
+        let suspended_heights = self.store.list_suspended_heights();
         // The store only appends, and serves what is durable. These heights are read before the entries that they cover.
         let (last_height, durable_height) = (self.store.get_last_height(), self.store.get_durable_height());
         let passed_height = match last_height > durable_height {
@@ -162,6 +163,8 @@ impl ResultProver {
                         && covers_height(&certified.certificate, &epochs, height)
                 });
                 if is_proven { ResultHolding::Proven } else { ResultHolding::Unproven }
+            } else if suspended_heights.contains_height(height) {
+                ResultHolding::Unknown
             } else if resultless_heights.contains_height(height) && !has_root {
                 ResultHolding::Resultless
             } else if height > passed_height {

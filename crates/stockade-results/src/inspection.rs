@@ -19,6 +19,7 @@ use crate::{
     records::IntactRecords,
     roots::RootStore,
     segment::{Segment, StoredBlock},
+    withdrawal::Withdrawals,
 };
 
 /// What damage or missing files have taken from a results directory.
@@ -104,7 +105,7 @@ impl ProofCheck {
 pub fn inspect_results(data_directory: &Path) -> io::Result<ResultInspection> {
     let directory = data_directory.join(RESULT_DIRECTORY);
     let (mut proofs, withdrawn_heights) =
-        (ProofCheck::open(&directory)?, files::list_withdrawn_heights(&directory)?);
+        (ProofCheck::open(&directory)?, Withdrawals::read_from(&directory)?);
     let (mut stored, mut damage, mut size_bytes) = (HeightRanges::default(), BodyDamage::default(), 0);
     let entry_loss = visit_segments(&directory, |blocks| {
         for block in

@@ -17,12 +17,12 @@ use crate::{
     certificates::{CertificateStore, CertifiedBlocks, get_window},
     copy::{SEGMENT_BYTES, create_body_writer},
     entry::Entry,
-    files,
     inspection::visit_segments,
     prover::covers_height,
     roots::RootStore,
     segment::StoredBlock,
     valid_roots::ValidRoots,
+    withdrawal::Withdrawals,
 };
 
 /// What the certificates of a source state about a block.
@@ -56,7 +56,7 @@ pub fn copy_proven_results(
     log: TargetLog,
 ) -> io::Result<ResultCopyReport> {
     let source = source_data_directory.join(RESULT_DIRECTORY);
-    let withdrawn_heights = files::list_withdrawn_heights(&source)?;
+    let withdrawals = Withdrawals::read_from(&source)?;
     let mut copy = ProvenCopy {
         target: ResultStore::open(target_data_directory, SEGMENT_BYTES)?,
         certificates: CertificateStore::open(&source)?,
@@ -72,9 +72,16 @@ pub fn copy_proven_results(
         let mut insertions = Vec::new();
         copy.verified_certificates.clear();
         copy.stored_statements.clear();
-        for stored in
-            blocks.into_iter().filter(|stored| !withdrawn_heights.contains_height(stored.entry.get_height()))
-        {
+        for stored in blocks {
+            let height = stored.entry.get_height();
+            if withdrawals.contains_height(height) {
+                let is_suspended = withdrawals.suspended.contains_height(height);
+                copy.report
+                    .omissions
+                    .unproven_indexes
+                    .extend(is_suspended.then(|| stored.entry.get_indexes()));
+                continue;
+            }
             let Some((entry, is_lacking)) = copy.check_block(&stored)? else { continue };
             held_indexes.insert_range(entry.get_indexes());
             let is_ascending =

@@ -202,16 +202,28 @@ impl ResultProver {
         heights: RangeInclusive<u64>,
         goal: SignerGoal,
     ) -> io::Result<(usize, Vec<u64>)> {
+        let blocks = self.list_own_blocks(heights)?;
+        let uncertified = self.select_uncertified_blocks(&blocks, goal)?;
+        Ok((blocks.len(), uncertified.iter().map(|block| block.height).collect()))
+    }
+
+    /// `blocks` ascend within one window.
+    pub(crate) fn select_uncertified_blocks(
+        &self,
+        blocks: &[StoredBlock],
+        goal: SignerGoal,
+    ) -> io::Result<Vec<BlockResults>> {
+        let Some((first, last)) = blocks.first().zip(blocks.last()) else { return Ok(Vec::new()) };
+        let heights = first.entry.get_height()..=last.entry.get_height();
         let (epochs, mut certificates) = (self.get_epochs(), self.store.list_certificates(&heights)?);
         certificates.retain(|certified| {
             let ResultCertificate { epoch, signatures, .. } = &certified.certificate;
             epochs.get_membership(*epoch).is_some_and(|epoch| signatures.len() >= goal.count_signers(epoch))
         });
-        let blocks = self.list_own_blocks(heights)?;
         let uncertified = (blocks.iter().map(|block| block.entry.to_block_results())).filter(|block| {
             certificates.iter().all(|certified| certified.blocks.binary_search(block).is_err())
         });
-        Ok((blocks.len(), uncertified.map(|block| block.height).collect()))
+        Ok(uncertified.collect())
     }
 
     /// `statement` is of blocks from [`Self::list_own_blocks`].

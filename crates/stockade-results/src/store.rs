@@ -22,11 +22,11 @@ use crate::{
     appended::{AppendedSegments, StoredIndexes},
     certificates::{CertificateStore, CertifiedBlocks},
     entry::Entry,
-    files,
     inserted::InsertedSegments,
     records::IntactRecords,
     roots::RootStore,
     segment::StoredBlock,
+    withdrawal::Withdrawals,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,7 +36,7 @@ pub enum ResultLookup<T = Vec<u8>> {
     Unsynced,
     /// The store has no results of this block.
     Missing,
-    /// See [`ResultStore::withdraw_results`].
+    /// See [`ResultStore::withdraw_results`] and [`ResultStore::suspend_results`].
     Withdrawn,
     Damaged,
 }
@@ -57,16 +57,16 @@ impl<T> ResultLookup<T> {
 /// Any thread may read, sync and prune. One thread appends, through a [`crate::ResultRecorder`].
 pub struct ResultStore {
     data_directory: PathBuf,
-    directory: PathBuf,
+    pub(crate) directory: PathBuf,
     pub(crate) appended: AppendedSegments,
     inserted: InsertedSegments,
     certificates: CertificateStore,
     pub(crate) roots: RootStore,
-    withdrawn: Mutex<HeightRanges>,
+    pub(crate) withdrawals: Mutex<Withdrawals>,
     pruned_height: AtomicU64,
     /// Held from the search for a block's entries until one is added.
     pub(crate) entry_lock: Mutex<()>,
-    /// Held while inserted segments, certificates or roots change.
+    /// Held while inserted segments, certificates, roots or withdrawals change.
     pub(crate) insertion_lock: Mutex<()>,
     /// Held while a slot of the resultless blocks is read or written.
     pub(crate) resultless_lock: Mutex<()>,
@@ -81,7 +81,7 @@ impl ResultStore {
             inserted: InsertedSegments::open(&directory)?,
             certificates: CertificateStore::open(&directory)?,
             roots: RootStore::open(&directory)?,
-            withdrawn: files::list_withdrawn_heights(&directory)?.into(),
+            withdrawals: Withdrawals::read_from(&directory)?.into(),
             pruned_height: AtomicU64::default(),
             entry_lock: Mutex::default(),
             insertion_lock: Mutex::default(),
@@ -136,14 +136,6 @@ impl ResultStore {
         self.pruned_height.load(Ordering::Relaxed)
     }
 
-    pub fn is_withdrawn(&self, height: u64) -> bool {
-        self.withdrawn.lock().contains_height(height)
-    }
-
-    pub(crate) fn list_withdrawn_heights(&self) -> HeightRanges {
-        self.withdrawn.lock().clone()
-    }
-
     /// Makes every appended result durable. It costs nothing if they all are.
     pub fn sync_results(&self) -> io::Result<()> {
         self.appended.sync_results()
@@ -156,13 +148,29 @@ impl ResultStore {
 
     /// Returns the indexes whose results are stored and not withdrawn. Of the appended ones, it lists the newest
     /// `max_run_count` runs without a gap. It costs one lookup per run, so it finds no damage within a run.
+    /// Suspended results are unlisted.
     pub fn describe_stored_indexes(&self, max_run_count: usize) -> io::Result<StoredIndexes> {
-        let (withdrawn, mut inserted) = (self.withdrawn.lock().clone(), self.inserted.list_indexes());
+        let withdrawals = self.withdrawals.lock().clone();
+        let mut indexes = self.describe_indexes_except(max_run_count, &withdrawals.compute_union())?;
+        if !withdrawals.suspended.is_empty() {
+            let superset =
+                self.describe_indexes_except(max_run_count, &withdrawals.permanent)?.compute_superset();
+            indexes.unlisted = superset.compute_difference(&indexes.listed);
+        }
+        Ok(indexes)
+    }
+
+    fn describe_indexes_except(
+        &self,
+        max_run_count: usize,
+        withdrawn: &HeightRanges,
+    ) -> io::Result<StoredIndexes> {
+        let mut inserted = self.inserted.list_indexes();
         for heights in withdrawn.iter_ranges() {
             let blocks = self.inserted.list_blocks(heights, false)?;
             blocks.iter().for_each(|block| inserted.remove_range(block.entry.get_indexes()));
         }
-        let StoredIndexes { listed, unlisted } = self.appended.list_indexes(max_run_count, &withdrawn)?;
+        let StoredIndexes { listed, unlisted } = self.appended.list_indexes(max_run_count, withdrawn)?;
         Ok(StoredIndexes { listed: listed.compute_union(&inserted), unlisted })
     }
 
@@ -172,7 +180,7 @@ impl ResultStore {
     }
 
     /// Returns the entries at `heights`, of any history. Inserted ones come first, since they replace damaged ones.
-    fn list_entries(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<StoredBlock>> {
+    pub(crate) fn list_entries(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<StoredBlock>> {
         let mut blocks = self.inserted.list_blocks(heights.clone(), true)?;
         blocks.extend(self.appended.list_blocks(heights)?);
         Ok(blocks)
@@ -306,21 +314,6 @@ impl ResultStore {
             true => self.add_certificates(&[certified.clone().into()]),
             false => Ok(()),
         }
-    }
-
-    /// Stops serving and comparing the stored results from `first_height` on, and returns their heights. No other
-    /// results take their place. Later blocks are stored as usual.
-    pub fn withdraw_results(&self, first_height: u64) -> io::Result<RangeInclusive<u64>> {
-        let heights = first_height..=self.find_highest_height()?;
-        self.withdraw_range(heights.clone()).map(|()| heights)
-    }
-
-    pub(crate) fn withdraw_range(&self, heights: RangeInclusive<u64>) -> io::Result<()> {
-        if !heights.is_empty() {
-            files::create_file(&self.directory, &files::get_withdrawal_path(&self.directory, &heights))?;
-            self.withdrawn.lock().insert_range(heights);
-        }
-        Ok(())
     }
 
     /// Frees results below `height`: the inserted ones, and the appended segments that have no others, except the newest.

@@ -1,7 +1,7 @@
 //! A member's unsigned response to [`stockade_types::ResultRequest::StoredRoots`].
 //!
-//! Invariant: a height is absent only if the member has withdrawn its results, or holds its block and has passed it
-//! without results. A block that it has pruned or has yet to apply is neither listed nor absent.
+//! Invariant: a height is absent only if the member has withdrawn or suspended its results, or holds its block and has
+//! passed it without results. A block that it has pruned or has yet to apply is neither listed nor absent.
 
 use std::{io, ops::RangeInclusive};
 

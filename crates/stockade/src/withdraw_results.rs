@@ -11,8 +11,9 @@ use crate::{backup::load_member, output::OutputFormat};
 /// Stop serving and comparing a stopped replica's stored results from a height on
 ///
 /// Use it only on a replica whose service stored results under wrong rules, while `f + 1` other members have the right
-/// ones. If a replay differs because the rules have changed since, go back to the earlier rules instead. The replica
-/// answers `pruned` for withdrawn results, and never stores others in their place.
+/// ones. If a replay differs because the rules have changed since, go back to the earlier rules instead. After its start,
+/// the replica serves those results again that the other members confirm. It answers `pruned` for the rest, and never
+/// stores others in their place.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  stockade replica withdraw-results --config config.toml --from-height 5120"
@@ -24,6 +25,9 @@ pub struct WithdrawResultsArguments {
     /// The height that `service_error` in the replica's status names, or the one at which the wrong rules began if that is lower
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     from_height: u64,
+    /// Also withdraw the results that the other members confirm, because a quorum ran the wrong rules
+    #[arg(long)]
+    include_confirmed: bool,
     #[command(flatten)]
     format: OutputFormat,
 }
@@ -41,12 +45,16 @@ pub fn run_withdraw_results(arguments: WithdrawResultsArguments) -> anyhow::Resu
         first_height <= last_height,
         "--from-height {first_height} is above the last stored results, at height {last_height}"
     );
-    store.withdraw_results(first_height).with_context(describe_failure)?;
+    let (outcome, exception) = match arguments.include_confirmed {
+        true => (store.withdraw_results(first_height), ""),
+        false => (store.suspend_results(first_height), ", except those that the members confirm"),
+    };
+    outcome.with_context(describe_failure)?;
     arguments.format.print_result(
         &json!({"first_height": first_height, "last_height": last_height}),
         format_args!(
-            "Withdrew the results at heights {first_height} to {last_height}; start the replica. To undo this, stop it \
-             and delete {}/{first_height}-{last_height}.withdrawn",
+            "Withdrew the results at heights {first_height} to {last_height}{exception}; start the replica. To undo this, \
+             stop it and delete the `.suspended` and `.withdrawn` files of those heights in {}",
             directory.display()
         ),
     )

@@ -276,7 +276,8 @@ def test_disk_is_not_discarded_while_fewer_than_f_plus_1_other_members_have_its_
         # Unlike a missing result, a withdrawn one is not fetched.
         for replica in (0, 1):
             group.kill_process("replica", replica)
-            run_command("replica", "withdraw-results", "--config", group.get_config_path(replica), "--from-height", 1)
+            options = ["--config", group.get_config_path(replica), "--from-height", 1, "--include-confirmed"]
+            run_command("replica", "withdraw-results", *options)
             group.start_replica(replica)
             wait_until("the replica is ready", lambda replica=replica: get_status(replica).get("is_ready"))
         assert group.read_results(group.save_message()) == ["2"] * 4

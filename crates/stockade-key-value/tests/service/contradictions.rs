@@ -29,7 +29,7 @@ impl CounterGroup {
     pub fn withdraw_results(&mut self, replica: usize, first_height: u64) {
         self.nodes[replica] = None;
         let store = ResultStore::open(&self.group.configs[replica].data_directory, 1 << 20).unwrap();
-        store.withdraw_results(first_height).unwrap();
+        store.suspend_results(first_height).unwrap();
         drop(store);
         self.start_node(replica);
     }

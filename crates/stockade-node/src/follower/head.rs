@@ -119,7 +119,11 @@ fn continues_lanes(state: &LedgerState, record: &FinalBlock) -> bool {
 
 /// Returns how long a failed source is avoided. The delay doubles, unless the stream has worked for the longest delay.
 /// On a slow link a long stream shows no speed, so the other sources then get at least as much time.
-fn compute_retry_delay(previous: Option<Duration>, stream_duration: Duration, is_link_slow: bool) -> Duration {
+fn compute_retry_delay(
+    previous: Option<Duration>,
+    stream_duration: Duration,
+    is_link_slow: bool,
+) -> Duration {
     let doubled = previous.map_or(MIN_RETRY_DELAY, |delay| 2 * delay);
     if is_link_slow {
         doubled.max(stream_duration).min(MAX_RETRY_DELAY)

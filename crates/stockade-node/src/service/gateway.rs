@@ -177,6 +177,7 @@ impl ServiceGateway {
                             self.demand_block(&mut demand, section.height, delay);
                         }
                         (ResultState::Unapplied(_) | ResultState::Unsynced(_), _) => continue,
+                        (ResultState::Suspended(_), _) => {}
                     }
                 } else if matches!(state, Some(ResultState::Unsynced(_))) {
                     self.results.request_sync();
@@ -192,6 +193,10 @@ impl ServiceGateway {
             Some(ResultState::Unproven(_) | ResultState::Lacking(_) | ResultState::Damaged(..)) => ServiceCallError::Unavailable(format!(
                 "f + 1 members have not signed or supplied the result at index {index} within {CALL_TIMEOUT:?}; a \
                  member that may have it is down, or the services are down or behind"
+            )),
+            Some(ResultState::Suspended(height)) => ServiceCallError::Unavailable(format!(
+                "the result at index {index} is suspended after a divergence, and too few members have stated their \
+                 results at height {height} to confirm or withdraw it; ask other members"
             )),
             _ => self.create_timeout_error(format!("applied the message at index {index}")),
         })?

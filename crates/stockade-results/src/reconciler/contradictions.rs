@@ -3,28 +3,29 @@
 //! Invariants:
 //! - A block for which `f + 1` members state other roots stays in the [`Contradiction`] until this member has withdrawn or
 //!   pruned it, or a quorum explicitly has no other root. Silence ends nothing, and `f` members neither start nor end one.
+//! - A follower suspends such a block instead, if it has copied the results.
 //! - Results that a quorum signs within [`SIGNING_DELAY`] cause no request.
 //!
 //! Rationale: the samples of the services' states miss a difference once a member lacks earlier results. The roots are
 //! unsigned, like those samples, so a contradicted member still states them, and both sides of a split find it.
-//! Memory: three sets of [`MAX_RANGES`] ranges, and one root per member for each block of one window.
+//! Memory: three sets of [`MAX_RANGES`] ranges, and one [`RootRound`].
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, time::Duration};
+use std::{io, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use stockade_types::{
-    BlockResults, Digest, HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest, ResultStatement,
-    Thresholds, is_bug_planted,
+    HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest, Thresholds, is_bug_planted,
 };
 
-use super::{ReconcilerContext, context::MAX_RANGES};
-use crate::{ResultProver, SignerGoal, certificates::get_window, stored_roots::StoredRoots};
+use super::{
+    ReconcilerContext,
+    context::MAX_RANGES,
+    root_round::{RECHECK_DELAY, RootRound, Tally},
+};
+use crate::{ResultProver, SignerGoal, certificates::get_window};
 
 /// A job needs up to a second for the signatures of a quorum beside silent members.
 const SIGNING_DELAY: Duration = Duration::from_millis(1_500);
-const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
-/// Between the rounds about a contradiction that stands.
-const RECHECK_DELAY: Duration = Duration::from_secs(1);
 
 /// Includes every height at which `f + 1` members have stated other results than the stored ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,75 +54,36 @@ impl Contradiction {
     }
 }
 
-/// What the members have stated about one stored block.
-struct Tally {
-    own: BlockResults,
-    /// Members, this one included, that have this root or explicitly none.
-    compatible_count: usize,
-    other_root_counts: BTreeMap<Digest, usize>,
-}
-
-impl Tally {
-    fn find_contradiction(&self, thresholds: &Thresholds) -> Option<Contradiction> {
-        let (height, counts) = (self.own.height, || self.other_root_counts.values());
-        let refuted_height = counts().any(|&count| count >= thresholds.quorum).then_some(height);
-        let required_count =
-            thresholds.one_honest - usize::from(is_bug_planted("f_members_contradict_results"));
-        (counts().sum::<usize>() >= required_count).then_some(Contradiction {
-            first_height: height,
-            last_height: height,
-            refuted_height,
-        })
-    }
-
-    fn is_settled(&self, thresholds: &Thresholds) -> bool {
-        self.compatible_count >= thresholds.quorum
-    }
+fn find_contradiction(tally: &Tally, thresholds: &Thresholds) -> Option<Contradiction> {
+    let height = tally.own.height;
+    let is_refuted = tally.other_root_counts.values().any(|&count| count >= thresholds.quorum);
+    let required_count = thresholds.one_honest - usize::from(is_bug_planted("f_members_contradict_results"));
+    (tally.count_other_roots() >= required_count).then_some(Contradiction {
+        first_height: height,
+        last_height: height,
+        refuted_height: is_refuted.then_some(height),
+    })
 }
 
 struct Round {
-    /// They lie in one window.
-    heights: RangeInclusive<u64>,
-    /// Whether `heights` are the first ones of the contradiction.
+    roots: RootRound,
+    /// Whether its heights are the first ones of the contradiction.
     is_recheck: bool,
-    known_root: Digest,
-    /// In ascending order of height.
-    tallies: Vec<Tally>,
-    thresholds: Thresholds,
-    awaited: MemberSet,
-    deadline: Instant,
 }
 
 impl Round {
-    fn get_request(&self, holder: ReplicaId) -> ResultRequest {
-        let (first_height, last_height) = self.heights.clone().into_inner();
-        ResultRequest::StoredRoots { first_height, last_height, known_root: self.known_root, holder }
-    }
-
-    fn count_roots(&mut self, stated: &StoredRoots) {
-        for tally in &mut self.tallies {
-            match stated.find_block(tally.own) {
-                Some(block) if block == tally.own => tally.compatible_count += 1,
-                Some(block) if block.summary_digest == tally.own.summary_digest => {
-                    *tally.other_root_counts.entry(block.root).or_default() += 1
-                }
-                _ => tally.compatible_count += usize::from(stated.is_absent(tally.own.height)),
-            }
-        }
-    }
-
     /// `f` members cannot delay a round that finds nothing.
     fn is_decided(&self) -> bool {
-        let is_uncontradicted = |tally: &Tally| {
-            tally.other_root_counts.values().sum::<usize>() + self.awaited.len() < self.thresholds.one_honest
-        };
-        self.awaited.is_empty()
+        let RootRound { awaited, tallies, thresholds, .. } = &self.roots;
+        let is_uncontradicted =
+            |tally: &Tally| tally.count_other_roots() + awaited.len() < thresholds.one_honest;
+        awaited.is_empty()
             || self.find_unsettled_height().is_none()
-            || (!self.is_recheck && self.tallies.iter().all(is_uncontradicted))
+            || (!self.is_recheck && tallies.iter().all(is_uncontradicted))
     }
 
     fn find_unsettled_height(&self) -> Option<u64> {
-        self.tallies.iter().find(|tally| !tally.is_settled(&self.thresholds)).map(|tally| tally.own.height)
+        self.roots.tallies.iter().find(|tally| !self.roots.is_settled(tally)).map(|tally| tally.own.height)
     }
 }
 
@@ -137,28 +99,37 @@ pub(super) struct ContradictionCheck {
 }
 
 impl ContradictionCheck {
-    /// Call it when a job starts that seeks signatures at `heights`. A follower serves no result without a proof.
-    pub fn add_heights(&mut self, prover: &ResultProver, heights: RangeInclusive<u64>) {
-        self.new_heights.extend(prover.get_signer().map(|_| heights));
+    /// Call it when a job starts that seeks signatures at `heights`.
+    pub fn add_heights(&mut self, heights: RangeInclusive<u64>) {
+        self.new_heights.insert_range(heights);
         self.new_heights.merge_smallest_gaps(MAX_RANGES);
     }
 
     pub fn list_needs(&self) -> impl Iterator<Item = (ResultRequest, MemberSet)> {
-        self.round.iter().flat_map(|round| {
-            round.awaited.iter().map(|holder| (round.get_request(holder), MemberSet::EMPTY.with(holder)))
-        })
+        self.round.iter().flat_map(|round| round.roots.list_needs())
     }
 
-    pub fn handle_response(&mut self, peer: ReplicaId, request: ResultRequest, body: &[u8]) {
-        let is_awaited =
-            |round: &&mut Round| round.awaited.contains(peer) && round.get_request(peer) == request;
-        let Some(round) = self.round.as_mut().filter(is_awaited) else { return };
-        round.awaited.remove(peer);
-        if let Ok(stated) = borsh::from_slice(body) {
-            round.count_roots(&stated);
+    pub fn handle_response(
+        &mut self,
+        prover: &ResultProver,
+        (peer, request): (ReplicaId, ResultRequest),
+        body: &[u8],
+    ) -> io::Result<()> {
+        let Some(Round { roots, .. }) = &mut self.round else { return Ok(()) };
+        roots.handle_response(peer, request, body);
+        let found = roots.tallies.iter().filter_map(|tally| find_contradiction(tally, &roots.thresholds));
+        if prover.get_signer().is_some() {
+            self.contradiction =
+                self.contradiction.into_iter().chain(found).reduce(Contradiction::compute_union);
+            return Ok(());
         }
-        let found = round.tallies.iter().filter_map(|tally| tally.find_contradiction(&round.thresholds));
-        self.contradiction = self.contradiction.into_iter().chain(found).reduce(Contradiction::compute_union);
+        let heights = HeightRanges::from_iter(found.map(|found| found.first_height));
+        roots.tallies.retain(|tally| !heights.contains_height(tally.own.height));
+        if heights.is_empty() || is_bug_planted("follower_serves_contradicted_results") {
+            return Ok(());
+        }
+        tracing::warn!(?heights, "suspending copied results, since f + 1 members have other ones");
+        prover.store.suspend_heights(&heights)
     }
 
     /// Ends the round if it is complete or late, and starts at most one.
@@ -171,12 +142,12 @@ impl ContradictionCheck {
         if self.delayed_heights.is_none() && !self.new_heights.is_empty() {
             self.delayed_heights = Some((now + SIGNING_DELAY, std::mem::take(&mut self.new_heights)));
         }
-        let is_complete = |round: &mut Round| round.deadline <= now || round.is_decided();
+        let is_complete = |round: &mut Round| round.roots.deadline <= now || round.is_decided();
         if let Some(round) = self.round.take_if(is_complete).filter(|round| round.is_recheck) {
             let unsettled_height = round
                 .find_unsettled_height()
-                .filter(|_| !is_bug_planted("silence_ends_a_contradiction") || round.deadline > now);
-            let height = unsettled_height.unwrap_or(round.heights.end() + 1);
+                .filter(|_| !is_bug_planted("silence_ends_a_contradiction") || round.roots.deadline > now);
+            let height = unsettled_height.unwrap_or(round.roots.heights.end() + 1);
             self.contradiction = self.contradiction.and_then(|found| found.remove_heights_below(height));
             self.recheck_at = unsettled_height.map_or(now, |_| now + RECHECK_DELAY);
         }
@@ -204,22 +175,12 @@ impl ContradictionCheck {
         } else {
             return Ok(None);
         };
-        let unconfirmed_heights = prover.list_uncertified_heights(heights.clone(), SignerGoal::Quorum)?;
-        let own_blocks = prover.list_own_blocks(heights.clone())?;
-        let own_blocks = Vec::from_iter(own_blocks.iter().map(|block| block.entry.to_block_results()));
-        let tallies = Vec::from_iter(
-            (own_blocks.iter().filter(|own| unconfirmed_heights.contains_height(own.height)))
-                .map(|&own| Tally { own, compatible_count: 1, other_root_counts: BTreeMap::new() }),
-        );
-        let awaited = peers.iter().filter(|&peer| !tallies.is_empty() && Some(peer) != prover.get_signer());
-        Ok(Some(Round {
-            heights,
-            is_recheck: rechecked.is_some(),
-            known_root: ResultStatement::from_blocks(&own_blocks).root,
-            awaited: awaited.collect(),
-            tallies,
-            thresholds: membership.thresholds,
-            deadline: context.now + ROUND_TIMEOUT,
-        }))
+        let mut stored = prover.list_own_blocks(heights.clone())?;
+        let known_blocks = Vec::from_iter(stored.iter().map(|block| block.entry.to_block_results()));
+        // Other results than those of a follower's own service make that service diverged instead.
+        stored.retain(|block| prover.get_signer().is_some() || block.segment.is_inserted());
+        let blocks = prover.select_uncertified_blocks(&stored, SignerGoal::Quorum)?;
+        let roots = RootRound::new(prover, (heights, &known_blocks), &blocks, peers, context.now);
+        Ok(Some(Round { roots, is_recheck: rechecked.is_some() }))
     }
 }

@@ -18,7 +18,9 @@ mod context;
 mod contradictions;
 mod inquiry;
 mod job;
+mod root_round;
 mod signing;
+mod suspensions;
 mod targets;
 mod transfer;
 mod windows;
@@ -34,6 +36,7 @@ use self::{
     completeness::Completeness,
     contradictions::ContradictionCheck,
     job::{Job, Priority},
+    suspensions::SuspensionCheck,
     targets::Targets,
     windows::{find_expiring_heights, find_highest_heights},
 };
@@ -82,6 +85,7 @@ pub struct ResultReconciler {
     completeness: Completeness,
     comparison: Comparison,
     contradiction_check: ContradictionCheck,
+    suspension_check: SuspensionCheck,
     contradicted_height: Option<u64>,
     /// Of the windows of the ended demands, until the driver takes it.
     denials: BTreeMap<u64, Denial>,
@@ -124,6 +128,7 @@ impl ResultReconciler {
             keys: None,
             completeness: Completeness::default(),
             contradiction_check: ContradictionCheck::default(),
+            suspension_check: SuspensionCheck::default(),
             contradicted_height: None,
             denials: BTreeMap::new(),
             departing_members: MemberSet::EMPTY,
@@ -140,6 +145,7 @@ impl ResultReconciler {
             .flat_map(|job| job.list_needs(claims))
             .chain(self.comparison.list_needs(claims))
             .chain(self.contradiction_check.list_needs())
+            .chain(self.suspension_check.list_needs())
             .collect()
     }
 
@@ -191,7 +197,10 @@ impl ResultReconciler {
 
     /// Returns whether only a change of the peers can cause work.
     pub fn is_idle(&self, context: &ReconcilerContext) -> bool {
-        !context.has_peers_to_ask() && self.jobs.is_empty() && self.get_contradiction().is_none()
+        !context.has_peers_to_ask()
+            && self.jobs.is_empty()
+            && self.get_contradiction().is_none()
+            && self.prover.store.list_suspended_heights().is_empty()
     }
 
     /// Returns when the next window may be inspected, if one is waiting.
@@ -212,7 +221,8 @@ impl ResultReconciler {
     ) -> io::Result<()> {
         let body = if body.len() <= MAX_RESPONSE_BYTES { body } else { &[] };
         self.comparison.handle_response(context, peer, request, body);
-        self.contradiction_check.handle_response(peer, request, body);
+        self.suspension_check.handle_response(peer, request, body);
+        self.contradiction_check.handle_response(&self.prover, (peer, request), body)?;
         for job in &mut self.jobs {
             let unreadable_count = job.targets.iter_unreadable().count();
             job.handle_response(&self.prover, context, (peer, request), body)?;
@@ -263,6 +273,13 @@ impl ResultReconciler {
         outcome = outcome.and(self.completeness.settle_ranges(&self.prover, context));
         outcome = outcome.and(self.comparison.advance_pass(&self.prover, context, self.queued_height));
         outcome = outcome.and(self.contradiction_check.advance_round(&self.prover, context));
+        match self.suspension_check.advance_pass(&self.prover, context) {
+            // Their certificates and kept roots may be missing.
+            Ok(confirmed) => self
+                .new_heights
+                .extend(confirmed.compute_intersection(&(1..=self.queued_height).into()).iter_ranges()),
+            Err(error) => outcome = outcome.and(Err(error)),
+        }
         if !context.has_peers_to_ask() {
             return outcome;
         }
@@ -406,7 +423,7 @@ impl ResultReconciler {
         )
         .inspect_err(|_| self.failed_heights.insert_range(heights.clone()))?;
         if !targets.blocks.is_empty() {
-            self.contradiction_check.add_heights(&self.prover, heights.clone());
+            self.contradiction_check.add_heights(heights.clone());
         }
         self.suspect_heights.remove_range(heights);
         let read_bytes = targets.read_bytes;

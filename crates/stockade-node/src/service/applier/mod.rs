@@ -174,9 +174,13 @@ impl Applier {
             let heights = self
                 .results
                 .prover
-                .withdraw_unconfirmed_results(first_height)
+                .suspend_unconfirmed_results(first_height)
                 .map_err(blocks::describe_store_failure)?;
-            tracing::warn!(?heights, "withdrew the results that a quorum has refuted");
+            tracing::warn!(
+                ?heights,
+                "suspended the results from a refuted one on, until the members confirm them"
+            );
+            self.results.fetch_queue.wake_thread();
         }
         let mut health = lock(&self.progress.health);
         health.obsolete_snapshot_height = health.catch_up.disputed_snapshot_height;

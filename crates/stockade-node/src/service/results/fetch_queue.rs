@@ -19,7 +19,7 @@ pub(in crate::service) enum FetchEvent {
         request: ResultRequest,
         body: Bytes,
     },
-    /// The claims, the demands or the awaited heights have changed.
+    /// The claims, the demands, or the awaited or suspended heights have changed.
     Change,
     Stop,
 }
@@ -60,6 +60,10 @@ impl FetchQueue {
 
     pub fn send_event(&self, event: FetchEvent) {
         self.events.send(event).ok();
+    }
+
+    pub fn wake_thread(&self) {
+        self.send_event(FetchEvent::Change);
     }
 
     pub fn set_peers(&self, state: PeerState) {

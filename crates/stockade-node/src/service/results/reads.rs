@@ -54,6 +54,8 @@ pub(crate) enum ResultState {
     Unapplied(u64),
     /// The results of the block at this height await a sync.
     Unsynced(u64),
+    /// The members have yet to confirm the results of the block at this height.
+    Suspended(u64),
     /// Peers may supply the results of the block at this height.
     Lacking(u64),
     /// Like [`Self::Lacking`]. The error is the answer if one attempt repairs nothing.
@@ -129,7 +131,7 @@ impl Results {
     /// [`stockade_results::Contradiction`] instead.
     pub(super) fn report_contradiction(&self, height: u64) {
         let refuted_height = lock(&self.progress.health).catch_up.refuted_height;
-        if self.prover.get_signer().is_none()
+        if self.requires_proof(height)
             && !self.store.is_withdrawn(height)
             && refuted_height.is_none_or(|refuted_height| height < refuted_height)
         {
@@ -157,6 +159,7 @@ impl Results {
             )
         };
         let report_absence = |cause| ServiceCallError::ResultMissing { index, cause };
+        let was_suspended = self.store.is_suspended(height);
         let results = match self.store.read_results(block, indexes, query.max_bytes)? {
             ResultLookup::Found(results) => results.into_iter().map(Bytes::from).collect(),
             ResultLookup::Unsynced => return Ok(ResultState::Unsynced(height)),
@@ -165,6 +168,9 @@ impl Results {
                 return Ok(ResultState::Answered(Err(ServiceCallError::Unsupported("results"))));
             }
             ResultLookup::Missing => return Ok(ResultState::Lacking(height)),
+            ResultLookup::Withdrawn if was_suspended || self.store.is_suspended(height) => {
+                return Ok(ResultState::Suspended(height));
+            }
             ResultLookup::Withdrawn => {
                 return Ok(ResultState::Answered(Err(report_absence(
                     "it was withdrawn after the service diverged",

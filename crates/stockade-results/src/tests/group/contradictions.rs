@@ -1,7 +1,9 @@
 //! Members that have stored different results for one block.
 
+use stockade_types::{HeightRanges, MemberSet, ReplicaId};
+
 use super::{BLOCK_COUNT, Behavior, Group, MEMBER_COUNT, list_result_heights};
-use crate::Contradiction;
+use crate::{Contradiction, LogPosition, ResultHolding, ResultProver, ResultReconciler};
 
 const WRONG_HEIGHT: u64 = 12;
 
@@ -71,18 +73,114 @@ fn refuted_member_keeps_the_later_results_that_a_quorum_has_signed() {
     let mut group = Group::new(|index, height| Some(u8::from(index == 0 && height == WRONG_HEIGHT)));
     group.run_for(30);
     assert_eq!(get_contradiction(&group, 0), create_contradiction(true));
-    let withdrawn_heights = group.members[0].prover.withdraw_unconfirmed_results(WRONG_HEIGHT).unwrap();
+    let withdrawn_heights = group.members[0].prover.suspend_unconfirmed_results(WRONG_HEIGHT).unwrap();
     assert_eq!(withdrawn_heights, (WRONG_HEIGHT..=WRONG_HEIGHT).into());
     group.run_for(5);
     assert_eq!(get_contradiction(&group, 0), None);
-    let expected = Vec::from_iter(list_result_heights().into_iter().filter(|&height| height != WRONG_HEIGHT));
-    assert_eq!(group.list_proven_heights(0), expected);
+    assert_eq!(group.list_proven_heights(0), list_right_heights());
+}
+
+fn list_right_heights() -> Vec<u64> {
+    list_result_heights().into_iter().filter(|&height| height != WRONG_HEIGHT).collect()
+}
+
+/// Returns the withdrawn heights and the suspended ones.
+fn get_withdrawals(group: &Group, index: usize) -> (HeightRanges, HeightRanges) {
+    let withdrawals = group.members[index].replica.store.withdrawals.lock().clone();
+    (withdrawals.permanent, withdrawals.suspended)
+}
+
+fn create_wrong_withdrawal() -> (HeightRanges, HeightRanges) {
+    ((WRONG_HEIGHT..=WRONG_HEIGHT).into(), HeightRanges::default())
 }
 
 #[test]
-#[should_panic(expected = "right results are withdrawn")]
 fn refuted_member_keeps_the_later_right_results_whose_certificates_it_has_yet_to_store() {
-    let group = Group::new(|index, height| Some(u8::from(index == 0 && height == WRONG_HEIGHT)));
-    let withdrawn_heights = group.members[0].prover.withdraw_unconfirmed_results(WRONG_HEIGHT).unwrap();
-    assert_eq!(withdrawn_heights, (WRONG_HEIGHT..=WRONG_HEIGHT).into(), "right results are withdrawn");
+    for behavior in [Behavior::Honest, Behavior::Silent, Behavior::FalseService, Behavior::RandomBytes] {
+        let mut group = Group::new(|index, height| {
+            Some(u8::from(
+                (index == 0 && height == WRONG_HEIGHT) || (index > 4 && behavior == Behavior::FalseService),
+            ))
+        });
+        group.members[5..].iter_mut().for_each(|member| member.behavior = behavior);
+        group.members[0].prover.suspend_unconfirmed_results(WRONG_HEIGHT).unwrap();
+        group.run_for(20);
+        assert_eq!(group.list_proven_heights(0), list_right_heights(), "{behavior:?}");
+        assert_eq!(get_withdrawals(&group, 0), create_wrong_withdrawal(), "{behavior:?}");
+    }
+}
+
+#[test]
+fn suspension_lasts_through_silence_and_a_restart_and_denies_nothing() {
+    let mut group = Group::new(|index, height| Some(u8::from(index == 0 && height == WRONG_HEIGHT)));
+    let claim = group.list_claims(1)[&ReplicaId::from_index(0)].clone();
+    group.members[0].replica.store.suspend_results(WRONG_HEIGHT).unwrap();
+    group.members[3..].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
+    group.run_for(20);
+    group.restart_members();
+    group.run_for(20);
+    assert!(group.list_proven_heights(0).iter().all(|&height| height < WRONG_HEIGHT));
+    assert!(get_withdrawals(&group, 0).0.is_empty());
+    assert!(claim.compute_difference(&group.list_claims(1)[&ReplicaId::from_index(0)]).is_empty());
+    let position = LogPosition { held_heights: &group.held_heights, applied_height: BLOCK_COUNT };
+    let holdings = group.members[0].prover.list_holdings(13..=13, position).unwrap();
+    assert_eq!(holdings, [ResultHolding::Unknown]);
+
+    group.members.iter_mut().for_each(|member| member.behavior = Behavior::Honest);
+    group.run_for(20);
+    group.restart_members();
+    assert_eq!(group.list_proven_heights(0), list_right_heights());
+    assert_eq!(get_withdrawals(&group, 0), create_wrong_withdrawal());
+}
+
+#[test]
+fn stored_certificates_of_a_quorum_end_a_suspension_without_any_peer() {
+    let mut group = Group::new(|index, height| Some(u8::from(index == 0 && height == WRONG_HEIGHT)));
+    group.run_for(30);
+    group.members[1..].iter_mut().for_each(|member| member.behavior = Behavior::Silent);
+    group.members[0].replica.store.suspend_results(1).unwrap();
+    group.run_for(20);
+    assert_eq!(group.list_proven_heights(0), list_right_heights());
+}
+
+#[test]
+fn larger_side_of_a_split_does_not_confirm_the_results_that_one_of_its_members_suspends() {
+    let mut group = Group::new(|index, height| Some(u8::from(index > 2 && height == WRONG_HEIGHT)));
+    group.run_for(10);
+    for index in 3..MEMBER_COUNT {
+        group.members[index].replica.store.suspend_results(1).unwrap();
+        group.run_for(10);
+        assert_eq!(group.list_proven_heights(index), list_right_heights());
+    }
+    (3..MEMBER_COUNT).for_each(|index| assert_eq!(get_withdrawals(&group, index), create_wrong_withdrawal()));
+    assert_eq!(group.list_proven_heights(0), list_result_heights());
+}
+
+#[test]
+fn follower_serves_a_result_of_a_split_again_only_if_the_other_side_withdraws() {
+    for (copied_side, other_side) in [(0..3, 3..MEMBER_COUNT), (3..MEMBER_COUNT, 0..3)] {
+        let mut group = Group::new(|index, height| Some(u8::from(index > 2 && height == WRONG_HEIGHT)));
+        group.unlinked = other_side.map(ReplicaId::from_index).collect();
+        let mut follower = group.create_member(MEMBER_COUNT, |_| None);
+        let (store, epochs) = (follower.replica.store.clone(), &group.keys.epochs);
+        follower.prover = ResultProver::new(store.clone(), group.log.clone(), None, epochs.clone()).into();
+        follower.prover.set_epochs(epochs, epochs.get_newest().signing_id);
+        follower.reconciler = ResultReconciler::new(follower.prover.clone());
+        group.members.push(follower);
+        group.run_for(20);
+        assert_eq!(group.members[MEMBER_COUNT].prover.list_own_blocks(12..=12).unwrap().len(), 1);
+
+        group.unlinked = MemberSet::EMPTY;
+        group.run_for(90);
+        assert_eq!(group.list_proven_heights(MEMBER_COUNT), list_right_heights());
+        assert!(store.is_suspended(WRONG_HEIGHT));
+
+        for member in &group.members[3..MEMBER_COUNT] {
+            member.replica.store.suspend_results(WRONG_HEIGHT).unwrap();
+        }
+        group.run_for(20);
+        let expected = if copied_side.start == 0 { list_result_heights() } else { list_right_heights() };
+        assert_eq!(group.list_proven_heights(MEMBER_COUNT), expected);
+        assert!(!store.is_suspended(WRONG_HEIGHT));
+    }
 }
