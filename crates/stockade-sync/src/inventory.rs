@@ -79,6 +79,8 @@ pub struct Inventory {
     pub unconfirmed_ranges: HeightRanges,
     /// `false` at an archive.
     pub has_retention: bool,
+    /// An archive asks the receiver to keep the blocks and results from this height on, which it has yet to fetch.
+    pub first_needed_height: Option<u64>,
     pub snapshot_use: Option<SnapshotUse>,
     pub snapshot_policy: SnapshotPolicy,
     /// Whether the sender has only its reserve of disk space left.
@@ -96,6 +98,7 @@ impl Default for Inventory {
             damaged_ranges: HeightRanges::default(),
             unconfirmed_ranges: HeightRanges::default(),
             has_retention: false,
+            first_needed_height: None,
             snapshot_use: None,
             snapshot_policy: SnapshotPolicy::None,
             is_space_low: false,

@@ -7,6 +7,7 @@ mod catch_up;
 mod epochs;
 mod gap_wait;
 mod history;
+mod history_pin;
 mod inventory;
 mod inventory_sender;
 mod plan;

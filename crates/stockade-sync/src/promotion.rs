@@ -29,6 +29,10 @@ impl Promotion {
         self.departing_members - self.lost_members
     }
 
+    pub fn awaits_results(&self) -> bool {
+        self.awaited_result_height.is_some()
+    }
+
     pub fn set_awaited_result_height(&mut self, height: Option<u64>, delivered_height: u64) {
         // The driver inspects new blocks only at intervals, so the required height must not follow the head.
         let was_awaited = std::mem::replace(&mut self.awaited_result_height, height).is_some();

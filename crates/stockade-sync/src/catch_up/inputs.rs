@@ -71,6 +71,7 @@ impl CatchUp {
     pub fn handle_frame(&mut self, now: Instant, peer: ReplicaId, frame: CatchUpFrame) {
         match frame {
             CatchUpFrame::Inventory(inventory) => {
+                self.history_pin.record_statement(inventory.first_needed_height);
                 self.peers.set_inventory(peer, inventory);
                 self.certifier.record_inventory_change(peer);
             }
@@ -85,9 +86,10 @@ impl CatchUp {
         }
     }
 
-    /// Records only the snapshot that the learner uses: the claims of `f + 1` inventories must include a correct member's.
+    /// Records only the snapshot and the blocks that the learner needs: the claims of `f + 1` inventories must include a correct member's.
     pub fn handle_learner_inventory(&mut self, peer: ReplicaId, inventory: &Inventory) {
         self.peers.set_snapshot_use(peer, inventory.snapshot_use);
+        self.history_pin.record_statement(inventory.first_needed_height);
     }
 
     pub fn handle_storage_input(&mut self, context: &CatchUpContext, input: StorageInput) {

@@ -22,6 +22,7 @@ use crate::{
     epochs::EpochFetcher,
     gap_wait::{GapProgress, GapWait},
     history::Reconciler,
+    history_pin::HistoryPin,
     inventory_sender::InventorySender,
     plan::{LocalLog, Mode, Offers, choose_plan},
     promotion::Promotion,
@@ -61,6 +62,7 @@ pub struct CatchUp {
     downloader: Downloader,
     reconciler: Reconciler,
     gap_wait: GapWait,
+    history_pin: HistoryPin,
     promotion: Promotion,
     epochs: EpochFetcher,
     schedule: SnapshotSchedule,
@@ -94,6 +96,7 @@ impl CatchUp {
             downloader: Downloader::default(),
             reconciler: Reconciler::default(),
             gap_wait: GapWait::NoGap,
+            history_pin: HistoryPin::default(),
             promotion: Promotion::default(),
             epochs: EpochFetcher::new(),
             schedule: SnapshotSchedule::default(),
@@ -231,6 +234,7 @@ impl CatchUp {
         self.update_snapshots(context);
         self.update_plan(context);
         self.update_gap_wait(context);
+        self.history_pin.expire_statements(context.now);
         self.divergence.compare_samples(context.peers, context.position.epochs.get_newest().thresholds);
         self.publish_reports(context);
         if self.driver.first_service_height.is_some() {

@@ -4,8 +4,9 @@ use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, is_bug_planted
 
 use super::CatchUp;
 use crate::{
-    CatchUpBlocker, CatchUpContext, CatchUpFrame, CatchUpStatus, Inventory, MAX_STATED_RANGES, ServiceOutput,
-    SnapshotUse, service::evaluate_group_space,
+    CatchUpBlocker, CatchUpContext, CatchUpFrame, CatchUpStatus, Inventory, MAX_HEADERS_PER_RESPONSE,
+    MAX_STATED_RANGES, ServiceOutput, SnapshotUse, service::evaluate_group_space,
+    tuning::plan::MAX_LIVE_LAG_BLOCKS,
 };
 
 fn limit_ranges(mut ranges: HeightRanges) -> HeightRanges {
@@ -41,7 +42,29 @@ impl CatchUp {
         let height = self.certifier.get_prunable_height().max(if is_covered { first_height } else { 0 });
         let service_height =
             self.driver.first_service_height.filter(|_| !is_bug_planted("prunes_blocks_of_service"));
-        height.min(service_height.unwrap_or(u64::MAX))
+        let pinned_height = (self.reconciler.get_stored_history())
+            .and_then(|stored| self.history_pin.get_height(stored, self.driver.has_spare_space));
+        service_height.into_iter().chain(pinned_height).fold(height, u64::min)
+    }
+
+    /// Returns the lowest height that an archive lacks, of those whose blocks or results the pruning peers may supply.
+    fn find_first_needed_height(&self) -> Option<u64> {
+        let holders = self.peers.select_peers(|inventory| inventory.has_retention);
+        let stored = self
+            .reconciler
+            .get_stored_history()
+            .filter(|_| !self.driver.has_retention && !holders.is_empty())?;
+        if self.promotion.awaits_results() {
+            return Some(1);
+        }
+        let suppliers = holders.iter().filter(|&peer| !self.reconciler.has_exhausted(peer, &self.peers));
+        let claimed = self.peers.find_claimed_heights(suppliers.collect(), 1);
+        let gap_height =
+            self.reconciler.get_missing_ranges().compute_intersection(&claimed).get_first_height();
+        let is_behind = stored.final_height + MAX_LIVE_LAG_BLOCKS < self.get_group_height();
+        // Each change of the value sends the inventory again.
+        let height = gap_height.or(is_behind.then_some(stored.final_height))?;
+        Some(height - height % MAX_HEADERS_PER_RESPONSE)
     }
 
     fn update_inventory(&mut self, context: &CatchUpContext) {
@@ -57,6 +80,7 @@ impl CatchUp {
             damaged_ranges: limit_ranges(self.reconciler.get_damaged_ranges()),
             unconfirmed_ranges: limit_ranges(self.reconciler.get_unconfirmed_ranges()),
             has_retention: self.driver.has_retention,
+            first_needed_height: self.find_first_needed_height(),
             snapshot_use,
             snapshot_policy: self.schedule.policy,
             is_space_low,

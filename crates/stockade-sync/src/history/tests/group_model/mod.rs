@@ -347,7 +347,6 @@ fn archive_outruns_the_pruning_of_its_gap() {
 
 /// A hostile holder's false records use the link that the archive needs.
 #[test]
-#[should_panic(expected = "are lost")]
 fn archive_outruns_the_pruning_of_its_gap_beside_a_hostile_holder() {
     Model::with_one_archive(2_000_028).run_pruning_race();
 }
