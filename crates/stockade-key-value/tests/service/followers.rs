@@ -138,8 +138,9 @@ fn service_without_results_replays_blocks_whose_results_its_follower_has_copied(
 }
 
 /// Returns a group that offers no snapshot, and a follower that has pruned the first message, with its service.
-fn prune_follower_without_snapshot() -> (CounterGroup, Node, Arc<Counter>) {
+fn prune_follower_without_snapshot(refuses_snapshots: bool) -> (CounterGroup, Node, Arc<Counter>) {
     let (counters, service) = (CounterGroup::start(|_| {}), Arc::<Counter>::default());
+    service.lock_state().refuses_snapshots = refuses_snapshots;
     let settings =
         FollowerSettings::from_toml("[snapshots]\nretention_s = 0\nsegment_bytes = 1048576").unwrap();
     let follower = counters.group.start_follower_with_settings(service.clone(), settings);
@@ -152,8 +153,9 @@ fn prune_follower_without_snapshot() -> (CounterGroup, Node, Arc<Counter>) {
 
 #[test]
 fn pruning_follower_fetches_the_blocks_again_for_a_service_without_a_snapshot() {
-    let (counters, _follower, service) = prune_follower_without_snapshot();
-    let total = std::mem::take(&mut *service.lock_state()).total;
+    let (counters, _follower, service) = prune_follower_without_snapshot(true);
+    let empty_state = CounterState { refuses_snapshots: true, ..Default::default() };
+    let total = std::mem::replace(&mut *service.lock_state(), empty_state).total;
     wait_until("the service has replayed the log", || {
         service.lock_state().total > total || {
             counters.group.save_message(0, "later");
@@ -163,10 +165,18 @@ fn pruning_follower_fetches_the_blocks_again_for_a_service_without_a_snapshot() 
     assert_eq!(service.lock_state().restored_height, None);
 }
 
-/// If the members prune as well, nothing can rebuild the service's state.
+/// The members offer no snapshot, and are stopped, so only the follower's disk can rebuild the state.
 #[test]
-#[should_panic(expected = "known issue")]
 fn follower_prunes_only_below_a_snapshot_of_its_service() {
-    let (counters, _follower, _) = prune_follower_without_snapshot();
-    assert_ne!(counters.group.get_status(FOLLOWER)["snapshot_heights"], serde_json::json!([]), "known issue");
+    let (mut counters, follower, service) = prune_follower_without_snapshot(false);
+    let last_index =
+        (0..300).map(|_| counters.group.save_message(0, &"x".repeat(10_000))).last().unwrap()["index"]
+            .as_u64();
+    wait_until("the service has the messages", || Some(service.lock_state().total) > last_index);
+    drop(follower);
+    counters.nodes = Default::default();
+    let (total, service) = (service.lock_state().total, Arc::<Counter>::default());
+    let _follower = counters.group.start_follower(service.clone());
+    wait_until("the service has its state again", || service.lock_state().total == total);
+    assert!(service.lock_state().restored_height.is_some());
 }

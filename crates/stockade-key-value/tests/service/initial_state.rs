@@ -83,12 +83,26 @@ fn missed_result_is_recomputed_from_an_initial_state_that_was_still_being_writte
 }
 
 #[test]
-#[should_panic(expected = "the replica has discarded the initial state")]
 fn keeps_an_initial_state_whose_write_a_restart_interrupts() {
     let mut counters = start_group(3..4, 2);
     counters.save_with_result(0..4);
     wait_until("the service has the message", || counters.services[3].lock_state().total > 0);
     counters.start_node(3);
     counters.save_with_result(0..4);
-    assert!(has_initial_state(&counters), "the replica has discarded the initial state");
+    wait_until("the replica has stored another state", || has_initial_state(&counters));
+}
+
+#[test]
+fn missed_result_is_recomputed_although_every_replica_stopped_while_it_wrote_its_initial_state() {
+    let mut counters = start_group(0..4, 2);
+    counters.save_with_result(0..4);
+    wait_until("every service has the message", || {
+        counters.services.iter().all(|service| service.lock_state().total > 0)
+    });
+    (0..4).for_each(|replica| counters.start_node(replica));
+    (0..4).for_each(|replica| _ = counters.wait_for_state(replica, "current"));
+    counters.services.iter().for_each(|service| service.lock_state().loses_response = true);
+    let index = counters.group.save_message(0, "add")["index"].clone();
+    (0..4).for_each(|replica| counters.wait_for_held_result(replica, &index));
+    assert_eq!(counters.group.wait_for_result(0, &index), "2");
 }

@@ -300,6 +300,7 @@ impl EventLoop {
             self.status.missing_ranges.compute_union(&damaged_heights),
         );
         replace_if_changed(&self.upstream.needed_snapshot_height, self.follower.get_needed_snapshot_height());
+        let height = height.min(self.service.get_first_replayed_height());
         self.service.execute_output(ServiceOutput::AllowPruning { height }, &self.writer);
         if self.is_space_low {
             // Its checkpoint is appended only after the status below has told the API that entries are restored.

@@ -21,7 +21,7 @@ use super::{
     Application, ServiceGateway, ServiceHandle, ServiceNotification, ServiceSetupError, ServiceState,
     ServiceStatus, SlotId,
     admission::start_validation,
-    applier::{Applier, ResultHistory},
+    applier::{Applier, LocalSnapshots, ResultHistory},
     findings::{FINDINGS_FILE, Findings},
     grpc::RemoteApplication,
     lock,
@@ -143,6 +143,7 @@ impl Attachment {
             epochs: attachment.epochs.clone(),
             announced_version: None,
             result_history: ResultHistory::default(),
+            local_snapshots: LocalSnapshots::open(&config.data_directory),
             executor: LogExecutor::new(epochs.get_genesis().clone()),
         };
         let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;

@@ -148,6 +148,14 @@ impl ServiceHost {
         self.get_results().inspect(|results| results.record_stated_results(stated, self.has_service()));
     }
 
+    /// For a follower: returns the height below which its service needs no block, also if it loses its state.
+    pub fn get_first_replayed_height(&self) -> u64 {
+        let progress = self.attachment.as_ref().map(|attachment| &attachment.progress);
+        progress.map_or(u64::MAX, |progress| {
+            progress.first_replayed_height.load(std::sync::atomic::Ordering::Relaxed)
+        })
+    }
+
     pub fn get_snapshot_store(&self) -> Arc<SnapshotStore> {
         self.store.clone()
     }

@@ -75,6 +75,8 @@ pub(super) struct Progress {
     /// The event loop has passed on every checkpoint up to this height.
     delivered_height: AtomicU64,
     applied_height: AtomicU64,
+    /// At a follower: a service that loses its state replays the blocks from this height.
+    pub first_replayed_height: AtomicU64,
     is_stopped: AtomicBool,
     /// Whether the applier must not begin a block.
     is_paused: AtomicBool,
@@ -108,6 +110,7 @@ impl Progress {
                 .or(contradiction.map(|found| found.first_height))
                 .unwrap_or(0)
                 .into(),
+            first_replayed_height: 1.into(),
             is_stopped: AtomicBool::default(),
             is_paused: AtomicBool::default(),
             checkpoints: Mutex::default(),

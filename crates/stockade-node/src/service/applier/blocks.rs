@@ -111,7 +111,7 @@ impl Applier {
         parent_timestamp_ms: Option<u64>,
     ) -> Result<(), Outage> {
         let ServiceBlock { height, timestamp_ms, ref entry_replicas, .. } = block.content;
-        self.store_initial_state(&block.summary);
+        self.store_member_snapshot(&block.summary);
         lock(&self.progress.backlog).record_started_block(&block.summary);
         let started_at = Instant::now();
         let outcome = self.execute_block(block)?;

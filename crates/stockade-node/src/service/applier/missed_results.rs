@@ -6,28 +6,22 @@
 //! Rationale: the three sources are tried in the order of their cost. A replay takes up to a snapshot interval.
 
 use std::{
-    fs,
     ops::RangeInclusive,
-    path::PathBuf,
     thread,
     time::{Duration, Instant},
 };
 
 use stockade_results::MAX_UNSYNCED_BLOCKS;
-use stockade_types::{DeliverySummary, HeightRanges};
+use stockade_types::HeightRanges;
 
 use super::{
     Applier, RETRY_DELAY,
     blocks::{describe_store_failure, read_service_block},
 };
-use crate::service::{ServiceState, lock, snapshots::SnapshotStore, state::Outage};
+use crate::service::{ServiceState, lock, state::Outage};
 
-/// Below the data directory. It has the service's state before the log's first message, until a snapshot is certified.
-const INITIAL_STATE_DIRECTORY: &str = "initial-state";
 /// The peers may have crashed too, and need this time to repeat the block.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The first message waits this long for the write of the initial state, which then continues during later blocks.
-const INITIAL_STATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Applier {
     /// Call it for an attached service at `applied_height`. It may leave the service at a lower height.
@@ -137,22 +131,17 @@ impl Applier {
 
     /// Returns whether the service now has a state from which it replays the block at `height`.
     fn restore_state_below(&mut self, height: u64, applied_height: u64) -> Result<bool, Outage> {
-        if let Some(completion) = self.result_history.initial_state_completion.take() {
-            completion.recv().ok();
-        }
+        let local = self.find_local_snapshot();
         let min_height =
             (self.reader.get_first_height() - 1).max(self.find_last_unsupported_height().unwrap_or(0));
-        let (store, path) = (self.store.clone(), self.get_initial_state_path());
-        let initial_store = path.exists().then(|| SnapshotStore::open(path).ok()).flatten();
-        let initial = initial_store.iter().flat_map(|store| {
-            store.list_ids().into_iter().filter_map(move |id| Some((store, store.get_manifest(id)?)))
-        });
-        let certified = self.list_certified_snapshots(0).into_iter().map(|manifest| (&*store, manifest));
-        for (store, manifest) in certified.chain(initial) {
+        let store = self.store.clone();
+        let certified =
+            self.list_certified_snapshots(0).into_iter().map(|manifest| (store.clone(), manifest));
+        for (store, manifest) in certified.chain(local) {
             if !(min_height..height).contains(&manifest.height) {
                 continue;
             }
-            match self.restore_state(store, &manifest) {
+            match self.restore_state(&store, &manifest) {
                 Ok(false) => {}
                 Ok(true) => return Ok(true),
                 // A service that has only failed gets the call again, but one may refuse to go back.
@@ -164,41 +153,5 @@ impl Applier {
             }
         }
         Ok(false)
-    }
-
-    fn get_initial_state_path(&self) -> PathBuf {
-        self.results.data_directory.join(INITIAL_STATE_DIRECTORY)
-    }
-
-    /// Call it before the service applies `block`. A failure costs only the replay.
-    pub(super) fn store_initial_state(&mut self, block: &DeliverySummary) {
-        let is_needed = block.first_index == 0
-            && self.results.prover.get_signer().is_some()
-            && block.message_count > 0
-            && !self.has_service_snapshot(0);
-        // The failure may close the connection, after which this block is attempted again.
-        if !is_needed || std::mem::replace(&mut self.result_history.has_attempted_initial_state, true) {
-            return;
-        }
-        let height = block.height - 1;
-        let mut store_state = || -> Result<_, crate::ServiceError> {
-            let store = SnapshotStore::open(self.get_initial_state_path())?;
-            if store.list_ids().is_empty() {
-                let state = self.application.create_snapshot(height)?;
-                let completion = self.jobs.store_initial_state(store, height, state);
-                completion.recv_timeout(INITIAL_STATE_TIMEOUT).ok();
-                self.result_history.initial_state_completion = Some(completion);
-            }
-            Ok(())
-        };
-        if let Err(error) = store_state() {
-            tracing::warn!(height, %error, "cannot store the service's initial state");
-        }
-    }
-
-    pub(super) fn delete_obsolete_initial_state(&self) {
-        if self.has_service_snapshot(0) {
-            fs::remove_dir_all(self.get_initial_state_path()).ok();
-        }
     }
 }

@@ -13,6 +13,7 @@
 //! Memory: one block with its results, and one [`LogExecutor`] during that execution.
 
 mod blocks;
+mod local_snapshots;
 mod missed_results;
 mod queries;
 mod snapshots;
@@ -21,7 +22,7 @@ pub(super) mod tests;
 mod versions;
 
 use std::{
-    sync::{Arc, Mutex, mpsc},
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -32,7 +33,7 @@ use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
 use stockade_types::{Digest, EpochChain};
 
-pub(super) use self::queries::OVERSIZED_ANSWER;
+pub(super) use self::{local_snapshots::LocalSnapshots, queries::OVERSIZED_ANSWER};
 use super::{
     Application, ServiceState, lock,
     progress::Progress,
@@ -56,9 +57,6 @@ pub(super) struct ResultHistory {
     base_height: u64,
     /// Whether the service was reset after it had diverged, and has restored no snapshot since.
     is_repairing: bool,
-    has_attempted_initial_state: bool,
-    /// It closes once the write of the initial state has ended.
-    initial_state_completion: Option<mpsc::Receiver<()>>,
 }
 
 pub(super) struct Applier {
@@ -79,6 +77,7 @@ pub(super) struct Applier {
     /// What the current connection of the service was last told.
     pub announced_version: Option<u64>,
     pub result_history: ResultHistory,
+    pub local_snapshots: LocalSnapshots,
 }
 
 impl Applier {
@@ -108,9 +107,14 @@ impl Applier {
         }
         let height = self.application.get_applied_height().map_err(describe_error)?;
         let findings = self.progress.get_findings();
-        self.result_history.is_repairing |= height == 0
-            && (findings.diverged_height.or(findings.mismatch_height).is_some()
-                || findings.contradiction.is_some());
+        let is_contradicted = findings.diverged_height.is_some() || findings.contradiction.is_some();
+        let is_repair = height == 0 && (is_contradicted || findings.mismatch_height.is_some());
+        self.result_history.is_repairing |= is_repair;
+        // After a differing replay alone, a follower's snapshot is older than that replay, and may be its only one.
+        if is_repair && (is_contradicted || self.results.prover.get_signer().is_some()) {
+            self.local_snapshots.delete_all();
+        }
+        self.local_snapshots.record_new_connection();
         if height != self.recorder.get_height() {
             self.result_history.base_height = height;
         }
@@ -199,6 +203,7 @@ impl Applier {
             let version_check = self.announce_version(height);
             if version_check.is_ok() {
                 self.answer_queries(height - 1);
+                self.update_follower_snapshot(height - 1);
             }
             // The required checkpoints are added before the applier is resumed.
             let is_paused = self.progress.is_paused();

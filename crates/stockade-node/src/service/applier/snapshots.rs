@@ -38,7 +38,11 @@ impl Applier {
 
     /// A diverged service's snapshot is not signed. Only a required snapshot can fail the call, and it needs no
     /// `timestamp_ms`.
-    pub(super) fn create_due_snapshot(&self, height: u64, timestamp_ms: Option<u64>) -> Result<(), Outage> {
+    pub(super) fn create_due_snapshot(
+        &mut self,
+        height: u64,
+        timestamp_ms: Option<u64>,
+    ) -> Result<(), Outage> {
         let is_allowed =
             |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).get_diverged_height().is_none();
         let checkpoint = self.progress.take_checkpoint(height);
@@ -53,7 +57,9 @@ impl Applier {
         }
         let Some(checkpoint) = checkpoint.filter(is_allowed) else { return Ok(()) };
         self.results.store.sync_results().map_err(describe_store_failure)?;
-        self.delete_obsolete_initial_state();
+        if self.has_service_snapshot(0) && !self.jobs.is_creating() {
+            self.local_snapshots.delete_all();
+        }
         let previous_id = self.store.list_ids().into_iter().rfind(|id| id.height < height);
         let heights = previous_id.map_or(0, |id| id.height) + 1..=height;
         let open_state = || {
@@ -134,6 +140,13 @@ impl Applier {
             if self.load_snapshot(manifest)? {
                 return Ok(());
             }
+        }
+        if self.results.prover.get_signer().is_none()
+            && let Some((store, manifest)) = self.find_local_snapshot()
+            && manifest.height >= min_height
+            && self.restore_state(&store, &manifest)?
+        {
+            return Ok(());
         }
         if blocked_duration >= CERTIFICATE_TIMEOUT
             && manifests.iter().all(|manifest| self.is_restorable(manifest))

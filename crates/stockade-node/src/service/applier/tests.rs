@@ -144,6 +144,7 @@ fn create_applier(
     let (results, _) = Results::start(&config, identity, reader, progress.clone(), notifier.clone()).unwrap();
     let applier = Applier {
         recorder: ResultRecorder::new(results.store.clone()),
+        local_snapshots: LocalSnapshots::open(&results.data_directory),
         results,
         application: service.clone(),
         group_id: Digest::ZERO,

@@ -232,6 +232,10 @@ impl Results {
         lock(&self.held_results).clone()
     }
 
+    pub fn get_expired_height(&self) -> u64 {
+        self.expired_height.load(Ordering::Relaxed)
+    }
+
     pub fn set_expired_height(&self, height: u64) {
         self.expired_height.store(height, Ordering::Relaxed);
     }

@@ -26,6 +26,7 @@ use stockade_replica::{
     ServiceOutput, SnapshotCertification, SnapshotId, SnapshotSource, StorageInput, write_replica_state,
 };
 use stockade_storage::Reader;
+use stockade_types::Digest;
 
 pub(super) use self::retention::Retention;
 pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
@@ -42,9 +43,9 @@ type ServiceBytes = Option<Box<dyn Read + Send>>;
 enum Job {
     Create(Arc<SnapshotSource>, ServiceBytes),
     /// `completion` is dropped at the job's end.
-    StoreInitialState {
-        store: SnapshotStore,
-        height: u64,
+    StoreLocalSnapshot {
+        store: Arc<SnapshotStore>,
+        block: (u64, Digest),
         state: Box<dyn Read + Send>,
         completion: mpsc::Sender<()>,
     },
@@ -123,16 +124,17 @@ impl SnapshotJobs {
         Ok(())
     }
 
-    /// Writes the service's `state` at `height` to `store`. The returned channel closes once that has ended.
-    pub fn store_initial_state(
+    /// Writes the service's `state` after `block`, a height and its summary's digest, in place of the other snapshots of
+    /// `store`. The returned channel closes once that has ended.
+    pub fn store_local_snapshot(
         &self,
-        store: SnapshotStore,
-        height: u64,
+        store: Arc<SnapshotStore>,
+        block: (u64, Digest),
         state: Box<dyn Read + Send>,
     ) -> mpsc::Receiver<()> {
         let (completion, receiver) = mpsc::channel();
         self.pending_count.fetch_add(1, Ordering::Relaxed);
-        self.sender.send(Job::StoreInitialState { store, height, state, completion }).ok();
+        self.sender.send(Job::StoreLocalSnapshot { store, block, state, completion }).ok();
         receiver
     }
 
@@ -163,11 +165,15 @@ impl Worker {
                     self.notifier.send_storage_input(StorageInput::SnapshotInProgress(None));
                     pending_count.fetch_sub(1, Ordering::Relaxed);
                 }
-                Job::StoreInitialState { store, height, state, completion } => {
+                Job::StoreLocalSnapshot { store, block: (height, summary_digest), state, completion } => {
+                    let write_digest =
+                        |output: &mut dyn io::Write| output.write_all(&summary_digest.0).map(|()| 0);
                     let result = ServiceReader::start(state, self.is_stopping.clone())
-                        .and_then(|state| store.create_snapshot(height, |_| Ok(0), Some(Box::new(state))));
-                    if let Err(error) = result {
-                        tracing::warn!(height, %error, "cannot store the service's initial state");
+                        .and_then(|state| store.create_snapshot(height, write_digest, Some(Box::new(state))));
+                    match result.map(|manifest| manifest.compute_id()) {
+                        Ok(new_id) => (store.list_ids().into_iter().filter(|&id| id != new_id))
+                            .for_each(|id| store.delete_snapshot(id)),
+                        Err(error) => tracing::warn!(height, %error, "cannot store the service's state"),
                     }
                     pending_count.fetch_sub(1, Ordering::Relaxed);
                     drop(completion);
@@ -270,7 +276,7 @@ mod tests {
     use std::fs;
 
     use stockade_storage::StorageConfig;
-    use stockade_types::{Digest, PublicKey, encode};
+    use stockade_types::{PublicKey, encode};
 
     use super::*;
 

@@ -354,6 +354,12 @@ impl SnapshotStore {
         Ok(manifest)
     }
 
+    pub fn read_replica_state(&self, manifest: &Arc<SnapshotManifest>) -> io::Result<Bytes> {
+        let id = manifest.compute_id();
+        let file = File::open(self.get_path(id, "data"))?;
+        PartialSnapshot { id, manifest: manifest.clone(), file }.read_replica_state()
+    }
+
     pub fn record_creation_error(&self, height: u64, error: &impl Display) {
         let message = format!("the snapshot at height {height} has failed, which can stop pruning: {error}");
         *lock(&self.creation_error) = Some(message);
