@@ -6,6 +6,7 @@ use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
+    time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,6 +34,8 @@ const DESCRIPTION_FILE: &str = "backup";
 /// Read if the description is damaged. Earlier releases wrote none.
 const DESCRIPTION_COPY_FILE: &str = "backup.copy";
 const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 4);
+/// A follower starts to fetch the results of a block within 4.5 s.
+const FOLLOWER_RESULT_DELAY: Duration = Duration::from_secs(6);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Description {
@@ -77,12 +80,25 @@ pub struct Backup {
 /// Copies the data directory of `source`, whose replica may be running, to the new or empty `output_directory`.
 /// [`Backup::verify`] reports what damage in the source has kept out of it.
 pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<(), RecoveryError> {
+    copy_data_directory(source, output_directory, Duration::ZERO)
+}
+
+/// Like [`create_backup`], but lets a follower fetch the results of the copied blocks first.
+pub fn create_follower_backup(source: &StorageConfig, output_directory: &Path) -> Result<(), RecoveryError> {
+    copy_data_directory(source, output_directory, FOLLOWER_RESULT_DELAY)
+}
+
+fn copy_data_directory(
+    source: &StorageConfig,
+    output_directory: &Path,
+    result_delay: Duration,
+) -> Result<(), RecoveryError> {
     check_output_directory(output_directory)?;
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
     copy_snapshots(&source.directory, output_directory, true, |_| true)?;
     let target = StorageConfig { directory: output_directory.to_owned(), ..source.clone() };
     let CopyReport { signing_state, unread_ends } = copy_log_with_bad_sectors(&source.directory, &target)?;
-    let prepared = signing_state.and_then(|state| state.prepared);
+    let (prepared, copied_at) = (signing_state.and_then(|state| state.prepared), Instant::now());
     copy_snapshots(&source.directory, output_directory, true, |_| true)?;
     let reader = open_copy(output_directory, source.group_id)?.reader;
     let is_certified =
@@ -91,6 +107,7 @@ pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<
     let certified_height =
         certified_height.unwrap_or(reader.get_first_height() - 1).max(reader.get_certified_height());
     delete_snapshots_above(output_directory, certified_height)?;
+    std::thread::sleep(result_delay.saturating_sub(copied_at.elapsed()));
     // A recovery can add the prepared blocks, so the results above the copied log are kept too.
     let results = copy_results(&source.directory, output_directory, u64::MAX)
         .add_context("copy the results in", &source.directory)?;

@@ -44,20 +44,20 @@ mod unverified;
 mod verification;
 
 pub use apply::{ApplyOutcome, apply_plan, apply_plan_with_report};
-pub use backup::{Backup, create_backup};
+pub use backup::{Backup, create_backup, create_follower_backup};
 pub use contents::{ContentReport, describe_losses};
 pub use document::replace_file;
 pub use error::UnverifiedPart;
 pub use error::{BackupPart, RecoveryError};
 pub use executor::LogExecutor;
-pub use member::{LocalMember, adopt_key};
+pub use member::{LocalMember, adopt_key, read_held_ranges};
 pub use merge::{merge_backups, merge_with_stateless_backups};
 pub use output_directory::{mark_backup_complete, mark_backup_incomplete};
 pub use plan::{Plan, PlanOptions, create_plan, select_backup};
 pub use recovery::{Recovery, RecoveryReport, Round, RoundKind};
 pub use report::BackupReport;
 pub use restore::{
-    RestoreReport, restore_backup, restore_member_backup, restore_stateless_backup, restore_trusted_backup,
+    RestoreReport, restore_backup, restore_stateless_backup, restore_trusted_backup, restore_with_policy,
 };
 pub use results::{ResultReport, StoredLog};
 pub use sign::sign_plan;

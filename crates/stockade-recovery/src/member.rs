@@ -35,7 +35,7 @@ impl LocalMember {
 
     /// Returns the heights that the member's log holds.
     pub fn read_held_ranges(&self) -> Result<HeightRanges, RecoveryError> {
-        Ok(LockedDisk::open(&self.storage)?.storage.reader.get_held_ranges())
+        read_held_ranges(&self.storage)
     }
 
     /// Returns the member's entry in the newest of `epochs`, which must have its key.
@@ -55,6 +55,11 @@ impl LocalMember {
             epochs.filter_map(|epoch| Some(epoch.get_member(self.replica)?.public_key)).collect();
         Ok(stockade_storage::rebind_key(&self.storage, &former_keys)?)
     }
+}
+
+/// Returns the heights that the log of a stopped replica or follower holds.
+pub fn read_held_ranges(storage: &StorageConfig) -> Result<HeightRanges, RecoveryError> {
+    Ok(LockedDisk::open(storage)?.storage.reader.get_held_ranges())
 }
 
 /// Lets the data directory of the member's former key vote with the key of the newest known epoch. Returns `false` if

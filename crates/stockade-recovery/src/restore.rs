@@ -1,4 +1,4 @@
-//! Restores one replica from any member's backup.
+//! Restores one replica or follower from any backup of its group.
 //!
 //! An empty directory gets the whole backup, or its [final prefix](crate::final_prefix). A directory with blocks gets those that it lacks below its own newest one,
 //! unless they are older than its retention period.
@@ -10,7 +10,7 @@ use stockade_storage::{LogImport, StorageConfig};
 use stockade_types::{HeightRanges, RECOVERY_VIEW};
 
 use crate::{
-    Backup, LocalMember, RecoveryError, StatelessBackup, UnverifiedPolicy,
+    Backup, RecoveryError, StatelessBackup, UnverifiedPolicy,
     import::{ImportOptions, import_backup},
     locked_disk::LockedDisk,
     proven_log::{LogSource, ProvenLog},
@@ -52,30 +52,23 @@ pub fn restore_trusted_backup(
     restore_with_policy(backup, target, None, UnverifiedPolicy::Allow)
 }
 
-/// Like [`restore_backup`], but adds no block that is older than the `retention_s` of `member` to an existing log.
-pub fn restore_member_backup(
-    backup: &Backup,
-    member: &LocalMember,
-    policy: UnverifiedPolicy,
-) -> Result<RestoreReport, RecoveryError> {
-    restore_with_policy(backup, &member.storage, member.retention_s, policy)
-}
-
-/// Adds the blocks of `stateless` to the log of `member`. It fails for an empty directory, which needs a state.
+/// Adds the blocks of `stateless` to the log in `target`. It fails for an empty directory, which needs a state.
 pub fn restore_stateless_backup(
     stateless: StatelessBackup,
-    member: &LocalMember,
+    target: &StorageConfig,
+    retention_s: Option<u64>,
     policy: UnverifiedPolicy,
 ) -> Result<RestoreReport, RecoveryError> {
-    let disk = LockedDisk::open(&member.storage)?;
+    let disk = LockedDisk::open(target)?;
     if disk.storage.reader.get_stored_height() == 0 {
         return Err(stateless.cause);
     }
-    let added_ranges = add_missing_blocks(&stateless.backup, disk, member.retention_s, policy)?;
-    finish_restore(&stateless.backup, &member.storage, policy, Some(added_ranges))
+    let added_ranges = add_missing_blocks(&stateless.backup, disk, retention_s, policy)?;
+    finish_restore(&stateless.backup, target, policy, Some(added_ranges))
 }
 
-fn restore_with_policy(
+/// Like [`restore_backup`], but adds no block that is older than `retention_s` to an existing log.
+pub fn restore_with_policy(
     backup: &Backup,
     target: &StorageConfig,
     retention_s: Option<u64>,

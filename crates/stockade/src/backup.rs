@@ -8,11 +8,11 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use stockade_node::{NodeConfig, read_key_file};
+use stockade_node::{FollowerSettings, NodeConfig, read_key_file};
 use stockade_recovery::{
     Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, ResultReport, UnverifiedPolicy,
-    create_backup, describe_losses, mark_backup_complete, mark_backup_incomplete, restore_member_backup,
-    restore_stateless_backup,
+    create_backup, create_follower_backup, describe_losses, mark_backup_complete, mark_backup_incomplete,
+    read_held_ranges, restore_stateless_backup, restore_with_policy,
 };
 use stockade_storage::StorageConfig;
 use stockade_types::{EpochChain, GroupFile, PublicKey};
@@ -65,12 +65,18 @@ enum BackupCommand {
         #[command(flatten)]
         format: OutputFormat,
     },
-    /// Fill an empty data directory from any member's backup, or add the backup's blocks to the gaps and the damage of a stopped replica's log
+    /// Fill an empty data directory from any backup, or add the backup's blocks to the gaps and the damage of a stopped replica's or follower's log
     #[command(after_help = "Example:\n  stockade backup restore --config config.toml --backup backup-1")]
     Restore {
-        /// The configuration file of the replica to restore
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
+        /// The configuration file of the replica to restore, or with --data-directory the follower's settings
+        #[arg(long, value_name = "FILE", required_unless_present = "data_directory")]
+        config: Option<PathBuf>,
+        /// The data directory of the follower to restore
+        #[arg(long, value_name = "DIR", requires = "group")]
+        data_directory: Option<PathBuf>,
+        /// The group file, for --data-directory
+        #[arg(long, value_name = "FILE", env = "STOCKADE_GROUP")]
+        group: Option<PathBuf>,
         /// The backup's directory
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
@@ -302,17 +308,45 @@ fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) ->
     Ok(())
 }
 
-fn restore_member(
-    member: &LocalMember,
+/// A stopped replica or follower.
+struct RestoreTarget {
+    storage: StorageConfig,
+    retention_s: Option<u64>,
+    known_epochs: EpochChain,
+}
+
+/// `follower` is a data directory and a group file.
+fn read_target(
+    config_path: Option<&Path>,
+    follower: Option<(PathBuf, PathBuf)>,
+) -> anyhow::Result<RestoreTarget> {
+    if let Some((data_directory, group_file)) = follower {
+        let settings = config_path.map(FollowerSettings::read_from).transpose()?.unwrap_or_default();
+        let known_epochs = GroupFile::read_from(&group_file)?.epochs;
+        let storage = settings.to_storage_config(data_directory, known_epochs.get_group_id())?;
+        return Ok(RestoreTarget { storage, retention_s: settings.snapshots.retention_s, known_epochs });
+    }
+    let config_path = config_path.context("--config or --data-directory is required")?;
+    ensure!(
+        FollowerSettings::read_from(config_path).is_err(),
+        "--config {} has the settings of a follower; also pass its --data-directory and --group",
+        config_path.display()
+    );
+    let LocalMember { storage, retention_s, known_epochs, .. } = load_member(config_path)?.1;
+    Ok(RestoreTarget { storage, retention_s, known_epochs })
+}
+
+fn restore_target(
+    target: &RestoreTarget,
     directory: &Path,
     allows_pruned: bool,
     policy: UnverifiedPolicy,
 ) -> anyhow::Result<RestoreReport> {
-    let opened = OpenedBackup::open(directory, &member.known_epochs);
+    let opened = OpenedBackup::open(directory, &target.known_epochs);
     let backup = match opened.with_context(|| format!("--backup {}", directory.display()))? {
         OpenedBackup::Usable(backup) => backup,
         OpenedBackup::Stateless(backup) => {
-            return Ok(restore_stateless_backup(backup, member, policy)?);
+            return Ok(restore_stateless_backup(backup, &target.storage, target.retention_s, policy)?);
         }
     };
     let report = backup.verify()?;
@@ -323,15 +357,15 @@ fn restore_member(
     // An empty replica fetches the history from one holder, but those below a stored log then stay unconfirmed.
     ensure!(
         first_height == 1
-            || member.retention_s.is_some()
+            || target.retention_s.is_some()
             || allows_pruned
-            || !member.read_held_ranges()?.is_empty(),
+            || !read_held_ranges(&target.storage)?.is_empty(),
         "the backup starts at height {first_height}, or has a gap below it, but the replica has no snapshots.retention_s \
          and must keep every block; it would be ready before it has the earlier ones. Restore a complete backup, or \
          start the replica on an empty directory while a member with the complete history runs. \
          --allow-pruned accepts the gap"
     );
-    Ok(restore_member_backup(&backup, member, policy)?)
+    Ok(restore_with_policy(&backup, &target.storage, target.retention_s, policy)?)
 }
 
 fn print_restore_report(
@@ -384,18 +418,27 @@ fn read_source(
 pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
     match arguments.command {
         BackupCommand::Create { config, data_directory, group, output_directory, format } => {
+            let create = if data_directory.is_some() { create_follower_backup } else { create_backup };
             let (source, epochs) = read_source(config, data_directory.zip(group))?;
-            fill_backup_directory(&output_directory, || Ok(create_backup(&source, &output_directory)?))?;
+            fill_backup_directory(&output_directory, || Ok(create(&source, &output_directory)?))?;
             verify_backup(&output_directory, &epochs, format)
         }
         BackupCommand::Verify { group, backup, format } => {
             verify_backup(&backup, &group.read_epochs()?, format)
         }
-        BackupCommand::Restore { config, backup, allow_pruned, allow_unverified_state, format } => {
-            let (_, member) = load_member(&config)?;
+        BackupCommand::Restore {
+            config,
+            data_directory,
+            group,
+            backup,
+            allow_pruned,
+            allow_unverified_state,
+            format,
+        } => {
+            let target = read_target(config.as_deref(), data_directory.zip(group))?;
             let policy = select_unverified_policy(allow_unverified_state);
-            let report = restore_member(&member, &backup, allow_pruned, policy)?;
-            print_restore_report(&member.storage.directory, &report, format)?;
+            let report = restore_target(&target, &backup, allow_pruned, policy)?;
+            print_restore_report(&target.storage.directory, &report, format)?;
             let losses = describe_losses(&report.results.lost_results, &report.missing_files);
             ensure!(
                 losses.is_empty(),

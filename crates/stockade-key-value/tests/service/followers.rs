@@ -180,3 +180,24 @@ fn follower_prunes_only_below_a_snapshot_of_its_service() {
     wait_until("the service has its state again", || service.lock_state().total == total);
     assert!(service.lock_state().restored_height.is_some());
 }
+
+/// Returns a follower whose service gives no results, and which has just copied the first result of its group.
+fn start_copying_follower() -> (CounterGroup, Node) {
+    let (counters, service) = (CounterGroup::start(|_| {}), Arc::<Counter>::default());
+    service.lock_state().omits_results = true;
+    let follower = counters.group.start_follower(service);
+    counters.wait_for_held_result(FOLLOWER, &counters.save_with_result(0..4));
+    (counters, follower)
+}
+
+#[test]
+fn follower_copies_the_newest_results_before_it_stops() {
+    let (counters, follower) = start_copying_follower();
+    let index = counters.save_with_result(0..4).as_u64().unwrap();
+    wait_until("the follower has the message", || {
+        counters.group.get_status(FOLLOWER)["message_count"].as_u64() > Some(index)
+    });
+    drop(follower);
+    let inspection = stockade_results::inspect_results(&counters.group.get_path().join("follower")).unwrap();
+    assert!(inspection.indexes.proven.contains_height(index));
+}

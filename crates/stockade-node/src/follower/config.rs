@@ -10,6 +10,7 @@ use std::{
 
 use serde::Deserialize;
 use stockade_client::ClientTlsConfig;
+use stockade_storage::StorageConfig;
 use stockade_types::{Digest, MAX_TOML_FILE_BYTES, PublicKey, ReplicaId, parse_toml, read_text_file};
 
 use crate::{
@@ -60,6 +61,23 @@ impl FollowerSettings {
         let mut table: toml::Table = parse_toml(DEFAULT_SETTINGS)?;
         merge_tables(&mut table, &parse_toml(text)?);
         Ok(parse_toml(&toml::to_string(&table)?)?)
+    }
+
+    /// Returns the storage of a follower with these settings, for a tool that opens it while the follower is stopped.
+    pub fn to_storage_config(
+        &self,
+        data_directory: PathBuf,
+        group_id: Digest,
+    ) -> Result<StorageConfig, ConfigError> {
+        let config = FollowerConfig {
+            group_file: PathBuf::new(),
+            data_directory,
+            api_listen_address: SocketAddr::from(([127, 0, 0, 1], 1)),
+            upstreams: Vec::new(),
+            upstream_tls: None,
+            settings: self.clone(),
+        };
+        Ok(config.to_node_config(group_id)?.to_storage_config(FOLLOWER_KEY))
     }
 
     /// Resolves the paths in the file against its directory.

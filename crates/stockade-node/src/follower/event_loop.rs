@@ -15,7 +15,10 @@ use stockade_replica::{Follower, Output, Protocol, ResultGroup, ServiceOutput, S
 use stockade_results::ResultClaims;
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
 use stockade_types::{DeliverySummary, HeightRanges, ReceiptError, ResultPeers};
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
 
 use super::{
     FollowerStatus,
@@ -31,6 +34,8 @@ const NODE_STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// While every source fails, each round would otherwise log each failure again.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// A stop waits this long for the results of the newest blocks.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct EventLoop {
     follower: Follower,
@@ -108,14 +113,22 @@ impl EventLoop {
             }
         }
         let mut notifications = forward_notifications(notifications)?;
+        // It takes no further block once a stop waits for the results.
+        let mut result_fetch: Option<(Instant, oneshot::Receiver<()>)> = None;
         loop {
+            if let Some((deadline, completion)) = &mut result_fetch
+                && (Instant::now() >= *deadline
+                    || completion.try_recv() != Err(oneshot::error::TryRecvError::Empty))
+            {
+                return Ok(());
+            }
             self.execute_outputs();
             if Instant::now() >= self.status_deadline {
                 self.publish_status();
             }
             let is_congested =
                 self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES || self.api.is_event_queue_full();
-            let deadline = if is_congested {
+            let deadline = if is_congested || result_fetch.is_some() {
                 Instant::now() + BACK_PRESSURE_POLL_INTERVAL
             } else {
                 self.status_deadline
@@ -124,12 +137,16 @@ impl EventLoop {
                 biased;
                 Some(notification) = notifications.recv() => {
                     if self.handle_notification(notification)?.is_break() {
-                        return Ok(());
+                        if result_fetch.is_some() || self.result_claims.is_empty() || !self.upstream.is_confirmed() {
+                            return Ok(());
+                        }
+                        let height = self.follower.get_ledger_state().head.height;
+                        result_fetch = Some((Instant::now() + STOP_TIMEOUT, self.service.fetch_newest_results(height)?));
                     }
                 }
                 Some(report) = inputs.reports.recv() => self.handle_report(report)?,
                 token = self.api.wait_for_barrier_request() => replace_if_changed(&self.upstream.barrier_token, token),
-                Some(input) = inputs.log.recv(), if !is_congested && !self.is_space_low => self.handle_input(input)?,
+                Some(input) = inputs.log.recv(), if !is_congested && !self.is_space_low && result_fetch.is_none() => self.handle_input(input)?,
                 () = tokio::time::sleep_until(deadline) => {}
             }
         }

@@ -156,6 +156,18 @@ impl ServiceHost {
         })
     }
 
+    /// For a follower whose log ends at `height`. The channel closes after one attempt.
+    pub fn fetch_newest_results(&self, height: u64) -> std::io::Result<tokio::sync::oneshot::Receiver<()>> {
+        let (completion, receiver) = tokio::sync::oneshot::channel();
+        if let Some(results) = self.get_results().cloned() {
+            super::spawn_thread("newest-results", move || {
+                results.wait_for_newest_results(height);
+                drop(completion);
+            })?;
+        }
+        Ok(receiver)
+    }
+
     pub fn get_snapshot_store(&self) -> Arc<SnapshotStore> {
         self.store.clone()
     }

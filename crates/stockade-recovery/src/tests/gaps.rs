@@ -270,7 +270,9 @@ fn restores_only_the_kept_blocks_of_a_backup_whose_end_a_recovery_has_abandoned(
     let Ok(OpenedBackup::Stateless(abandoned)) = OpenedBackup::open(&directory, recovery.get_epochs()) else {
         panic!("an abandoned backup is usable");
     };
-    let report = restore_stateless_backup(abandoned, &member, UnverifiedPolicy::Refuse).unwrap();
+    let report =
+        restore_stateless_backup(abandoned, &member.storage, member.retention_s, UnverifiedPolicy::Refuse)
+            .unwrap();
     assert_eq!(
         (report.added_ranges, report.omitted_ranges),
         (create_ranges([[1, 5]]), create_ranges([[12, 14]]))
@@ -315,7 +317,13 @@ fn restores_no_expired_block_into_the_log_of_a_pruning_member() {
         let (fixture, chain, _) = create_pruned_backup();
         let archive_backup = fixture.write_disk(1, list_records(&chain[..5], &[]), None);
         let member = LocalMember { retention_s, ..fixture.get_member(0) };
-        let report = restore_member_backup(&archive_backup, &member, UnverifiedPolicy::Refuse).unwrap();
+        let report = restore_with_policy(
+            &archive_backup,
+            &member.storage,
+            member.retention_s,
+            UnverifiedPolicy::Refuse,
+        )
+        .unwrap();
         assert_eq!(report.held_ranges, (first_height..=9).into(), "retention_s={retention_s:?}");
         assert_eq!(report.omitted_ranges.count_heights(), first_height - 1);
     }

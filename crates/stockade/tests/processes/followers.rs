@@ -390,6 +390,33 @@ fn follower_keeps_what_the_members_prune_and_returns_it_through_a_backup() {
 }
 
 #[test]
+fn follower_that_is_the_only_archive_is_restored_from_its_own_backup() {
+    let mut group = Group::start(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    group.start_follower(FOLLOWER, "");
+    let reply = save_expiring_message(&group, b"archived");
+    let height = reply["height"].as_u64().unwrap();
+    wait_until("every member has pruned the message", || {
+        post_large_message(&group);
+        (0..REPLICA_COUNT).all(|replica| fetch_status_number(&group, replica, "first_height") > height)
+    });
+    group.back_up_follower(FOLLOWER, "backup");
+    group.stop_replica(FOLLOWER, Signal::SIGKILL);
+    let path = group.get_path().to_owned();
+    delete_data(&group, FOLLOWER);
+    fs::write(path.join("settings.toml"), "[snapshots]\nsegment_bytes = 1048576").unwrap();
+    let command = "backup restore --config settings.toml --backup backup";
+    assert_command_fails(&path, command, "settings of a follower");
+    let command = format!("{command} --group group.toml --data-directory replica-{FOLLOWER}/data");
+    for was_empty in [true, false] {
+        assert_eq!(run_json_command(&path, &command)["was_empty"], was_empty);
+        group.start_follower(FOLLOWER, "--config settings.toml");
+        wait_until_served(&group, FOLLOWER, &reply);
+        wait_until_served(&group, FOLLOWER, &group.save_message(0, &create_request(b"after the restore")));
+        assert!(group.stop_replica(FOLLOWER, Signal::SIGTERM));
+    }
+}
+
+#[test]
 fn follower_with_retention_prunes_and_restarts() {
     let mut group = start_group_with_archive_and_options("--parameter block_interval_ms=5");
     let settings = "\u{feff}[snapshots]\r\nretention_s = 0\r\nsegment_bytes = 1048576\r\n";

@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_results::SignerGoal;
+use stockade_results::{SignerGoal, get_window};
 use stockade_types::{HeightRanges, is_bug_planted};
 
 use super::{QUORUM_TIMEOUT, Results, fetch_queue::FetchEvent};
@@ -70,6 +70,17 @@ impl Results {
         }
         while self.progress.is_running() && self.fetch_queue.has_demand(height) {
             thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Blocks until one attempt has ended for each block up to `height` that may not have been inspected yet.
+    pub fn wait_for_newest_results(&self, height: u64) {
+        // The members' services need this time for the newest block.
+        thread::sleep(QUORUM_TIMEOUT);
+        self.reader.wait_for_height(height, QUORUM_TIMEOUT);
+        let previous_height = get_window(height).start().saturating_sub(1);
+        for height in [height, previous_height].into_iter().filter(|&height| height > 0) {
+            self.wait_for_demand(height);
         }
     }
 
