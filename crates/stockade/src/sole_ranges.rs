@@ -1,15 +1,26 @@
 //! Which blocks and results the group would lose with one replica's disk.
 //!
 //! Invariant: a block has another copy only at a member that has answered, is not draining, states that the block is
-//! intact, and keeps it permanently if the replica does. A member's statement is not verified.
+//! intact, and keeps it permanently if the replica does.
+//! If at most `f` members state a copy, each must supply a random sample of those blocks, with their proofs.
 //! A result needs `f + 1` such copies, which can sign it whatever becomes of its stored proofs.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use stockade_client::Client;
 use stockade_node::HeldHistory;
 use stockade_types::{HeightRanges, MemberSet, ReplicaId};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::timeout};
+
+/// A member that lacks a tenth of the blocks passes with a probability of 0.1%.
+const SAMPLE_BLOCK_COUNT: usize = 64;
+const MAX_CONCURRENT_READS: usize = 4;
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// A further member's statement can make the samples unnecessary.
+const STATEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Two members determine their expired heights at different times, which differ by at most this many blocks.
+const MAX_EXPIRY_SKEW_BLOCKS: u64 = 256;
 
 /// Returns what a replica that does not answer may hold.
 pub fn create_complete_archive() -> HeldHistory {
@@ -113,27 +124,143 @@ pub fn get_min_result_copies(client: &Client) -> usize {
     client.get_epochs().get_newest().thresholds.one_honest
 }
 
+/// What the other members hold.
+#[derive(Default)]
+pub struct Copies {
+    /// A member that has failed to supply a block holds nothing here.
+    pub histories: BTreeMap<ReplicaId, HeldHistory>,
+    /// One sentence for each such member.
+    pub failures: String,
+    checked_members: MemberSet,
+}
+
+impl Copies {
+    /// Returns the blocks of `members` that the unchecked `holder` must have, and that at most `f` members state.
+    fn list_doubtful_heights(
+        &self,
+        holder: ReplicaId,
+        members: &[HeldHistory],
+        one_honest: usize,
+    ) -> HeightRanges {
+        let Some(history) = self.histories.get(&holder).filter(|_| !self.checked_members.contains(holder))
+        else {
+            return HeightRanges::default();
+        };
+        let get_last_height = |history: &HeldHistory| history.held_ranges.get_last_height().unwrap_or(0);
+        // A ready holder must have every block that a correct member has.
+        let reached = self.histories.values().map(|history| 0..=get_last_height(history));
+        let group_height = HeightRanges::from_overlaps(reached, one_honest).get_last_height().unwrap_or(0);
+        let mut heights = HeightRanges::default();
+        for member in members {
+            let covered =
+                Vec::from_iter(self.histories.values().map(|other| list_covered_heights(other, member)));
+            let corroborated =
+                HeightRanges::from_overlaps(covered.iter().flat_map(HeightRanges::iter_ranges), one_honest);
+            let max_expired_height = member
+                .retention_s
+                .map_or(0, |_| member.expired_height.saturating_add(MAX_EXPIRY_SKEW_BLOCKS));
+            let expired_height = history.expired_height.min(max_expired_height);
+            let last_height = match get_last_height(member) {
+                u64::MAX => group_height.max(get_last_height(history)),
+                last_height => last_height,
+            };
+            let stated =
+                list_sole_ranges(member, []).compute_intersection(&list_covered_heights(history, member));
+            let stated =
+                stated.compute_intersection(&(expired_height.saturating_add(1)..=last_height).into());
+            heights.extend(stated.compute_difference(&corroborated).iter_ranges());
+        }
+        heights
+    }
+
+    fn has_doubtful_heights(&self, members: &[HeldHistory], one_honest: usize) -> bool {
+        self.histories
+            .keys()
+            .any(|&holder| !self.list_doubtful_heights(holder, members, one_honest).is_empty())
+    }
+
+    /// `read_block` fetches and verifies the block at a height from one member.
+    async fn check_statements<F: Future<Output = Result<(), String>>>(
+        &mut self,
+        members: &[HeldHistory],
+        one_honest: usize,
+        read_block: impl Fn(ReplicaId, u64) -> F,
+    ) {
+        for holder in Vec::from_iter(self.histories.keys().copied()) {
+            let heights = self.list_doubtful_heights(holder, members, one_honest);
+            if heights.is_empty() {
+                continue;
+            }
+            self.checked_members.insert(holder);
+            let read_sample = |height| read_block(holder, height).map_err(move |cause| (height, cause));
+            let reads =
+                stream::iter(draw_sample(&heights)).map(read_sample).buffer_unordered(MAX_CONCURRENT_READS);
+            if let Err((height, cause)) = reads.try_collect::<()>().await {
+                self.failures += &format!(
+                    ". Replica {holder} states a copy, but has not supplied block {height}: {cause}"
+                );
+                let empty = HeldHistory { held_ranges: HeightRanges::default(), ..create_complete_archive() };
+                self.histories.insert(holder, empty);
+            }
+        }
+    }
+}
+
+/// Returns the first of `heights`, which a pruning member lacks, and random others up to [`SAMPLE_BLOCK_COUNT`].
+fn draw_sample(heights: &HeightRanges) -> Vec<u64> {
+    let (mut remaining, mut sample, mut offset) = (heights.clone(), Vec::new(), 0);
+    while sample.len() < SAMPLE_BLOCK_COUNT {
+        let find_height = |range: std::ops::RangeInclusive<u64>| {
+            let height = range.start().checked_add(offset).filter(|height| range.contains(height));
+            offset = offset.saturating_sub((range.end() - range.start()).saturating_add(1));
+            height
+        };
+        let Some(height) = remaining.iter_ranges().find_map(find_height) else { break };
+        remaining.remove_range(height..=height);
+        sample.push(height);
+        offset = rand::random_range(0..remaining.count_heights().max(1));
+    }
+    sample
+}
+
+async fn read_block(client: Client, holder: ReplicaId, height: u64) -> Result<(), String> {
+    let read = async { client.subscribe_blocks(holder, height..=height).await?.receive_block().await };
+    let outcome =
+        timeout(READ_TIMEOUT, read).await.map_err(|_| format!("no answer within {READ_TIMEOUT:?}"))?;
+    outcome.map(drop).map_err(|failure| failure.detail.to_string())
+}
+
 /// Asks `replicas` for their histories, and stops once those leave no sole range and no needed result at any of `members`.
-pub async fn fetch_copies(
-    client: &Client,
-    replicas: MemberSet,
-    members: &[HeldHistory],
-) -> BTreeMap<ReplicaId, HeldHistory> {
+pub async fn fetch_copies(client: &Client, replicas: MemberSet, members: &[HeldHistory]) -> Copies {
     let start_fetch = |replica| {
         let fetch = fetch_history(client.clone(), replica);
         async move { Some((replica, fetch.await?)) }
     };
-    let (mut fetches, mut copies) = (JoinSet::from_iter(replicas.iter().map(start_fetch)), BTreeMap::new());
-    let is_needed = |member, copies: &BTreeMap<_, _>| {
-        !list_sole_ranges(member, copies.values()).is_empty()
-            || !list_needed_results(member, copies.values(), get_min_result_copies(client)).is_empty()
-    };
-    while members.iter().any(|member| is_needed(member, &copies))
-        && let Some(answer) = fetches.join_next().await
-    {
-        copies.extend(answer.ok().flatten());
+    let (mut fetches, mut copies) = (JoinSet::from_iter(replicas.iter().map(start_fetch)), Copies::default());
+    let one_honest = get_min_result_copies(client);
+    loop {
+        let is_needed = members.iter().any(|member| {
+            !list_sole_ranges(member, copies.histories.values()).is_empty()
+                || !list_needed_results(member, copies.histories.values(), one_honest).is_empty()
+        });
+        let is_doubtful = copies.has_doubtful_heights(members, one_honest);
+        let answer = match (is_needed, is_doubtful) {
+            (true, _) => fetches.join_next().await,
+            (false, true) => timeout(STATEMENT_TIMEOUT, fetches.join_next()).await.unwrap_or_default(),
+            (false, false) => None,
+        };
+        match answer {
+            Some(answer) => copies.histories.extend(answer.ok().flatten()),
+            None if is_doubtful => {
+                copies
+                    .check_statements(members, one_honest, |holder, height| {
+                        read_block(client.clone(), holder, height)
+                    })
+                    .await
+            }
+            None => return copies,
+        }
     }
-    copies
 }
 
 #[cfg(test)]
@@ -226,13 +353,48 @@ mod tests {
         }
     }
 
+    /// Returns the sole ranges of an archive, and the number of blocks read. Of `others`, only the first can supply blocks
+    /// below height 1,900.
+    async fn check_copies(others: &[Value]) -> (String, usize) {
+        let histories = (0..).map(ReplicaId::from_index).zip(others.iter().map(create_history)).collect();
+        let (mut copies, members) = (Copies { histories, ..Copies::default() }, [create_history(&json!({}))]);
+        let read_count = std::cell::Cell::new(0);
+        let read_block = |holder: ReplicaId, height| {
+            read_count.set(read_count.get() + 1);
+            std::future::ready(
+                (holder.to_index() == 0 || height >= 1_900).then_some(()).ok_or("pruned".to_owned()),
+            )
+        };
+        while copies.has_doubtful_heights(&members, 2) {
+            copies.check_statements(&members, 2, read_block).await;
+        }
+        (list_sole_ranges(&members[0], copies.histories.values()).to_string(), read_count.get())
+    }
+
     /// The third member states blocks that it lacks.
-    #[test]
-    #[should_panic(expected = "one unverified claim releases the only copy")]
-    fn claim_of_one_hostile_member_does_not_release_the_only_archive() {
+    #[tokio::test]
+    async fn claim_of_one_hostile_member_does_not_release_the_only_archive() {
         let pruning = json!({"retention_s": 60, "held_ranges": [[1_900, 2_000]], "expired_height": 1_899});
-        let others = [&pruning, &pruning, &json!({})].map(create_history);
-        let sole_ranges = list_sole_ranges(&create_history(&json!({})), &others);
-        assert!(!sole_ranges.is_empty(), "one unverified claim releases the only copy");
+        for claim in [
+            json!({}),
+            json!({"held_ranges": [[1, 1]]}),
+            json!({"held_ranges": [[1, u64::MAX]]}),
+            json!({"expired_height": u64::MAX}),
+        ] {
+            let others = [pruning.clone(), pruning.clone(), claim];
+            assert_eq!(check_copies(&others).await.0, "1 to 2000", "{others:?}");
+        }
+        assert_eq!(
+            check_copies(&[json!({}), pruning.clone(), pruning.clone()]).await,
+            ("none".into(), SAMPLE_BLOCK_COUNT)
+        );
+        assert_eq!(check_copies(&[json!({}), pruning, json!({})]).await, ("none".into(), 0));
+    }
+
+    #[test]
+    fn sample_has_distinct_heights_and_all_of_a_small_set() {
+        let mut sample = draw_sample(&[3..=5, 9..=9, u64::MAX..=u64::MAX].into_iter().collect());
+        sample.sort_unstable();
+        assert_eq!(sample, [3, 4, 5, 9, u64::MAX]);
     }
 }

@@ -169,9 +169,8 @@ fn pruning_follower_fetches_the_blocks_again_for_a_service_without_a_snapshot() 
 #[test]
 fn follower_prunes_only_below_a_snapshot_of_its_service() {
     let (mut counters, follower, service) = prune_follower_without_snapshot(false);
-    let last_index =
-        (0..300).map(|_| counters.group.save_message(0, &"x".repeat(10_000))).last().unwrap()["index"]
-            .as_u64();
+    (0..300).for_each(|_| _ = counters.group.save_message(0, &"x".repeat(10_000)));
+    let last_index = counters.group.save_message(0, "add")["index"].as_u64();
     wait_until("the service has the messages", || Some(service.lock_state().total) > last_index);
     drop(follower);
     counters.nodes = Default::default();

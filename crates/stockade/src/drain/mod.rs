@@ -30,7 +30,7 @@ use crate::{
     client::{TlsOptions, block_on, parse_seconds},
     group_update::read_stored_epochs,
     output::{OutputFormat, format_ids},
-    sole_ranges::{fetch_copies, list_sole_ranges},
+    sole_ranges::{Copies, fetch_copies, list_sole_ranges},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -83,6 +83,9 @@ struct DrainResult {
     /// How many members have stated their blocks.
     #[serde(skip)]
     answer_count: usize,
+    /// See [`Copies::failures`].
+    #[serde(skip)]
+    copy_failures: String,
     /// See [`check_removed_replica`]. `None` for a member.
     #[serde(skip)]
     dependent_archives: Option<Vec<ReplicaId>>,
@@ -121,7 +124,8 @@ impl DrainResult {
             ),
             answer_count => format!(
                 "--discard-disk would lose the blocks {ranges}: none of the {answer_count} members that answer keeps them intact \
-                 for as long, apart from any that are draining. Let an archive fetch them, or back up this replica"
+                 for as long, apart from any that are draining. Let an archive fetch them, or back up this replica{}",
+                self.copy_failures
             ),
         }),
         self.needed_results.as_ref().filter(|indexes| !indexes.is_empty() && self.answer_count > 0).map(|indexes| {
@@ -177,7 +181,9 @@ impl DrainCommand {
             let membership = client.get_epochs().get_newest().clone();
             let others = membership.epoch.members.iter().filter(|member| member.public_key != public_key);
             let others: MemberSet = others.map(|member| member.replica).collect();
-            let histories = &fetch_copies(&client, others, std::slice::from_ref(&history)).await;
+            let Copies { histories, failures, .. } =
+                &fetch_copies(&client, others, std::slice::from_ref(&history)).await;
+            result.copy_failures.clone_from(failures);
             result.sole_ranges = Some(list_sole_ranges(&history, histories.values()));
             let own_id = (membership.members - others).iter().next();
             let copies = MemberCopies { client: &client, own_id, others, histories };
@@ -235,6 +241,7 @@ impl DrainCommand {
                 needed_results: None,
                 unprovable_results: HeightRanges::default(),
                 answer_count: 0,
+                copy_failures: String::new(),
                 dependent_archives: None,
             };
             if is_unlinked || discard_disk {

@@ -9,8 +9,8 @@ use tokio::task::JoinSet;
 use crate::{
     output::format_replicas,
     sole_ranges::{
-        create_complete_archive, fetch_copies, fetch_history, get_min_result_copies, list_needed_results,
-        list_sole_ranges,
+        Copies, create_complete_archive, fetch_copies, fetch_history, get_min_result_copies,
+        list_needed_results, list_sole_ranges,
     },
 };
 
@@ -40,7 +40,8 @@ pub async fn check_history(
     let assume_history =
         |answer: &Option<HeldHistory>| answer.clone().unwrap_or_else(create_complete_archive);
     let histories: Vec<_> = answers.iter().map(|(_, answer)| assume_history(answer)).collect();
-    let copies = fetch_copies(client, members - departing, &histories).await;
+    let Copies { histories: copies, failures, .. } =
+        fetch_copies(client, members - departing, &histories).await;
 
     let (mut warnings, mut unreachable) = (Vec::new(), Vec::new());
     for ((replica, answer), history) in answers.iter().zip(&histories) {
@@ -71,7 +72,7 @@ pub async fn check_history(
             let warning = format!(
                 "replica {replica} states that it is the only {role} of the blocks {ranges}, apart from any that are draining \
                  or have them damaged, and no member can fetch them from it after the change. Wait until another archive has \
-                 them, let a replica without snapshots.retention_s fetch them first with --add-learner, or back up replica {replica}"
+                 them, let a replica without snapshots.retention_s fetch them first with --add-learner, or back up replica {replica}{failures}"
             );
             ensure!(has_learner, warning);
             warnings.push(warning);
