@@ -345,6 +345,11 @@ fn archive_outruns_the_pruning_of_its_gap() {
     Model::with_one_archive(FIRST_RACE_SEED).run_pruning_race();
 }
 
+#[test]
+fn members_keep_the_gap_of_an_archive_whose_link_only_has_the_rate_of_the_log() {
+    Model::with_one_archive(FIRST_RACE_SEED).run_pinned_race();
+}
+
 /// A hostile holder's false records use the link that the archive needs.
 #[test]
 fn archive_outruns_the_pruning_of_its_gap_beside_a_hostile_holder() {

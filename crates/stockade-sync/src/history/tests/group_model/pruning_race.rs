@@ -3,7 +3,7 @@
 //! Invariant: it gets every block that the correct members still held [`MAX_LOST_BLOCKS`] above their pruning when it
 //! reached the head.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use stockade_types::{HeightRanges, ReplicaId};
 
@@ -35,7 +35,8 @@ impl Model {
         processes.map(|process| process.reader.get_lowest_height()).max().unwrap()
     }
 
-    pub(super) fn run_pruning_race(&mut self) {
+    /// Starts the archive after the outage, with a downlink of `rate_percent` of the log's rate. Returns the log's height.
+    fn return_after_outage(&mut self, rate_percent: u64) -> u64 {
         self.run_for(Duration::from_secs(1));
         let (started_at, archive_height) = (self.now, self.history.get_height());
         self.stop_member(0);
@@ -45,9 +46,20 @@ impl Model {
         let batches = self.history.blocks[archive_height as usize..].iter().flat_map(|(_, batches)| batches);
         let bytes_per_s =
             batches.map(|batch| batch.len() as u64).sum::<u64>() / (self.now - started_at).as_secs();
-        self.network.set_downlink(ReplicaId::from_index(0), bytes_per_s * 5 / 2);
-        let last_height = self.history.get_height();
+        self.network.set_downlink(ReplicaId::from_index(0), bytes_per_s * rate_percent / 100);
         self.start_member(0);
+        self.history.get_height()
+    }
+
+    /// The archive gets every block that the others held a second after its start, although they prune faster than it copies.
+    pub(super) fn run_pinned_race(&mut self) {
+        let last_height = self.return_after_outage(100);
+        self.run_for(Duration::from_secs(1));
+        self.check_held_heights(self.find_pruning_height()..=last_height);
+    }
+
+    pub(super) fn run_pruning_race(&mut self) {
+        let (started_at, last_height) = (self.now + Duration::from_secs(1), self.return_after_outage(250));
         while self.members[0].get_height() < Some(self.history.get_height() - 4) {
             assert!(self.now - started_at < SETTLING_TIMEOUT, "the archive stays behind, seed={}", self.seed);
             self.run_for(STEP_DURATION);
@@ -59,6 +71,10 @@ impl Model {
         self.run_for(duration);
         self.stop_member(0);
         self.start_member(0);
+        self.check_held_heights(expected_heights);
+    }
+
+    fn check_held_heights(&mut self, expected_heights: RangeInclusive<u64>) {
         self.run_to_convergence();
         let held_heights = self.members[0].process.as_ref().unwrap().reader.get_held_ranges();
         let lost_heights = HeightRanges::from(expected_heights).compute_difference(&held_heights);
