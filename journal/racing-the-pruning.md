@@ -53,5 +53,19 @@ The table has the lost messages on processes, with one figure per run on a busy 
 | Upward, from 64 blocks in flight | 3,784 | Many; not counted |
 | Upward, from 32 blocks in flight | 56, 329 | 64, 168 |
 
-What remains is lost at the bottom of windows, while the archive runs level with the pruning. A pin at the holders, or a pause of the archive's votes, would end that. Neither was built.
-Of 60 seeds of the model's race, 2 still lose blocks, as did only seeds with a hostile holder before the last change.
+What remains is lost at the bottom of windows, while the archive runs level with the pruning. Of 60 seeds of the model's race, 2 lost blocks, as did only seeds with a hostile holder before the last change.
+
+## The pin
+
+An archive now states the first height that it needs, and the holders keep the expired blocks from there on. Only the chosen options were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who decides what is needed | The archive | The holder, from the archive's held ranges: a gap that nobody can prove would pin for good, and results have no heights there |
+| The bound | As many expired blocks as unexpired ones, and none without spare space | 60 s, like a snapshot's pin: a copy at `s` times the log's rate falls behind by `1 / s - 1` periods, which can be hours |
+| Several archives | The lowest statement counts | Turns, as for snapshots: blocks are nested, so one pin serves all |
+| The end | One to two minutes after the last statement | At once: a lost link or a restart would delete everything that was kept |
+
+A hostile member can double every member's retention while space is spare. When that space ends, the snapshot's pin ends too, for a moment.
+In the model, an archive whose link has just the log's rate now gets every block that the others held a second after its start. Without the pin it lost over 100 of 600.
+Followers send no inventories, so they cannot pin.

@@ -132,10 +132,10 @@ impl Applier {
     /// Call it before the service applies `block`. A failure costs only the replay.
     pub(super) fn store_member_snapshot(&mut self, block: &DeliverySummary) {
         let (local, height) = (&mut self.local_snapshots, block.height - 1);
+        // An attempt that has closed the connection itself is not repeated.
+        local.has_new_connection &= local.attempted_height != Some(height);
         let is_due = local.attempted_height.is_none()
-            || (local.has_new_connection
-                && local.attempted_height != Some(height)
-                && local.attempt_count < MAX_MEMBER_ATTEMPTS);
+            || (local.has_new_connection && local.attempt_count < MAX_MEMBER_ATTEMPTS);
         // The certifications of the stored snapshots are unknown just after a start.
         if is_due
             && block.message_count > 0

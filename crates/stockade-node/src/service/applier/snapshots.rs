@@ -129,7 +129,7 @@ impl Applier {
         &mut self,
         min_height: u64,
         blocked_duration: Duration,
-        outage: Outage,
+        mut outage: Outage,
     ) -> Result<(), Outage> {
         // The service could not continue from a snapshot that a block of an unsupported version follows.
         let min_height = (min_height.max(self.reader.get_first_height() - 1))
@@ -144,9 +144,13 @@ impl Applier {
         if self.results.prover.get_signer().is_none()
             && let Some((store, manifest)) = self.find_local_snapshot()
             && manifest.height >= min_height
-            && self.restore_state(&store, &manifest)?
         {
-            return Ok(());
+            match self.restore_state(&store, &manifest) {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                // It may be damaged or of another service, so the members are asked too.
+                Err(failure) => outage = failure,
+            }
         }
         if blocked_duration >= CERTIFICATE_TIMEOUT
             && manifests.iter().all(|manifest| self.is_restorable(manifest))
