@@ -13,7 +13,7 @@ use crate::{
     damage::{DamageCause, Item},
 };
 
-/// The scenarios from this seed on have retention, archives, corrupted blocks and full disks.
+/// The scenarios of 10^9 seeds from this one have retention, archives, corrupted blocks and full disks.
 pub const FIRST_DISK_FAULT_SEED: u64 = 1_000_000_000;
 /// Space is counted in blocks.
 const RESERVE_BLOCKS: u64 = 16;

@@ -136,6 +136,8 @@ impl FrameKind {
                 status.votes.iter().any(|vote| (vote.phase == Phase::Commit) == (self == Self::Commit))
             }
             (Self::Proposal, Ok(Frame::Control { body: Control::Proposal(_), .. }))
+            | (Self::Prepare, Ok(Frame::Control { body: Control::PrepareCertificate(_), .. }))
+            | (Self::Commit, Ok(Frame::Control { body: Control::Certificate(_), .. }))
             | (Self::Symbol, Ok(Frame::Symbol(_)))
             | (Self::Batch, Ok(Frame::Batch(_) | Frame::OverdueBatch(_)))
             | (Self::Response | Self::Commit, Ok(Frame::Response { .. }))

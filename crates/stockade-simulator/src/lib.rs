@@ -38,6 +38,6 @@ pub use fault::{Fault, FrameKind};
 pub use latency::{LatencyReport, Percentiles, measure_latency};
 pub use network::Envelope;
 pub use operator::MembershipChange;
-pub use scenario::{Outcome, Scenario};
+pub use scenario::{FIRST_FULL_HOST_SEED, Outcome, Scenario};
 pub use simulation::Simulation;
 pub use sweep::{SweepReport, check_seed, sweep_seeds};

@@ -10,7 +10,7 @@ use stockade_types::{Parameters, ReplicaId, Thresholds};
 
 use crate::{
     Config, FIRST_DISK_FAULT_SEED, Fault, FrameKind, HostId, MembershipChange, RetentionConfig, Simulation,
-    Violation, adversaries::STRATEGIES, fault::BENIGN_CLOCK_OFFSET_MS,
+    SlowHost, Violation, adversaries::STRATEGIES, fault::BENIGN_CLOCK_OFFSET_MS,
 };
 
 pub struct Scenario {
@@ -41,6 +41,9 @@ fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
 fn choose_millis(rng: &mut Rng, values: &[u64]) -> Duration {
     Duration::from_millis(choose_value(rng, values))
 }
+
+/// The scenarios from this seed on have full hosts, whose votes pass through the leader.
+pub const FIRST_FULL_HOST_SEED: u64 = 2_000_000_000;
 
 /// Draws log-uniformly from 10 ms to 10 s, so that faults fall on both sides of every timeout.
 fn draw_fault_duration(rng: &mut Rng) -> Duration {
@@ -92,7 +95,8 @@ impl Scenario {
         let heal_time = choose_millis(rng, &[4000, 8000, 8000, 12_000, 12_000, 20_000, 40_000]);
         let mut scenario = Self { config, faulty_members: Vec::new(), faults: Vec::new(), heal_time };
         scenario.add_faulty_members(rng);
-        if rng.u8(..6) == 0 || seed >= FIRST_DISK_FAULT_SEED {
+        let has_disk_faults = (FIRST_DISK_FAULT_SEED..FIRST_FULL_HOST_SEED).contains(&seed);
+        if rng.u8(..6) == 0 || has_disk_faults {
             scenario.add_retention(rng);
         }
         if rng.u8(..3) == 0 {
@@ -112,8 +116,11 @@ impl Scenario {
         if rng.u8(..100) == 0 {
             scenario.add_long_partition(rng);
         }
-        if seed >= FIRST_DISK_FAULT_SEED {
+        if has_disk_faults {
             scenario.add_disk_faults(rng);
+        }
+        if seed >= FIRST_FULL_HOST_SEED {
+            scenario.add_full_hosts(rng);
         }
         scenario.faults.retain(|(time, _)| *time < scenario.heal_time);
         scenario.faults.sort_by_key(|(time, _)| *time);
@@ -279,6 +286,19 @@ impl Scenario {
         self.heal_time += Duration::from_secs(300);
         self.config.load.messages_per_s = self.config.load.messages_per_s.min(3.0);
         self.config.load.large_probability = 0.0;
+    }
+
+    /// Makes one, some or all hosts full, from the start or later. They stay full after the heal.
+    fn add_full_hosts(&mut self, rng: &mut Rng) {
+        let (first_host, share) =
+            (rng.usize(..self.config.member_count), choose_value(rng, &[0.0, 0.4, 1.0]));
+        for host in 0..self.config.member_count {
+            if host == first_host || rng.f64() < share {
+                let slow_host = SlowHost { cost_factor: 0.1, steal_share: 0.6..=0.9 };
+                let time = self.draw_time(rng) * u32::from(rng.u8(..3) == 0);
+                self.faults.push((time, Fault::SetSlowHost { host, slow_host }));
+            }
+        }
     }
 
     fn add_clock_offsets(&mut self, rng: &mut Rng) {

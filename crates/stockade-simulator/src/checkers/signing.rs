@@ -15,8 +15,8 @@ use bytes::Bytes;
 use stockade_consensus::{Phase, Report};
 use stockade_replica::wire::{Control, Frame, Status, list_batches};
 use stockade_types::{
-    Batch, BatchKind, BatchStatement, BlockRef, Digest, EpochChain, Join, LaneId, Proposal, PublicKey,
-    Record, SigningState,
+    Batch, BatchKind, BatchStatement, BlockRef, Digest, EpochChain, Join, LaneId, MemberSet, Proposal,
+    PublicKey, Record, SigningState,
 };
 
 use super::require;
@@ -153,6 +153,14 @@ impl FrameCheck<'_> {
             Frame::Control { body: Control::Status(status), .. } => self.check_status(&status),
             Frame::Control { body: Control::Report(report), .. } => self.check_report(&report),
             Frame::Control { body: Control::Proposal(signed), .. } => self.check_proposal(&signed.proposal),
+            Frame::Control { body: Control::Certificate(certificate), .. } => {
+                let signers = certificate.signatures.iter().map(|vote| vote.signer);
+                self.check_certificate(Phase::Commit, certificate.block, signers.collect())
+            }
+            Frame::Control { body: Control::PrepareCertificate(certificate), .. } => {
+                let signers = certificate.signatures.iter().map(|vote| vote.0);
+                self.check_certificate(Phase::Prepare, certificate.block, signers.collect())
+            }
             Frame::Control { body: Control::Record(encoding), .. } => {
                 let Ok(Record::Join(Join { statement, .. })) = Record::decode(&encoding) else {
                     return Ok(());
@@ -239,6 +247,20 @@ impl FrameCheck<'_> {
             self.signer.highest_commit = self.signer.highest_commit.max(Some(block));
         }
         Ok(())
+    }
+
+    /// A certificate can be the first frame with an own vote. One from before the last report was signed before it.
+    fn check_certificate(
+        &mut self,
+        phase: Phase,
+        block: BlockRef,
+        signers: MemberSet,
+    ) -> Result<(), Violation> {
+        let has_own_vote = signers.contains(self.host.replica) && self.is_own_key(block.epoch);
+        match has_own_vote && (block.epoch, block.view) >= self.signer.reported_view {
+            true => self.check_vote(phase, block),
+            false => Ok(()),
+        }
     }
 
     fn check_report(&mut self, report: &Report) -> Result<(), Violation> {

@@ -12,11 +12,13 @@ use stockade_consensus::{NewView, Phase, Report, ReportStatement};
 use stockade_gossip::CodedBody;
 use stockade_replica::{
     BlockContent, BlockRequest, CatchUpRequest, Purpose, build_history_response,
-    wire::{Artifact, BatchRange, BlockArtifact, BlockBody, Control, Frame, PeerState, Status},
+    wire::{
+        Artifact, BatchRange, BlockArtifact, BlockBody, CertificateRequest, Control, Frame, PeerState, Status,
+    },
 };
 use stockade_types::{
     Batch, BatchContent, BlockHeader, BlockRef, Digest, FORMAT_VERSION, HistoryRequest, LaneId, LaneTip,
-    MemberSet, Message, Proposal, RULES_VERSION, ReplicaId, SecretKey, encode,
+    MemberSet, Message, PrepareCertificate, Proposal, RULES_VERSION, ReplicaId, SecretKey, encode,
 };
 
 use super::{draw_near, governance::draw_record, mutate_bytes};
@@ -382,7 +384,7 @@ impl HostileMember {
             BlockRef { epoch, view, height, digest },
             summary,
         );
-        Ok(match input.int_in_range(0..=11)? {
+        Ok(match input.int_in_range(0..=13)? {
             0..=5 => Control::Status(Status {
                 position: PeerState {
                     epoch,
@@ -393,6 +395,7 @@ impl HostileMember {
                     suspected_until: draw_near(input, view)?,
                     is_suspicion_early: input.arbitrary()?,
                     is_late: input.arbitrary()?,
+                    is_host_full: input.arbitrary()?,
                     ..PeerState::default()
                 },
                 acknowledged: Some([draw_near(input, 0)?, draw_near(input, 0)?]),
@@ -423,7 +426,7 @@ impl HostileMember {
             },
             9 => {
                 let certificate = input.choose(self.simulation.get_blocks())?.certificate.clone();
-                certificate.map_or(Control::Query { nonce: digest }, Control::Closing)
+                certificate.map_or(Control::Query { nonce: digest }, Control::Certificate)
             }
             10 => Control::Record(draw_record(
                 input,
@@ -431,6 +434,25 @@ impl HostileMember {
                 membership,
                 self.simulation.get_unix_ms(),
             )?),
+            11 => Control::CertificateRequest(CertificateRequest {
+                epoch,
+                view,
+                prepared_height: draw_near(input, height)?,
+                certified_height: draw_near(input, height)?,
+            }),
+            12 => {
+                let signatures = (0..input.int_in_range(0..=5)?)
+                    .map(|index| (ReplicaId::from_index(index), vote.signature));
+                let forged = PrepareCertificate {
+                    block: vote.to_block_ref(epoch, view),
+                    signatures: signatures.collect(),
+                };
+                let stored =
+                    self.simulation.get_disk(input.choose_index(MEMBER_COUNT)?).signing_state.as_ref();
+                let valid =
+                    stored.and_then(|state| state.prepared.clone()).filter(|_| phase == Phase::Prepare);
+                Control::PrepareCertificate(valid.unwrap_or(forged.into()))
+            }
             _ => {
                 let length = input.int_in_range(0..=200)?;
                 let mut encoding = input.bytes(length)?;

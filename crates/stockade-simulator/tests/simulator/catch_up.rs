@@ -12,7 +12,7 @@ fn is_not_ready_while_it_lacks_a_few_blocks_that_span_seconds() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     FrameLog::install(&mut simulation, |_, receiver, frame| {
         get_status_mut(frame).into_iter().filter(|_| receiver == 3).for_each(|status| status.votes.clear());
-        receiver != 3 || !matches!(frame, Frame::Response { .. })
+        receiver != 3 || !(matches!(frame, Frame::Response { .. }) || is_certificate(frame))
     });
     simulation.run_for(Duration::from_secs(5))?;
     let status = simulation.get_status(3).unwrap();

@@ -241,7 +241,7 @@ fn closing_block_becomes_final_when_only_a_member_without_it_gets_the_proof() ->
         }
         match frame {
             Frame::Request { .. } if receiver == 3 => sender == 2 && is_epoch_proof_request(frame),
-            Frame::Control { body: Control::Closing(_), .. } => sender != 3,
+            Frame::Control { body: Control::Certificate(_), .. } => sender != 3,
             _ if sender == 2 => !is_repair_request(frame),
             Frame::Control { body: Control::Proposal(signed), .. } => {
                 receiver != 2 || signed.proposal.digest != closing

@@ -630,7 +630,7 @@ fn leader_on_an_old_copy_does_not_propose_again_in_an_epoch_that_it_has_forgotte
             closing_height = proposal.header.height;
         }
         let Some(status) = get_status_mut(frame) else {
-            return !matches!(frame, Frame::Control { body: Control::Closing(_), .. });
+            return !matches!(frame, Frame::Control { body: Control::Certificate(_), .. });
         };
         status
             .votes

@@ -9,7 +9,10 @@ use stockade_replica::wire::{Control, Frame};
 use stockade_types::{Instant, ReplicaId};
 
 use super::{Achievement, Strategy, false_reports::accuse_leader, get_batch_owner, is_repair_request};
-use crate::adversary::context::{Context, Outgoing};
+use crate::adversary::{
+    collusion::is_certificate,
+    context::{Context, Outgoing},
+};
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -84,6 +87,10 @@ impl Strategy for SlowLeader {
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
         if self.is_before_onset(context) {
             return true;
+        }
+        let is_target = self.mode != Mode::Censor && context.targets.contains(outgoing.peer);
+        if is_certificate(&outgoing.frame) && (is_target || self.withholds_commit_votes) {
+            return false;
         }
         if let Some(status) = outgoing.get_status_mut() {
             if !context.is_leader_hostile() {
