@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Control frames, in packets | A base rate, and 5/4 of the typical link's packets. The leader's link gets a proposal and four per block instead | At least a second of the leader's rate |
 //! | Requests | A base rate, and 5/4 of the typical link's requests | Fixed |
-//! | Symbols | 5/4 of the typical link's bytes, and a window per leader. The leader's link gets the capacity instead | Half a second at the capacity |
+//! | Symbols | 5/4 of the typical link's bytes, and a window per leader. The leader's link gets the capacity instead, and from a full host also the whole copies | Half a second at the capacity |
 //! | Batches | At a leader, a base rate and 5/4 of the lanes' allowance. Elsewhere the senders share one base rate | Three batches, and a round trip of that allowance. It closes while a second window waits at the leader |
 //!
 //! The *typical* link has the `f + 1`-th highest recent usage, so it uses no more than some correct member's link.
@@ -204,6 +204,7 @@ impl Links {
         (peers, leader): (MemberSet, ReplicaId),
         limits: &Limits,
         allowances: Option<&LaneAllowances>,
+        accepts_whole_bodies: bool,
     ) -> u64 {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let decay = 1.0 / (1.0 + elapsed.div_duration_f64(USAGE_DECAY));
@@ -219,6 +220,13 @@ impl Links {
             for kind in [CreditKind::Frames, CreditKind::Requests, CreditKind::SymbolBytes] {
                 member.accounts[kind as usize].set_limit(now, credit[kind as usize]);
             }
+            if peer == leader && accepts_whole_bodies {
+                let CreditLimit { rate_per_s, window, .. } = credit[CreditKind::SymbolBytes as usize];
+                let (rate_per_s, window) =
+                    (rate_per_s + 2 * limits.whole_bytes_per_s, window + WHOLE_WINDOW_BYTES);
+                member.accounts[CreditKind::SymbolBytes as usize]
+                    .set_limit(now, CreditLimit { rate_per_s, burst: window, window });
+            }
         }
         let mut add_typical_spending = |kind: CreditKind, recipients: MemberSet, source| {
             let amount = self.take_typical_spending(kind, peers, source, decay);
@@ -229,8 +237,9 @@ impl Links {
         };
         add_typical_spending(CreditKind::Frames, peers.without(leader), None);
         add_typical_spending(CreditKind::Requests, peers, None);
-        // Correct relays forward what the leader sends, even if too few of them are linked to be typical.
-        let slice_bytes = add_typical_spending(CreditKind::SymbolBytes, peers.without(leader), Some(leader));
+        // Correct relays forward what the leader sends, even if too few of them are linked to be typical. They forward no whole body.
+        let source = Some(leader).filter(|_| !accepts_whole_bodies);
+        let slice_bytes = add_typical_spending(CreditKind::SymbolBytes, peers.without(leader), source);
         self.update_batch_accounts(
             now,
             (peers, linked),

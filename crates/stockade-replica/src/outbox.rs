@@ -12,7 +12,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stockade_consensus::{Phase, RESERVED_HEIGHT_COUNT, RESERVED_SEQUENCE_COUNT, Signed};
-use stockade_gossip::CodedBody;
+use stockade_gossip::Dispersal;
 use stockade_types::{Batch, Digest, Instant, SigningState, is_bug_planted};
 
 /// A longer sync suspends the reservations. The prepares of a member that cannot commit would make the others count it as
@@ -26,7 +26,7 @@ pub(crate) enum Action {
         epoch: u64,
         view: u64,
         statement: Signed,
-        coded_body: Option<CodedBody>,
+        coded_body: Option<Dispersal>,
     },
     OwnBatch(Arc<Batch>),
     /// The nonce of a rejoin request.

@@ -92,6 +92,9 @@ impl BorshSerialize for Status {
         ([epoch, view, height, clock_ms, next_view, suspected_until].iter().chain(&round_trips_ms))
             .try_for_each(|value| write_varint(value, writer))?;
         (position.processing_delay_ms, position.requested_pace_ms).serialize(writer)?;
+        if position.is_host_full {
+            position.exemption_slot.map_or(0, |slot| slot.saturating_add(1)).serialize(writer)?;
+        }
         write_varint(&position.missing_voters, writer)?;
         (position.last_recovery.iter().flat_map(|recovery| [recovery.timestamp_ms, recovery.epoch]))
             .try_for_each(|value| write_varint(&value, writer))?;
@@ -149,6 +152,7 @@ impl BorshDeserialize for Status {
             mean_round_trip_ms: read_varint(reader)?,
             processing_delay_ms: u8::deserialize_reader(reader)?,
             requested_pace_ms: u8::deserialize_reader(reader)?,
+            exemption_slot: read_optional::<u8>(is_host_full, reader)?.and_then(|byte| byte.checked_sub(1)),
             missing_voters: read_varint(reader)?,
             last_recovery: match has_recovery {
                 true => Some(RecoveryId { timestamp_ms: read_varint(reader)?, epoch: read_varint(reader)? }),

@@ -32,6 +32,7 @@ pub struct Outcome {
     pub max_view: u64,
     pub epoch: u64,
     pub restored_snapshot_count: u64,
+    pub whole_symbol_count: u64,
 }
 
 fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
@@ -143,6 +144,7 @@ impl Scenario {
             max_view: blocks.iter().map(|block| block.header.view).max().unwrap_or(0),
             epoch: simulation.get_epochs().get_newest().epoch.number,
             restored_snapshot_count: simulation.get_restored_snapshot_count(),
+            whole_symbol_count: simulation.hosts.iter().map(|host| host.counters.whole_symbol_count).sum(),
         })
     }
 

@@ -27,6 +27,7 @@ pub struct SweepReport {
     pub seeds_with_view_change: u64,
     pub seeds_with_epoch_change: u64,
     pub seeds_with_restored_snapshot: u64,
+    pub seeds_with_whole_body: u64,
     /// The longest recovery after a heal, with its seed.
     pub slowest_recovery: (Duration, u64),
 }
@@ -89,6 +90,7 @@ impl SweepReport {
         self.seeds_with_view_change += u64::from(outcome.max_view > 0);
         self.seeds_with_epoch_change += u64::from(outcome.epoch > 0);
         self.seeds_with_restored_snapshot += u64::from(outcome.restored_snapshot_count > 0);
+        self.seeds_with_whole_body += u64::from(outcome.whole_symbol_count > 0);
         self.slowest_recovery = self.slowest_recovery.max((outcome.recovery_time, seed));
     }
 }

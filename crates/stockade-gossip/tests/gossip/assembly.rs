@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use stockade_gossip::{CodedBody, PathState, Symbol};
-use stockade_types::{Channel, MemberSet, Parameters, ReplicaId};
+use stockade_types::{Channel, Instant, MemberSet, Parameters, ReplicaId};
 
 use crate::{
     fetcher::{at_ms, create_set},
@@ -48,7 +48,7 @@ fn encode_for_paths(bad_path_count: usize, bad_path: (usize, u8)) -> Symbol {
     };
     let mut source = create_member(0);
     source.set_paths(&(1..13).map(create_path).collect::<Vec<_>>());
-    source.encode_body(&[create_body(85_000, 0)]).unwrap().symbols.remove(0)
+    source.encode_body(Instant(0), &[create_body(85_000, 0)]).unwrap().slices.symbols.remove(0)
 }
 
 #[test]
@@ -109,7 +109,8 @@ fn streamed_body_needs_enough_symbols_at_each_position_of_the_slices() {
 #[test]
 fn sends_large_symbols_on_a_stream() {
     let mut source = create_member(0);
-    source.disperse_body(&encode_body(1_400_000, 0));
+    let dispersal = source.encode_body(Instant(0), &[create_body(1_400_000, 0)]).unwrap();
+    source.disperse_body(&dispersal);
     assert_eq!(source.poll_transmit().unwrap().channel, Channel::Batch);
 }
 

@@ -7,7 +7,7 @@ use stockade_gossip::{
     CheckPurpose, CodedBody, CreditHeader, CreditKind, FetchSpec, Frame, Gossip, Grant, INITIAL_CREDIT,
     Limits, Outcome, Received, Transmit, Urgency,
 };
-use stockade_types::{Channel, MemberSet, Parameters, Reason, ReplicaId, Thresholds};
+use stockade_types::{Channel, Instant, MemberSet, Parameters, Reason, ReplicaId, Thresholds};
 
 use crate::{
     fetcher::{at_ms, create_set, create_spec},
@@ -97,12 +97,12 @@ fn spends_the_highest_grant_and_no_more() {
     assert_eq!(count_sendable_batches(&mut member), 900);
     drain_transmits(&mut member);
 
-    let coded = member.encode_body(&[create_body(1_000_000, 0)]).unwrap();
+    let coded = member.encode_body(Instant(0), &[create_body(1_000_000, 0)]).unwrap();
     (0..10).for_each(|_| member.disperse_body(&coded));
     let sent = drain_transmits(&mut member).into_iter().filter(|transmit| transmit.peer == PEER);
     let unspent_bytes =
         INITIAL_SYMBOL_CREDIT.checked_sub(sent.map(|transmit| transmit.frame.len() as u64).sum());
-    let shortest_bytes = coded.symbols[0].frame.len() as u64;
+    let shortest_bytes = coded.slices.symbols[0].frame.len() as u64;
     assert!(unspent_bytes.is_some_and(|bytes| bytes < shortest_bytes), "unspent_bytes={unspent_bytes:?}");
 }
 
@@ -159,7 +159,8 @@ fn symbol_credit_covers_bodies_at_the_capacity() {
     for member in [&mut source, &mut relay] {
         member.set_members(create_set(0..13), create_limits(&parameters, 40_000));
     }
-    let bodies = [40_000, 1].map(|size_bytes| source.encode_body(&[create_body(size_bytes, 0)]).unwrap());
+    let bodies =
+        [40_000, 1].map(|size_bytes| source.encode_body(Instant(0), &[create_body(size_bytes, 0)]).unwrap());
     for time_ms in (0..40_000).step_by(40) {
         relay.update_credit(at_ms(time_ms), None);
         relay.send_control(at_ms(time_ms), SOURCE, Channel::Datagram, &());
@@ -169,7 +170,7 @@ fn symbol_credit_covers_bodies_at_the_capacity() {
             relay.handle_frame::<()>(at_ms(time_ms), SOURCE, transmit.frame).unwrap();
         }
     }
-    let slice_length: usize = bodies.iter().map(|body| body.symbols[0].layout.slice_length).sum();
+    let slice_length: usize = bodies.iter().map(|body| body.slices.symbols[0].layout.slice_length).sum();
     assert_eq!(relay.get_symbol_count(SOURCE), 1_000 * slice_length as u64);
 }
 
@@ -179,7 +180,7 @@ fn count_forwarded_symbols(body_bytes: usize, interval_ms: usize) -> (u64, u64) 
     let mut members = Network::new(4).members;
     let [source, relay, other, _] = &mut members[..] else { unreachable!() };
     let (coded, other_id) =
-        (source.encode_body(&[create_body(body_bytes, 0)]).unwrap(), ReplicaId::from_index(2));
+        (source.encode_body(Instant(0), &[create_body(body_bytes, 0)]).unwrap(), ReplicaId::from_index(2));
     for now in (0..10_000).step_by(interval_ms).map(at_ms) {
         let deliver_frames = |sender: &mut Member, sender_id, receiver: &mut Member, receiver_id| {
             for transmit in

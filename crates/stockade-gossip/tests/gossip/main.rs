@@ -1,6 +1,7 @@
 //! Tests of the gossip layer on a virtual clock.
 
 mod assembly;
+mod exemptions;
 mod fetcher;
 mod fetcher_background;
 mod fetcher_model;

@@ -65,7 +65,7 @@ impl Network {
         self.deliver_frames(&|_, frame| Some(frame), &mut vec![0; member_count]);
 
         let mut sent_bytes = vec![0; member_count];
-        let coded = self.members[0].encode_body(&[body]).expect("the body's length is in range");
+        let coded = self.members[0].encode_body(self.now, &[body]).expect("the body's length is in range");
         self.members[0].disperse_body(&coded);
         self.deliver_frames(&filter, &mut sent_bytes);
         self.members.iter_mut().for_each(Gossip::forward_slices);

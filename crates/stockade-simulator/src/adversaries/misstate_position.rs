@@ -22,6 +22,9 @@ impl Strategy for MisstatePosition {
             let Frame::Control { body: Control::Status(status), .. } = frame else { return };
             let position = &mut status.position;
             let (view, excess) = (position.view, self.excess);
+            if position.is_host_full && self.victims.contains(outgoing.peer) {
+                position.exemption_slot = (self.false_fields & 1 == 1).then_some(excess as u8 >> 1);
+            }
             for field in (0..8)
                 .filter(|field| self.victims.contains(outgoing.peer) && self.false_fields >> field & 1 == 1)
             {

@@ -122,7 +122,7 @@ fn relays_proposals_and_recoded_slices_to_a_starved_member_unless_the_load_is_he
         };
         assert_eq!(is_relayed(|frame| get_proposal(frame).is_some()), is_expected);
         assert_eq!(
-            is_relayed(|frame| matches!(frame, Frame::Symbol(symbol) if symbol.body.is_recoded)),
+            is_relayed(|frame| matches!(frame, Frame::Symbol(symbol) if symbol.body.is_recoded())),
             is_expected
         );
     }

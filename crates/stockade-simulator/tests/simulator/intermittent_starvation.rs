@@ -12,7 +12,7 @@ fn member_that_is_denied_one_body_a_second_stops_waiting_for_repairs() -> TestRe
         let mut denied_body = None;
         let frames = FrameLog::install(&mut simulation, move |_, receiver, frame| match frame {
             Frame::Symbol(symbol)
-                if receiver == 1 && !symbol.body.is_recoded && symbol.body.body_bytes > 4_000 =>
+                if receiver == 1 && !symbol.body.is_recoded() && symbol.body.body_bytes > 4_000 =>
             {
                 *denied_body.get_or_insert(symbol.body) != symbol.body
             }

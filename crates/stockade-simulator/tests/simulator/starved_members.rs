@@ -14,7 +14,7 @@ use stockade_types::{Batch, Reason, Record, Signature};
 use crate::script::*;
 
 fn is_recoded_symbol(frame: &Frame) -> bool {
-    matches!(frame, Frame::Symbol(symbol) if symbol.body.is_recoded)
+    matches!(frame, Frame::Symbol(symbol) if symbol.body.is_recoded())
 }
 
 /// Host 1 gets no proposal or prepare vote from the leader, and none of the leader's symbols from any member.
@@ -95,7 +95,7 @@ fn recoded_bodies_hold_no_signatures() -> TestResult {
     run_load(&mut simulation, &[2], 100, 25)?;
     let group_id = get_final_header(&simulation).group_id;
     let decode_symbol = |frame| match frame {
-        Frame::Symbol(symbol) if symbol.body.is_recoded => BlockBody::decode(decode_body(&[&symbol])?),
+        Frame::Symbol(symbol) if symbol.body.is_recoded() => BlockBody::decode(decode_body(&[&symbol])?),
         _ => None,
     };
     let batches: Vec<_> =
