@@ -12,9 +12,9 @@ use stockade_types::{BatchContent, Instant};
 use crate::script::*;
 
 /// After [`start_steady_group`] has returned.
-const ONSET: Instant = Instant(5_000_000);
+pub const ONSET: Instant = Instant(5_000_000);
 
-type DelayRule = Rc<dyn Fn(Instant, &Frame) -> Duration>;
+type DelayRule = Rc<dyn Fn(Instant, HostId, &Frame) -> Duration>;
 
 struct DelayFrames {
     get_delay: DelayRule,
@@ -24,7 +24,8 @@ struct DelayFrames {
 impl Strategy for DelayFrames {
     fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
         let now = context.now.instant;
-        match (self.get_delay)(now, &Frame::decode(outgoing.frame.clone()).unwrap()) {
+        match (self.get_delay)(now, outgoing.peer.to_index(), &Frame::decode(outgoing.frame.clone()).unwrap())
+        {
             delay if now < ONSET || delay.is_zero() => context.send_frame(outgoing),
             delay => self.delayed.push_back((now + delay, outgoing)),
         }
@@ -40,7 +41,14 @@ impl Strategy for DelayFrames {
 }
 
 /// From [`ONSET`] on, delays each frame by the result of `get_delay`.
-fn create_delayer(get_delay: impl Fn(Instant, &Frame) -> Duration + 'static) -> StrategyFactory {
+pub fn create_delayer(get_delay: impl Fn(Instant, &Frame) -> Duration + 'static) -> StrategyFactory {
+    create_targeted_delayer(move |now, _, frame| get_delay(now, frame))
+}
+
+/// The same with a rule that also gets the receiver.
+pub fn create_targeted_delayer(
+    get_delay: impl Fn(Instant, HostId, &Frame) -> Duration + 'static,
+) -> StrategyFactory {
     let get_delay: DelayRule = Rc::new(get_delay);
     Rc::new(move || Box::new(DelayFrames { get_delay: get_delay.clone(), delayed: VecDeque::new() }))
 }
@@ -51,14 +59,14 @@ fn create_slice_delayer(delay: Duration) -> StrategyFactory {
     })
 }
 
-fn start_loaded_group(mut config: Config) -> Result<Simulation, Violation> {
+pub fn start_loaded_group(mut config: Config) -> Result<Simulation, Violation> {
     config.load.messages_per_s = 50.0;
     let mut simulation = start_steady_group(config)?;
     simulation.run_for(Duration::from_micros(ONSET.0) - simulation.get_elapsed())?;
     Ok(simulation)
 }
 
-fn get_view(simulation: &Simulation) -> u64 {
+pub fn get_view(simulation: &Simulation) -> u64 {
     simulation.get_status(1).unwrap().view
 }
 
@@ -224,17 +232,15 @@ fn pause_needed_follower(pause: Duration, starved_host: Option<HostId>) -> Resul
     Ok(get_view(&simulation))
 }
 
-/// The withholders' statuses keep the quorum active, so the progress timeout runs.
+/// The withholders' statuses keep the quorum active, so the progress timeout runs, with the allowance.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn keeps_a_leader_whose_needed_follower_pauses_for_two_seconds_beside_liars() {
     let view = pause_needed_follower(Duration::from_secs(2), None).unwrap();
     assert_eq!(view, 0, "an honest leader was replaced");
 }
 
-/// A starved member leaves no withholder out of its deadline, which therefore ignores the pause.
+/// A starved member cannot tell whose votes are late, but it can tell who casts none.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn keeps_a_leader_whose_needed_follower_pauses_while_another_member_is_starved() {
     let pause = Duration::from_millis(700);
     assert_eq!(pause_needed_follower(pause, None).unwrap(), 0, "the view changed without starvation");
@@ -335,7 +341,7 @@ fn forgives_a_short_delay_every_two_seconds() {
     assert_eq!(get_view_after_periodic_delays(2).unwrap(), 0, "the leader was replaced");
 }
 
-fn set_distance(simulation: &mut Simulation, host: HostId, member_count: usize, round_trip: Duration) {
+pub fn set_distance(simulation: &mut Simulation, host: HostId, member_count: usize, round_trip: Duration) {
     (0..member_count)
         .filter(|&peer| peer != host)
         .for_each(|peer| simulation.set_round_trip(host, peer, round_trip));

@@ -202,7 +202,6 @@ fn false_claims_of_overdue_batches_do_not_replace_an_honest_leader() {
 
 /// Beside the withholders every other member is needed, so each pause delays all batches.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
 fn keeps_an_honest_leader_whose_needed_followers_pause_briefly() {
     let pauses: Vec<_> = (0..6)
         .map(|index| {

@@ -108,3 +108,25 @@ fn leader_that_fakes_its_distance_on_uneven_links_stays_within_the_limit_of_the_
         "the leader exceeds the limit of the control: {summary:?}"
     );
 }
+
+/// Returns the last view of `nearby_withholders.toml`, with its bytes in fewer messages.
+fn get_view_beside_nearby_withholders(loss_percent: u8) -> u64 {
+    let loss = format!("network.loss_percent={loss_percent}");
+    let overrides =
+        ["duration_s=11", "load.rate_per_s=375", "load.sizes=[{ bytes = 2048, weight = 1 }]", &loss];
+    let text = include_str!("../../../../scenarios/nearby_withholders.toml");
+    let scenario = Scenario::from_toml(text, &overrides.map(String::from)).unwrap();
+    simulate_run(&scenario, RunKind::Attack).unwrap().view
+}
+
+#[test]
+fn keeps_a_leader_beside_nearby_withholders() {
+    assert_eq!(get_view_beside_nearby_withholders(0), 0);
+}
+
+/// A member cannot tell a slice that was lost from one that the leader has withheld.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn keeps_a_leader_beside_nearby_withholders_on_lossy_links() {
+    assert_eq!(get_view_beside_nearby_withholders(1), 0, "an honest leader was replaced");
+}
