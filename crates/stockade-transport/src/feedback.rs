@@ -10,6 +10,8 @@
 
 use std::time::{Duration, Instant};
 
+use stockade_types::{MAX_COPY_COUNT, MAX_PACKET_BYTES};
+
 pub(crate) const FEEDBACK_BYTES: usize = 16;
 
 pub(crate) struct Feedback {
@@ -19,6 +21,8 @@ pub(crate) struct Feedback {
     echo_offset_us: Option<u32>,
     received_bytes: u64,
     missing_packets: u64,
+    /// Those two totals in the last record that this side sent.
+    reported_totals: (u64, u64),
     sent_bytes: u64,
     pub sent_packets: u64,
     /// The peer's totals of the packets that it got from this side, and of those that it missed.
@@ -33,6 +37,7 @@ impl Feedback {
             echo_offset_us: None,
             received_bytes: 0,
             missing_packets: 0,
+            reported_totals: (0, 0),
             sent_bytes: 0,
             sent_packets: 0,
             delivered_bytes: 0,
@@ -54,8 +59,15 @@ impl Feedback {
         self.missing_packets = missing_packets;
     }
 
+    /// Returns whether a packet was missed since the last record, or more arrived than the copies of a status.
+    pub fn has_news(&self) -> bool {
+        self.received_bytes - self.reported_totals.0 > (MAX_COPY_COUNT * MAX_PACKET_BYTES) as u64
+            || self.missing_packets != self.reported_totals.1
+    }
+
     /// An `echo_us` of 0 stands for none.
-    pub fn encode_record(&self, now: Instant) -> [u8; FEEDBACK_BYTES] {
+    pub fn encode_record(&mut self, now: Instant) -> [u8; FEEDBACK_BYTES] {
+        self.reported_totals = (self.received_bytes, self.missing_packets);
         let now_us = self.to_microseconds(now);
         let echo_us = self.echo_offset_us.map_or(0, |offset_us| now_us.wrapping_add(offset_us));
         let fields = [now_us, echo_us, self.received_bytes as u32, self.missing_packets as u32];

@@ -30,8 +30,10 @@ use crate::{
 };
 
 const DATAGRAM_SECRET_LABEL: &[u8] = b"EXPORTER-stockade-datagrams";
-/// A link that sent no feedback for this long sends it alone, which keeps the link alive.
+/// A link with stream data, slices or losses that sent no feedback for this long sends it alone.
 pub(crate) const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Any other link does so at the first check after this time, which keeps it alive and gives each second a round-trip sample.
+const MAX_IDLE_GAP: Duration = Duration::from_millis(625);
 /// After this much stream data in either direction, feedback leaves twice per round, so that the pacers have samples.
 const STREAM_BYTES_PER_FEEDBACK: usize = 16 * 1024;
 /// Header, authentication tag and frame header of a packet, rounded up.
@@ -558,7 +560,11 @@ impl Link {
         stats.pacing_bytes_per_s = self.pacer.get_background_bytes_per_s();
         stats.rtt = self.monitor.get_recent_rtt();
         self.datagrams.reordering_window.update_bounds(stats.rtt, now);
-        self.needs_keep_alive |= now >= self.datagrams.feedback_sent_at + LINK_CHECK_INTERVAL * 3 / 4;
+        // A full host would otherwise pay for four sends and four receives per second on each link that it hardly uses.
+        let is_idle = self.stream_bytes_since_feedback == 0 && !self.datagrams.feedback.has_news();
+        let idle_gap = if is_idle { (limits.idle_timeout / 8).min(MAX_IDLE_GAP) } else { Duration::ZERO };
+        self.needs_keep_alive |=
+            now >= self.datagrams.feedback_sent_at + idle_gap.max(LINK_CHECK_INTERVAL * 3 / 4);
         let feedback = &self.datagrams.feedback;
         let are_large_sends_lost =
             self.large_datagram_sends.check_totals(feedback.delivered_bytes, feedback.lost_packets)

@@ -173,3 +173,16 @@ fn link_ends_when_the_path_carries_only_small_packets() {
     assert!(group.send_frame(0, 1, Bulk, create_frame(0, 60_000)));
     group.run_until(|group| group.replicas[0].link_numbers[1].is_none());
 }
+
+#[test]
+fn idle_link_sends_fewer_than_two_keep_alives_per_second() {
+    let mut group = Group::connect(&[&Limits::default(); 2], None);
+    // MTU discovery also sends at first, so one period within the limit suffices.
+    group.run_until(|group| {
+        let (previous_count, start) = (group.get_stats(0, 1).send_count, std::time::Instant::now());
+        group.run_for(Duration::from_secs(2), |_| {});
+        let send_count = group.get_stats(0, 1).send_count - previous_count;
+        (1..4).contains(&send_count) && start.elapsed() < Duration::from_secs(3)
+    });
+    assert!(group.is_connected());
+}
