@@ -48,6 +48,8 @@ pub struct Disk {
     read_error: Mutex<Option<StorageError>>,
     /// Likewise for the reads of [`Self::read_lossy`] and of records, which one bad sector can fail.
     range_error: Mutex<Option<RangeError>>,
+    /// Set at the first failed read of either kind, and never cleared.
+    pub has_failed_read: AtomicBool,
 }
 
 struct RangeError {
@@ -104,9 +106,18 @@ pub fn lock_directory(directory: &Path) -> Result<AttachedFile, StorageError> {
 
 impl Disk {
     fn new(directory: &Path, salt: u64, is_read_only: bool) -> Self {
-        let (waits_for_resources, is_full, read_error, range_error) = Default::default();
+        let (waits_for_resources, is_full, read_error, range_error, has_failed_read) = Default::default();
         let directory = directory.to_owned();
-        Self { directory, salt, is_read_only, waits_for_resources, is_full, read_error, range_error }
+        Self {
+            directory,
+            salt,
+            is_read_only,
+            waits_for_resources,
+            is_full,
+            read_error,
+            range_error,
+            has_failed_read,
+        }
     }
 
     /// Checks the identity file against `config`, and rewrites it if it has an earlier format version or a damaged
@@ -218,6 +229,9 @@ impl Disk {
 
     /// Returns the value of a successful read. The error of a failed one is kept for [`Self::check_reads`].
     pub fn record_read<T>(&self, result: Result<T, StorageError>) -> Option<T> {
+        if result.is_err() {
+            self.has_failed_read.store(true, Ordering::Relaxed);
+        }
         result.map_err(|error| _ = self.read_error.lock().get_or_insert(error)).ok()
     }
 
@@ -229,6 +243,7 @@ impl Disk {
 
     /// Keeps the error of a read of `offsets` in the file at `path` for [`Self::check_reads`].
     pub fn record_range_error(&self, error: StorageError, path: &Path, offsets: Range<u64>) {
+        self.has_failed_read.store(true, Ordering::Relaxed);
         self.range_error.lock().get_or_insert_with(|| RangeError { error, path: path.to_owned(), offsets });
     }
 

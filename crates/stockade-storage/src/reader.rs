@@ -116,6 +116,11 @@ impl Reader {
         Ok(self.shared.blocks.verify_batches(&self.shared.blocks.read_uncached_block(height)?))
     }
 
+    /// Returns whether any read has failed since the start, in which case a block that is listed as damaged may be intact.
+    pub fn has_failed_read(&self) -> bool {
+        self.shared.blocks.disk.has_failed_read.load(Ordering::Relaxed)
+    }
+
     /// Fails if a read has failed since the last call, in which case a block that seemed damaged may be intact.
     pub fn check_reads(&self) -> Result<(), StorageError> {
         self.shared.blocks.disk.check_reads()

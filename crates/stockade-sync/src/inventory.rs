@@ -77,6 +77,8 @@ pub struct Inventory {
     pub damaged_ranges: HeightRanges,
     /// Includes every height whose record is unconfirmed at the sender.
     pub unconfirmed_ranges: HeightRanges,
+    /// Whether a read has failed since the sender's start, so that `damaged_ranges` may include intact blocks.
+    pub has_failed_read: bool,
     /// `false` at an archive.
     pub has_retention: bool,
     /// An archive asks the receiver to keep the blocks and results from this height on, which it has yet to fetch.
@@ -97,6 +99,7 @@ impl Default for Inventory {
             held_ranges: (1..=u64::MAX).into(),
             damaged_ranges: HeightRanges::default(),
             unconfirmed_ranges: HeightRanges::default(),
+            has_failed_read: false,
             has_retention: false,
             first_needed_height: None,
             snapshot_use: None,

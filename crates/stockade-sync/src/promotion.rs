@@ -84,10 +84,17 @@ impl Promotion {
             let height = reconciler.get_unverifiable_ranges(member).get_last_height()?;
             Some(CatchUpBlocker::Unverifiable { member, height })
         };
+        let find_unreadable_block = |member| {
+            let inventory = peers.get_inventory(member).filter(|inventory| inventory.has_failed_read)?;
+            let height = inventory.damaged_ranges.compute_intersection(&missing_ranges).get_first_height()?;
+            (!is_bug_planted("promotion_drops_unreadable_block"))
+                .then_some(CatchUpBlocker::Unreadable { member, height })
+        };
         (unlinked_member.map(CatchUpBlocker::UnlinkedDepartingMember))
             .or(scrub)
             .or_else(|| awaited_members.iter().find_map(find_unverifiable_block))
             .or(may_supply.then_some(CatchUpBlocker::Repair(missing_height)))
             .or(results)
+            .or_else(|| awaited_members.iter().find_map(find_unreadable_block))
     }
 }

@@ -53,6 +53,12 @@ pub enum CatchUpBlocker {
          snapshots.lost_members = [{member}]"
     )]
     Unverifiable { member: ReplicaId, height: u64 },
+    #[error(
+        "replica {member}, which the learner's promotion removes, has had read errors, so its block at height {height} may \
+         be intact. Repair that disk and restart replica {member}. If the errors are permanent, keep the disk, and \
+         restart the learner with snapshots.lost_members = [{member}]"
+    )]
+    Unreadable { member: ReplicaId, height: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -22,6 +22,8 @@ pub enum StorageInput {
     History(StoredHistory),
     /// Sent at start and periodically. `is_pending` until the driver has read every block that it stored at the start.
     Scrub { is_pending: bool },
+    /// A read has failed since the start. It precedes the [`Self::History`] that lists its block as damaged.
+    ReadFailed,
     /// Answers every [`crate::CatchUpEvent::QueryDisk`].
     Report(DiskReport),
     /// Whether at least twice the reserve is free, as is assumed at a start. Otherwise no snapshot is kept for a peer.

@@ -205,6 +205,9 @@ impl ServiceHost {
         self.reader.set_scrub_awaited(self.catch_up.blocker == Some(CatchUpBlocker::Scrub));
         // In this order, `history` has all damage that a finished scrub has found, before the replica learns of its end.
         let (scrub, history) = (self.describe_scrub(), self.describe_history());
+        if self.reader.has_failed_read() {
+            protocol.handle_input(now, Input::Storage(StorageInput::ReadFailed));
+        }
         protocol.handle_input(now, Input::Storage(StorageInput::History(history.clone())));
         protocol.handle_input(now, Input::Storage(scrub));
         let has_spare_space = self.reader.get_disk_usage().has_spare_space;

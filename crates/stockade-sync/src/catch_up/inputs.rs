@@ -108,6 +108,7 @@ impl CatchUp {
                 self.create_recovery_snapshots(context);
             }
             StorageInput::Scrub { is_pending } => self.promotion.is_scrub_pending = is_pending,
+            StorageInput::ReadFailed => self.driver.has_failed_read = true,
             StorageInput::Report(report) => self.reconciler.handle_report(context, report),
             StorageInput::SpareSpace(has_spare_space) => self.driver.has_spare_space = has_spare_space,
             StorageInput::SnapshotInProgress(height) => self.certifier.set_written_height(height),

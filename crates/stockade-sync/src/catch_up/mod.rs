@@ -36,6 +36,7 @@ use crate::{
 struct DriverState {
     has_retention: bool,
     is_space_low: bool,
+    has_failed_read: bool,
     /// See [`crate::StorageInput::SpareSpace`].
     has_spare_space: bool,
     /// See [`crate::ServiceInput::FirstNeededHeight`]. `None` without a service.
@@ -84,6 +85,7 @@ impl CatchUp {
             driver: DriverState {
                 has_retention: false,
                 is_space_low: false,
+                has_failed_read: false,
                 has_spare_space: true,
                 first_service_height: None,
             },

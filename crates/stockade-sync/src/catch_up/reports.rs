@@ -79,6 +79,7 @@ impl CatchUp {
             held_ranges: limit_ranges(self.reconciler.get_readable_ranges()),
             damaged_ranges: limit_ranges(self.reconciler.get_damaged_ranges()),
             unconfirmed_ranges: limit_ranges(self.reconciler.get_unconfirmed_ranges()),
+            has_failed_read: self.driver.has_failed_read,
             has_retention: self.driver.has_retention,
             first_needed_height: self.find_first_needed_height(),
             snapshot_use,

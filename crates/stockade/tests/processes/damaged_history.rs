@@ -1,14 +1,14 @@
 //! Groups in which fewer than `f + 1` members have an intact copy of an old block.
 
-use std::fs;
+use std::{fs, path::PathBuf, process::Stdio};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use nix::sys::signal::Signal;
 use stockade_types::Digest;
 
 use crate::{
-    harness::{Group, assert_command_fails, run_command, run_json_command, wait_until},
-    recovery::damage_pattern,
+    harness::{Group, assert_command_fails, create_command, run_command, run_json_command, wait_until},
+    recovery::{compile_library, damage_pattern, list_segments},
     retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_expiring_message, post_large_message},
 };
 
@@ -280,6 +280,34 @@ fn learner_keeps_the_history_of_an_only_archive_that_is_stopped_at_its_start() {
     group.start_replica(3);
     wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
     wait_for_first_message(&learner, 0, message_id);
+}
+
+#[test]
+fn learner_waits_for_the_blocks_that_the_only_archive_fails_to_read() {
+    let (mut group, _) = start_pruned_group(3);
+    let height = fetch_status_number(&group, 0, "height") + 100;
+    post_until_pruned(&group, 3, |replica| fetch_status_number(&group, replica, "first_height") > height);
+    let (library, link) =
+        (compile_library(&group, include_str!("bad_sector.c")), group.get_path().join("failing-segment"));
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    let mut command =
+        create_command(group.get_path(), "run --stop-on-stdin-close --config replica-3/config.toml");
+    let log = group.open_log(3);
+    group.launch_replica(3, command.env("LD_PRELOAD", library).stdin(Stdio::piped()).stderr(log));
+    group.wait_until_ready();
+    let is_full = |path: &PathBuf| path.metadata().is_ok_and(|metadata| metadata.len() > 500_000);
+    fs::hard_link(list_segments(&group, 3).into_iter().filter(is_full).min().unwrap(), &link).unwrap();
+
+    let mut learner = initialize_archive_learner(&group);
+    learner.start_replica(0);
+    wait_until("the learner waits for the unreadable block", || {
+        assert_ne!(learner.get(0, "/readyz").0, 200, "the learner is promoted without the block");
+        has_sync_error(&learner, 0, "has had read errors")
+    });
+    fs::remove_file(link).unwrap();
+    wait_until("the learner is a ready member", || learner.get(0, "/readyz").0 == 200);
+    assert_eq!(fetch_status_number(&learner, 0, "first_height"), 1);
+    assert_eq!(fetch_status_number(&learner, 0, "damaged_block_count"), 0);
 }
 
 #[test]
