@@ -23,6 +23,7 @@ mod channel;
 mod client;
 mod config;
 mod connections;
+mod copies;
 mod delay_line;
 mod dispatcher;
 mod entries;

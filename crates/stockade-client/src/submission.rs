@@ -15,9 +15,10 @@ use crate::{ClientError, ErrorCode, ProvenResult};
 /// The options of one submission.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubmitOptions {
-    /// The entry replica to try first, unless the client is backing off from it.
+    /// The entry replica to try first. While the client avoids it, another member gets the message, and `entry` a copy if
+    /// it answers at its normal speed.
     pub entry: Option<ReplicaId>,
-    /// Further replicas that get the message at once. The group saves it only once.
+    /// Further replicas that get the message at once, among them an avoided `entry` that gets a copy. The group saves it only once.
     pub duplicate_count: u8,
 }
 
@@ -65,7 +66,7 @@ pub struct SubmitOutcome {
     pub result: Result<SavedMessage, ClientError>,
     /// The replica that got the message first; `None` if it was never sent.
     pub first_entry: Option<ReplicaId>,
-    /// How often the message was sent, hedges and duplicates included.
+    /// How often the message was sent, hedges, duplicates and a copy included.
     pub attempt_count: u32,
     /// The distinct refusals, in order. [`ErrorCode::Unspecified`] is a failed connection or an invalid proof.
     pub refusals: Vec<(ReplicaId, ErrorCode)>,

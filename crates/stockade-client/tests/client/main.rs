@@ -11,6 +11,7 @@ mod overload;
 mod reading;
 mod recoveries;
 mod result_mock;
+mod routing;
 mod services;
 mod silence;
 mod submitting;

@@ -102,7 +102,16 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
     let (scenario, entries) = (&group.run.scenario, &group.placement.layout.entries);
     let shares = entries.iter().copied().zip(compute_zipf_shares(entries.len(), scenario.load.entry_skew));
     let local_shares: Vec<_> = shares.filter(|(id, _)| group.replicas.contains_key(id)).collect();
-    let client_count = if local_shares.is_empty() { 0 } else { scenario.load.client_count };
+    let client_shares: Vec<Vec<_>> = if scenario.load.has_client_per_entry || local_shares.is_empty() {
+        local_shares.iter().map(|&share| vec![share]).collect()
+    } else {
+        let scale_shares =
+            |factor: f64| local_shares.iter().map(|&(id, share)| (id, share * factor)).collect();
+        compute_zipf_shares(scenario.load.client_count, scenario.load.client_skew)
+            .into_iter()
+            .map(scale_shares)
+            .collect()
+    };
     timeline.sleep_until(-CONNECT_LEAD_S).await;
     let submit_timeout = Duration::from_secs_f64(scenario.load.timeout_s);
     let config =
@@ -112,13 +121,10 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
     let Interval { start_s, end_s } =
         scenario.get_attack_interval().unwrap_or(scenario.get_measured_interval());
     let read_share = scenario.results.as_ref().map_or(0.0, |results| results.read_percent / 100.0);
-    for (index, client_share) in
-        compute_zipf_shares(client_count, scenario.load.client_skew).into_iter().enumerate()
-    {
+    for (index, shares) in client_shares.into_iter().enumerate() {
         let client = Client::new(group.client.get_epochs(), config.clone());
         let seed =
             scenario.derive_seed(&format!("load of {}", local_shares[0].0), group.placement.index, index);
-        let shares = local_shares.iter().map(|&(id, share)| (id, share * client_share)).collect();
         let (origin_s, group, reader, saved_sender) =
             (timeline.get_time_s(), group.clone(), client.clone(), saved_sender.clone());
         // The load starts some milliseconds after `origin_s`, which matters beside the replicas' own times.

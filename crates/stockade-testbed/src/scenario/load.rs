@@ -19,6 +19,8 @@ pub struct Load {
     pub entry_skew: f64,
     /// Each client has its own connections and verifies its own receipts.
     pub client_count: usize,
+    /// Whether each entry replica has a client of its own, as on an inventory. It replaces `client_count`.
+    pub has_client_per_entry: bool,
     /// Zipf exponent of the clients' shares.
     pub client_skew: f64,
     /// Share of the messages that are also sent to a second replica.
@@ -40,6 +42,7 @@ impl Default for Load {
             entries: Selection::get_honest(),
             entry_skew: 1.0,
             client_count: 1,
+            has_client_per_entry: false,
             client_skew: 1.0,
             duplicate_percent: 0.0,
             charges_failover: true,

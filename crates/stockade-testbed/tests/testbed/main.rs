@@ -2,5 +2,6 @@ mod adversaries;
 mod capacity;
 mod emulator;
 mod findings;
+mod routing;
 mod scenarios;
 mod targets;
