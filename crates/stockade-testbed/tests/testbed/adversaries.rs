@@ -480,6 +480,6 @@ fn load_that_prefers_one_entry_replica_has_a_steady_p99_above_its_share() {
     let outcome =
         simulation::simulate_run(&Scenario::from_toml(text, &[]).unwrap(), RunKind::Baseline).unwrap();
     let p99s_ms: Vec<_> = outcome.seconds[3..12].iter().map(|second| second.p99_ms as u64).collect();
-    let mean_ms = p99s_ms.iter().sum::<u64>() / p99s_ms.len() as u64;
-    assert!(p99s_ms.iter().all(|&p99_ms| p99_ms <= mean_ms * 120 / 100), "p99 alternates: {p99s_ms:?}");
+    let min_ms = p99s_ms.iter().min().unwrap();
+    assert!(p99s_ms.iter().all(|&p99_ms| p99_ms <= min_ms * 120 / 100), "p99 alternates: {p99s_ms:?}");
 }
