@@ -26,8 +26,10 @@ def create_handlers(calls, late_replicas):
     return {replica: create_replica_handlers(replica) for replica in range(4)}
 
 
-@pytest.mark.parametrize("entry", [None, 0])
-@pytest.mark.parametrize("payload", [b"unary", bytes(40_000)], ids=["unary", "streamed"])
+# A small message with `entry` is also copied to it; see test_copies.py.
+@pytest.mark.parametrize(
+    ("entry", "payload"), [(None, b"unary"), (None, bytes(40_000)), (0, bytes(40_000))], ids=["unary", "large", "entry"]
+)
 def test_late_member_gets_no_further_message(create_mocked_client, entry, payload):
     calls = []
     client = create_mocked_client(create_handlers(calls, {0}), range(4), hedge_delay_s=20)

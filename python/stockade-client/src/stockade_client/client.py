@@ -103,7 +103,10 @@ class Client:
         return Message(payload, os.urandom(NONCE_BYTES), self._compute_expiry())
 
     def submit_message(self, message: Message | bytes, *, entry: int | None = None) -> Receipt:
-        """Save one message, or a new message with the given payload. `entry` is the replica to try first."""
+        """Save one message, or a new message with the given payload. `entry` is the replica to try first.
+
+        While the client avoids `entry`, another member gets the message, and `entry` a copy if it answers normally.
+        """
         if not isinstance(message, Message):
             message = self.create_message(message)
         if entry is not None and entry not in (replicas := self._connections.rank_replicas()):

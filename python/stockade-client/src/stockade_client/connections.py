@@ -8,6 +8,7 @@ import math
 import random
 import threading
 import time
+from collections import defaultdict
 from contextlib import AbstractContextManager, suppress
 from typing import NamedTuple, TypeVar
 
@@ -19,6 +20,7 @@ from . import stockade_pb2 as pb
 from .calls import CallSet
 from .channels import Channel, Channels
 from .codec import RECOVERY_VIEW, SUMMARY_BYTES, Certificate, Summary
+from .copies import CopyPacer
 from .errors import ForbiddenError, StockadeError, UnavailableError, VerificationError
 from .failures import (
     CONNECTION_CODES,
@@ -94,6 +96,7 @@ class Connections:
         self._congestions: dict[int, float] = {}
         self.exact_query_permits = threading.Semaphore(MAX_EXACT_QUERIES)
         self.lateness = LateMembers()
+        self.copy_pacers: defaultdict[int, CopyPacer] = defaultdict(CopyPacer)
         self.has_connected = False
         # When a large upload last showed that the uplink is fast.
         self.fast_upload_at = -math.inf

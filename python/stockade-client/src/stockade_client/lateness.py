@@ -10,7 +10,8 @@ import time
 
 from .codec import Epoch
 
-LATENESS_LIFETIME_S = 30.0
+# A leader can delay about 0.5 s of messages at each return, which is below 1% of this time.
+LATENESS_LIFETIME_S = 120.0
 # After that lifetime the member gets one attempt as a probe, and no other for this long unless it replies timely.
 PROBE_TIMEOUT_S = 2.0
 

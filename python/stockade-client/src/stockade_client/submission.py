@@ -3,7 +3,7 @@
 Invariant: every attempt sends the same nonce, expiry and payload, so retries and hedges cannot create a duplicate.
 A refusal is final only when f + 1 members of the confirmed epoch give it, since f may lie. A message is called busy or
 invalid only if no attempt can have been admitted.
-Memory: the chunk, once for each of at most f + 1 concurrent attempts.
+Memory: the chunk, once for each of at most f + 1 concurrent attempts and one copy.
 """
 
 import time
@@ -72,7 +72,11 @@ class ChunkSubmission:
     ) -> None:
         self._connections, self._checker, self._options = connections, checker, connections.options
         self._messages, self._rotation = messages, rotation
-        self._entry = None if entry in connections.list_late_replicas() else entry
+        self._is_small = len(messages) == 1 and len(messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES
+        self._entry = entry
+        # The attempt at an avoided `entry`. The message does not depend on it, so it is no reason to delay another.
+        self._copy: Stream | None = None
+        self._is_saved_by_copy = False
         self._message_ids = [message.compute_id(connections.group.group_id) for message in messages]
         self._pending = set(range(len(messages)))
         self._results: dict[int, Receipt | StockadeError] = {}
@@ -98,7 +102,10 @@ class ChunkSubmission:
     def collect_results(self) -> list[Receipt | StockadeError]:
         deadline = time.monotonic() + self._options.timeout_s
         try:
-            if len(self._messages) == 1 and len(self._messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES:
+            if self._entry is not None and self._is_entry_avoided():
+                self._send_copy_if_due(self._entry)
+                self._entry = None
+            if self._is_small and self._copy is None:
                 self._submit_unary()
             while self._pending and (now := time.monotonic()) < deadline:
                 if self._connections.is_misconfigured(self._failures):
@@ -135,6 +142,18 @@ class ChunkSubmission:
         self._fail_pending(OutcomeUnknownError, f"no receipt within timeout_s {self._options.timeout_s}")
         return [self._results[tag] for tag in range(len(self._messages))]
 
+    def _is_entry_avoided(self) -> bool:
+        late = self._connections.list_late_replicas()
+        avoided = self._connections.list_avoided_replicas() | late
+        return self._entry in late or (self._entry in avoided and not avoided >= set(self._connections.rank_replicas()))
+
+    def _send_copy_if_due(self, entry: int) -> None:
+        """The replica replies once any lane has saved the message."""
+        connections = self._connections
+        is_overloaded = connections.includes_honest_member(connections.list_congested_replicas())
+        if self._is_small and not is_overloaded and connections.copy_pacers[entry].take_copy_turn():
+            self._copy = self._start_stream(entry, {0}, ATTEMPT_TIMEOUT_S)
+
     def _submit_unary(self) -> None:
         """Make the first attempt as a blocking call, which needs no thread and a third of a stream's CPU time."""
         connections, message = self._connections, self._messages[0]
@@ -142,15 +161,18 @@ class ChunkSubmission:
         request = pb.Submission(payload=message.payload, nonce=message.nonce, expires_at_ms=message.expires_at_ms)
         timeout_s = min(self._options.hedge_delay_s, self._options.timeout_s)
         connections.lateness.record_attempt(replica)
+        pacer, started_at, latency_s = connections.copy_pacers[replica], time.monotonic(), None
         try:
             response = connections.call_method(replica, "Submit", request, pb.SubmitResponse, timeout_s)
             self._results[0] = connections.verify_receipt(replica, response.receipt, message)
             connections.lateness.record_reply(replica, response.is_late)
             self._pending.clear()
+            pacer.record_latency(latency_s := time.monotonic() - started_at)
         except REPLICA_ERRORS as cause:
             error = convert_error(cause)
             self._record_failure(replica, error)
             self._record_claims(replica, {0}, error.code, self._epoch)
+        pacer.record_outcome(latency_s, timeout_s)
 
     def _fail_message(self, tag: int, error_type: type[StockadeError], description: str) -> None:
         message = self._messages[tag]
@@ -165,7 +187,7 @@ class ChunkSubmission:
         """Return the time at which to call again, unless a response arrives earlier."""
         if now < self._resume_time:
             return self._resume_time
-        active = {stream.replica for stream in self._attempts}
+        active = {stream.replica for stream in self._attempts if stream is not self._copy}
         if active and now < self._hedge_time and not self._is_probe_due(active):
             return self._hedge_time
         if self._connections.includes_honest_member(active | self._failures.keys()):
@@ -174,7 +196,8 @@ class ChunkSubmission:
         if self._connections.includes_honest_member(active):
             return now + RETRY_DELAY_S
         excluded = {tag: self._list_excluded_replicas(tag) for tag in self._pending} if self._claimants else {}
-        skipped = active | set.intersection(*excluded.values()) if excluded else active
+        skipped = {stream.replica for stream in self._attempts}
+        skipped |= set.intersection(*excluded.values()) if excluded else set()
         replicas = [replica for replica in self._connections.rank_replicas(self._rotation) if replica not in skipped]
         if not replicas:
             return now + RETRY_DELAY_S
@@ -186,17 +209,21 @@ class ChunkSubmission:
         self._connections.lateness.record_attempt(replica)
         tags = self._pending - {tag for tag, claimants in excluded.items() if replica in claimants}
         byte_count = self._upload_bytes = sum(len(self._messages[tag].payload) for tag in tags)
-        timeout_s = ATTEMPT_TIMEOUT_S + byte_count * ATTEMPT_TIMEOUT_S_PER_BYTE
-        try:
-            stream = self._connections.start_submission(replica, self._encode_batches(tags), timeout_s, self._events)
-        except ReplicaError as error:
-            self._record_failure(replica, error)
+        if self._start_stream(replica, tags, ATTEMPT_TIMEOUT_S + byte_count * ATTEMPT_TIMEOUT_S_PER_BYTE) is None:
             return now
-        self._attempts[stream], self._attempt_epochs[stream] = tags, self._epoch
         # Concurrent attempts share the uplink, so a hedge gets twice the time of a transfer.
         transfer_s = byte_count * (2 * TRANSFER_S_PER_BYTE if active else FIRST_TRANSFER_S_PER_BYTE)
         self._hedge_time = now + self._options.hedge_delay_s + transfer_s
         return now
+
+    def _start_stream(self, replica: int, tags: set[int], timeout_s: float) -> Stream | None:
+        try:
+            stream = self._connections.start_submission(replica, self._encode_batches(tags), timeout_s, self._events)
+        except ReplicaError as error:
+            self._record_failure(replica, error)
+            return None
+        self._attempts[stream], self._attempt_epochs[stream] = tags, self._epoch
+        return stream
 
     def _list_untried_replicas(self) -> set[int]:
         """Return the members that may have capacity, as far as this client knows."""
@@ -206,8 +233,7 @@ class ChunkSubmission:
 
     def _is_probe_due(self, active: set[int]) -> bool:
         """One small message finds a member with capacity in log(n) round trips, by doubling its attempts."""
-        is_small = len(self._messages) == 1 and len(self._messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES
-        return is_small and len(active) < self._busy_reply_count and bool(self._list_untried_replicas() - active)
+        return self._is_small and len(active) < self._busy_reply_count and bool(self._list_untried_replicas() - active)
 
     def _encode_batches(self, tags: set[int]) -> list[bytes]:
         """Encode the messages of `tags`. Only a chunk's last message can be large, and then needs its own batch."""
@@ -225,6 +251,9 @@ class ChunkSubmission:
         self._uncertain |= self._attempts.pop(stream)
         del self._attempt_epochs[stream]
         stream.cancel_call()
+        if stream is self._copy:
+            latency_s = stream.received_at - stream.started_at if self._is_saved_by_copy else None
+            self._connections.copy_pacers[stream.replica].record_outcome(latency_s, self._options.hedge_delay_s)
 
     def _record_failure(self, replica: int, error: ReplicaError, retry_after_s: float = RETRY_DELAY_S) -> None:
         self._failures[replica] = error
@@ -293,10 +322,11 @@ class ChunkSubmission:
             self._results[tag] = Receipt(message_id, first_index + leaf_index, height, block)
         unanswered.difference_update(tags)
         self._pending.difference_update(tags)
+        self._is_saved_by_copy = stream is self._copy and not self._pending
         for earlier_stream, earlier_tags in self._attempts.items():
             if earlier_stream is stream:
                 break
-            if not earlier_tags.isdisjoint(tags):
+            if earlier_stream is not self._copy and not earlier_tags.isdisjoint(tags):
                 self._connections.avoid_replica(earlier_stream.replica)
 
     def _handle_refusal(self, stream: Stream, tags: set[int], code: str) -> None:
