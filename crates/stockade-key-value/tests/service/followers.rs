@@ -169,7 +169,13 @@ fn pruning_follower_fetches_the_blocks_again_for_a_service_without_a_snapshot() 
 #[test]
 fn follower_prunes_only_below_a_snapshot_of_its_service() {
     let (mut counters, follower, service) = prune_follower_without_snapshot(false);
-    (0..300).for_each(|_| _ = counters.group.save_message(0, &"x".repeat(10_000)));
+    service.lock_state().refuses_snapshots = true;
+    // The next checkpoint, within 512 blocks, would allow pruning above the follower's snapshot.
+    let get_height = || counters.group.get_status(FOLLOWER)["height"].as_u64().unwrap();
+    let end_height = get_height().next_multiple_of(512) + 100;
+    while get_height() < end_height {
+        counters.group.save_message(0, &"x".repeat(10_000));
+    }
     let last_index = counters.group.save_message(0, "add")["index"].as_u64();
     wait_until("the service has the messages", || Some(service.lock_state().total) > last_index);
     drop(follower);
