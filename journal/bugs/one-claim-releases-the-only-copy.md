@@ -14,6 +14,6 @@ Found by a model reviewer. `drain --discard-disk` and `member propose` believed 
 
 **What remains.** A hostile member can pass by storing the blocks, or by fetching each sample from the real archive, and delete them later. No check of one member excludes that.
 
-**Cost.** Up to 64 block reads per such member and round.
+**Cost.** Up to 64 block reads per such member and round. Each needs a proof within 15 s, so the command also refuses a true copy whose [proofs take longer](long-pruned-epoch-is-unverifiable.md) after most keys were replaced.
 
 **Test.** `claim_of_one_hostile_member_does_not_release_the_only_archive`.
