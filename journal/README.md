@@ -135,6 +135,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [When a served proof is stored](storing-recent-proofs.md) | |
 | [Restoring each Python snapshot before it is complete](restore-check.md) | |
 | [Finding results that other members contradict](contradicted-results.md) | |
+| [Withdrawing only the wrong results](suspended-results.md) | |
 | [The cost of results](result-cost.md) | |
 | [Durability of results](result-durability.md) | Its last section is superseded by [kept-roots](kept-roots.md) |
 | [Roots of pruned results](kept-roots.md) | |
@@ -203,3 +204,4 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [A second independent attempt to break the promises](independent-attack-2.md) | |
 | [An independent attempt to break the promises on the coded data path](independent-attack-coded-path.md) | |
 | [Leads that break no promise](refuted-leads.md) | |
+| [Losses that were examined and not fixed](remaining-losses.md) | |
