@@ -26,6 +26,8 @@ pub(crate) struct Exemptions {
     /// Indexed by slot, while this member leads.
     pub holders: Vec<Option<SlotHolder>>,
     whole_bytes: TokenBucket,
+    /// The recent bytes per second of the own bodies that can have copies, and when the last one was coded.
+    body_rate: (f64, Instant),
     /// The slots that other members state for the current leader.
     pub stated_slots: Vec<(ReplicaId, u8)>,
     pub is_host_full: bool,
@@ -40,6 +42,7 @@ impl Exemptions {
         Self {
             holders: Vec::new(),
             whole_bytes: TokenBucket::new(0, WHOLE_WINDOW_BYTES),
+            body_rate: (0.0, Instant::default()),
             stated_slots: Vec::new(),
             is_host_full: false,
             own_slot: None,
@@ -49,6 +52,21 @@ impl Exemptions {
 
     pub fn change_leader(&mut self) {
         *self = Self { is_host_full: self.is_host_full, ..Self::new() };
+    }
+
+    /// Every block waits for the leader, so a full one spends less on the others.
+    fn get_budget_per_s(&self, limits: &Limits) -> u64 {
+        limits.whole_bytes_per_s >> u8::from(self.is_host_full)
+    }
+
+    fn get_body_rate(&self, now: Instant) -> f64 {
+        let (bytes_per_s, measured_at) = self.body_rate;
+        bytes_per_s / (1.0 + (now - measured_at).div_duration_f64(STREAM_TIMEOUT))
+    }
+
+    /// Returns the number of slots whose copies the budget covers at the recent load.
+    pub fn count_affordable_slots(&self, now: Instant, limits: &Limits) -> usize {
+        (self.get_budget_per_s(limits) as f64 / self.get_body_rate(now).max(1.0)) as usize
     }
 
     /// Returns the first slots for which the budget has a copy of `body_bytes`, and charges it.
@@ -61,9 +79,13 @@ impl Exemptions {
         if body_bytes > MAX_PACKET_BODY_BYTES {
             return Vec::new();
         }
-        // Every block waits for the leader, so a full one spends less on the others.
-        let rate_per_s = limits.whole_bytes_per_s >> u8::from(self.is_host_full);
-        self.whole_bytes.set_limit(now, rate_per_s, (rate_per_s as f64 * USAGE_DECAY.as_secs_f64()) as u64);
+        self.body_rate = (self.get_body_rate(now) + body_bytes as f64 / STREAM_TIMEOUT.as_secs_f64(), now);
+        let rate_per_s = self.get_budget_per_s(limits);
+        self.whole_bytes.set_limit(
+            now,
+            rate_per_s,
+            (rate_per_s as f64 * MAX_CREDITED_ROUND_TRIP.as_secs_f64()) as u64,
+        );
         let has_budget =
             |holder: &&Option<_>| holder.is_none() || self.whole_bytes.try_consume(now, body_bytes as u64);
         let mut slots: Vec<_> = self.holders.iter().take_while(has_budget).copied().collect();
@@ -94,7 +116,8 @@ impl Exemptions {
 
     pub fn get_own_slot(&self, now: Instant) -> Option<u8> {
         let (slot, restored_at) = self.own_slot.filter(|_| self.is_host_full)?;
-        let is_revoked = self.revoked_at.is_some_and(|revoked_at| now - revoked_at < EXEMPTION_TIMEOUT);
+        // A copy leaves together with the slice that revokes it.
+        let is_revoked = self.revoked_at.is_some_and(|revoked_at| restored_at < revoked_at + GRANT_MARGIN);
         (now - restored_at < EXEMPTION_TIMEOUT && !is_revoked).then_some(slot)
     }
 }

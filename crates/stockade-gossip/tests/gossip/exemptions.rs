@@ -70,7 +70,7 @@ fn whole_copy_survives_lost_packets() {
 #[test]
 fn slots_beyond_the_budget_and_long_bodies_use_slices() {
     let mut network = start_exempt_network(40, 8);
-    for (size_bytes, expected_count) in [(1_000_000, 4), (1_400_000, 0)] {
+    for (size_bytes, expected_count) in [(1_100_000, 7), (1_400_000, 0)] {
         let outcome = network.disseminate_body(&create_body(size_bytes, 0), |_, frame| {
             match get_coding(&frame) {
                 Coding::Relayed { exempt_count } => assert_eq!(exempt_count, expected_count),

@@ -109,6 +109,20 @@ fn members_that_do_not_vote_keep_no_slot_from_a_needed_host() -> TestResult {
 }
 
 #[test]
+fn slowest_host_takes_the_slot_of_an_earlier_one() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(MEMBER_COUNT))?;
+    let mut slow_down = |host, cost_factor| {
+        let slow_host = SlowHost { cost_factor, steal_share: 0.8..=0.8 };
+        simulation.apply_fault(Fault::SetSlowHost { host, slow_host })?;
+        run_seconds(&mut simulation, 4)
+    };
+    [1, 2, 4].into_iter().try_for_each(|host| slow_down(host, 0.1))?;
+    slow_down(FULL_HOST, 6.0)?;
+    run_seconds(&mut simulation, 6)?;
+    assert_exempt(&mut simulation, 10)
+}
+
+#[test]
 fn next_leader_exempts_the_host_again() -> TestResult {
     let mut simulation = start_with_needed_host(create_wide_area_config(MEMBER_COUNT))?;
     simulation.apply_fault(Fault::Resume(OTHER_HOSTS[0]))?;
