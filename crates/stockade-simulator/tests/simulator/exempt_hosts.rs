@@ -111,15 +111,36 @@ fn members_that_do_not_vote_keep_no_slot_from_a_needed_host() -> TestResult {
 #[test]
 fn slowest_host_takes_the_slot_of_an_earlier_one() -> TestResult {
     let mut simulation = start_steady_group(create_wide_area_config(MEMBER_COUNT))?;
+    OTHER_HOSTS.into_iter().try_for_each(|host| simulation.apply_fault(Fault::Pause(host)))?;
     let mut slow_down = |host, cost_factor| {
         let slow_host = SlowHost { cost_factor, steal_share: 0.8..=0.8 };
         simulation.apply_fault(Fault::SetSlowHost { host, slow_host })?;
         run_seconds(&mut simulation, 4)
     };
-    [1, 2, 4].into_iter().try_for_each(|host| slow_down(host, 0.1))?;
-    slow_down(FULL_HOST, 6.0)?;
+    slow_down(1, 0.1)?;
+    slow_down(FULL_HOST, 13.0)?;
     run_seconds(&mut simulation, 6)?;
     assert_exempt(&mut simulation, 10)
+}
+
+#[test]
+fn leader_that_is_short_of_cpu_keeps_one_slot() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(10))?;
+    (7..10).try_for_each(|host| simulation.apply_fault(Fault::Pause(host)))?;
+    for (slow_hosts, expected_count) in [(&[1, 2][..], 2), (&[0], 1)] {
+        for &host in slow_hosts {
+            let slow_host = SlowHost { cost_factor: 0.1, steal_share: 0.8..=0.8 };
+            simulation.apply_fault(Fault::SetSlowHost { host, slow_host })?;
+        }
+        run_seconds(&mut simulation, 6)?;
+        let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+        run_seconds(&mut simulation, 1)?;
+        let is_exempt = |host: &HostId| {
+            frames.has_status(|sender, status| sender == *host && status.position.is_exempt())
+        };
+        assert_eq!((0..10).filter(is_exempt).count(), expected_count);
+    }
+    Ok(())
 }
 
 #[test]

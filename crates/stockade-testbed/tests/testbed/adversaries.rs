@@ -287,6 +287,12 @@ fn false_reporters_keep_voting() {
     assert!(outcome.p99_ms < 1_000.0, "{outcome:?}");
 }
 
+#[test]
+fn false_full_hosts_that_the_quorum_needs_delay_no_message() {
+    let outcome = simulate_attack(NEEDS_HOSTILE_VOTES, "{ name = 'false_full_host' }");
+    assert!(outcome.p99_ms < 1_000.0 && outcome.view == 0, "{outcome:?}");
+}
+
 const INFLATED_HEIGHT: &str =
     "{ name = 'false_reports', targets = 'busiest', parameters = { inflates_height = true } }";
 
