@@ -11,7 +11,7 @@ const MAX_LINGER_TIME: Duration = Duration::from_millis(20);
 /// The shortest of this many recent intervals is the group's pace.
 const SAMPLE_COUNT: usize = 8;
 /// Blocks that are further apart than this many `block_interval_ms` show an idle group.
-const MAX_PACE_FACTOR: u64 = 5;
+const MAX_PACE_FACTOR: u64 = 6;
 
 /// `blocks` yields the height and the `timestamp_ms` of verified blocks, in descending order of height.
 pub(crate) fn compute_linger_time(

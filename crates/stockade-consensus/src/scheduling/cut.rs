@@ -279,6 +279,7 @@ mod tests {
         let (mut scheduler, allocation) = (CutScheduler::default(), &Allocation::new(membership));
         let is_ordered = (0..500).any(|height| {
             let conditions = BlockConditions {
+                host_share: None,
                 now: Instant(0) + INTERVAL * height,
                 interval: INTERVAL,
                 base_interval: INTERVAL,

@@ -140,6 +140,7 @@ impl Model {
                 interval: self.interval,
                 base_interval: INTERVAL,
                 window: 4 * INTERVAL,
+                host_share: None,
                 unfinalized_count: self.unfinalized_count,
                 backlog_bytes: 0,
                 allocation: &self.allocation,

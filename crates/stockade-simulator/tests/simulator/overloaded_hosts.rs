@@ -1,0 +1,92 @@
+//! A quorum that needs a host with too little CPU. The load is 2 MB/s, and all times are simulated.
+
+use std::{iter::repeat_n, time::Duration};
+
+use stockade_simulator::{Fault, HostId, SlowHost, Violation};
+
+use crate::script::*;
+
+const SLOW_HOST: HostId = 3;
+const ENTRIES: [HostId; 4] = [0, 1, 2, 4];
+const STEP: Duration = Duration::from_millis(40);
+const STEPS_PER_S: usize = 25;
+
+/// What happened to the messages that were offered in one second.
+#[derive(Clone, Debug, Default)]
+struct Second {
+    saved_count: usize,
+    refused_count: usize,
+    max_latency: Duration,
+    /// Of the slow host, at the end of the second.
+    queue_delay: Duration,
+}
+
+/// Offers each message once. Asserts that every message gets
+/// a reply, and that the leader stays. `phases` are durations in seconds, each with its cost factor.
+fn run_phases(phases: &[(usize, f64)]) -> Result<Vec<Second>, Violation> {
+    let cost_factors =
+        Vec::from_iter(phases.iter().flat_map(|&(duration_s, factor)| repeat_n(factor, duration_s)));
+    let mut simulation = start_steady_group(create_wide_area_config(7))?;
+    (5..7).try_for_each(|host| simulation.apply_fault(Fault::Pause(host)))?;
+    let (mut seconds, mut sent_times) = (vec![Second::default(); cost_factors.len()], Vec::new());
+    for (second, cost_factor) in seconds.iter_mut().zip(cost_factors) {
+        let slow_host = SlowHost { cost_factor, steal_share: 0.0..=0.0 };
+        simulation.apply_fault(Fault::SetSlowHost { host: SLOW_HOST, slow_host })?;
+        for _ in 0..STEPS_PER_S {
+            for entry in ENTRIES {
+                let message = simulation.create_message(20_000, LIFETIME);
+                simulation.send_attempt(entry, message, sent_times.len());
+                sent_times.push(simulation.get_elapsed());
+            }
+            simulation.run_for(STEP)?;
+        }
+        second.queue_delay = simulation.get_cpu_usage(SLOW_HOST).queue_delay;
+    }
+    simulation.run_for(Duration::from_secs(8))?;
+    let replies = simulation.take_replies();
+    assert_eq!(replies.len(), sent_times.len(), "messages have no reply");
+    assert_eq!(get_highest_view(&simulation), 0);
+    for reply in replies {
+        let second = &mut seconds[reply.tag / STEPS_PER_S / ENTRIES.len()];
+        if reply.refusal.is_some() {
+            second.refused_count += 1;
+        } else {
+            second.saved_count += 1;
+            let latency = Duration::from_micros(reply.received_at.0) - sent_times[reply.tag];
+            second.max_latency = second.max_latency.max(latency);
+        }
+    }
+    Ok(seconds)
+}
+
+/// The host falls behind at 120 ms per block, and keeps up at 240.
+#[test]
+fn pace_lengthens_until_the_queue_of_a_needed_host_is_short() -> TestResult {
+    let seconds = run_phases(&[(4, 15.0), (16, 33.0)])?;
+    assert!(seconds.iter().all(|second| second.refused_count == 0), "{seconds:?}");
+    assert!(
+        seconds[10..].iter().all(|second| second.max_latency < Duration::from_millis(1_000)),
+        "{seconds:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn no_message_is_refused_while_a_full_host_loses_60_percent_of_its_time_for_two_seconds() -> TestResult {
+    let seconds = run_phases(&[(6, 20.0), (2, 50.0), (6, 20.0)])?;
+    assert!(seconds.iter().all(|second| second.refused_count == 0), "{seconds:?}");
+    assert!(seconds[13].max_latency < Duration::from_millis(800), "{seconds:?}");
+    Ok(())
+}
+
+/// The host finalizes about three quarters of the load.
+#[test]
+fn admission_follows_a_needed_host_that_cannot_carry_the_load() -> TestResult {
+    let seconds = run_phases(&[(4, 20.0), (24, 55.0)])?;
+    for second in &seconds[20..] {
+        assert!(second.saved_count >= 40 && second.refused_count > 0, "{seconds:?}");
+        assert!(second.max_latency < Duration::from_millis(3_500), "{seconds:?}");
+        assert!(second.queue_delay < Duration::from_millis(700), "{seconds:?}");
+    }
+    Ok(())
+}
