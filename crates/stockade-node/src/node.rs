@@ -131,6 +131,7 @@ fn run_replica<P: Protocol>(
         seed: generate_seed(),
         is_first_start: crate::setup::record_first_start(&config.data_directory),
         max_round_trip: std::time::Duration::from_millis(config.max_round_trip_ms),
+        is_small_host: std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() <= 2),
     };
     let clock = Clock { origin: crate::node_status::get_boot_time() };
     let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, &mut replay);

@@ -14,6 +14,7 @@ fn ignores_a_link_whose_key_is_not_the_members() {
         seed: [0; 32],
         is_first_start: true,
         max_round_trip: Default::default(),
+        is_small_host: false,
     };
     let recovered = RecoveredState { signing_state: Some(SigningState::default()), ..Default::default() };
     let mut replica = Replica::start(now, config, recovered, std::iter::empty()).unwrap();

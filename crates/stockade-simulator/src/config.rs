@@ -28,6 +28,8 @@ pub struct Config {
     pub tick: Duration,
     /// Every host's `max_round_trip_ms`.
     pub max_round_trip: Duration,
+    /// See [`stockade_replica::ReplicaConfig::is_small_host`].
+    pub has_small_hosts: bool,
     /// Hostile members: each runs a correct replica behind its strategy.
     pub adversaries: BTreeMap<HostId, StrategyFactory>,
     /// Hostile members whose replica runs inside a [`Protocol`] from another crate.
@@ -68,6 +70,7 @@ impl Config {
                 has_retry_backoff: false,
             },
             max_round_trip: Duration::ZERO,
+            has_small_hosts: false,
             retention: None,
             archives: Vec::new(),
             tick: Duration::from_micros(2500),

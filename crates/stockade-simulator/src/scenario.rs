@@ -292,6 +292,7 @@ impl Scenario {
 
     /// Makes one, some or all hosts full, from the start or later. They stay full after the heal.
     fn add_full_hosts(&mut self, rng: &mut Rng) {
+        self.config.has_small_hosts = true;
         let (first_host, share) =
             (rng.usize(..self.config.member_count), choose_value(rng, &[0.0, 0.4, 1.0]));
         for host in 0..self.config.member_count {

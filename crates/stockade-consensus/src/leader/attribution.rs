@@ -97,6 +97,50 @@ impl PaceRise {
     }
 }
 
+/// Covers the time from the start of a load until the pace follows it. A small host can then stall for half a second.
+#[derive(Debug, Default)]
+pub(super) struct LoadOnset {
+    /// When the own batches, which a member sends while the group has load, last resumed, and when the last one was sent.
+    started_at: Instant,
+    sent_at: Option<Instant>,
+    /// The start of the last onset in which a batch was overdue.
+    used_at: Option<Instant>,
+}
+
+impl LoadOnset {
+    fn is_idle(&self, now: Instant) -> bool {
+        self.sent_at.is_none_or(|sent_at| now - sent_at > MAX_HOST_ALLOWANCE)
+    }
+
+    pub fn record_sent_batch(&mut self, now: Instant) {
+        if self.is_idle(now) {
+            self.started_at = now;
+        }
+        self.sent_at = Some(now);
+    }
+
+    /// Returns whether the own host is small, and a load has just started or may have started at other members.
+    pub fn is_possible(&self, context: &Context) -> bool {
+        let now = context.now.instant;
+        context.timing.is_small_host
+            && (self.is_idle(now) || now - self.started_at < HOST_ALLOWANCE_BUDGET / 2)
+    }
+
+    /// Returns whether the onset excuses late batches. One per [`FAILURE_MEMORY`] does, since each message of a light
+    /// load is an onset.
+    pub fn update_use(&mut self, context: &Context, is_overdue: bool) -> bool {
+        let is_excused = self.is_possible(context)
+            && !self.is_idle(context.now.instant)
+            && self.used_at.is_none_or(|used_at| {
+                used_at == self.started_at || self.started_at - used_at > FAILURE_MEMORY
+            });
+        if is_excused && is_overdue {
+            self.used_at = Some(self.started_at);
+        }
+        is_excused
+    }
+}
+
 /// Excuses what the slowest voter does not explain, while an honest host is known to be full or to have paused.
 #[derive(Debug, Default)]
 struct HostAllowance {

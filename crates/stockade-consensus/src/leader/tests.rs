@@ -258,6 +258,19 @@ fn suspects_the_leader_of_f_plus_one_late_members_and_a_new_view_clears_the_late
 }
 
 #[test]
+fn successor_is_not_a_member_whose_host_is_overloaded() {
+    for (requested_pace_ms, processing_delay_ms, expected_leader) in [(40, 30, 2), (120, 30, 3), (40, 200, 3)]
+    {
+        let mut member = Member::start();
+        let position = &mut member.group.peers[ReplicaId::from_index(2)].position;
+        (position.requested_pace_ms, position.processing_delay_ms) = (requested_pace_ms, processing_delay_ms);
+        member.set_late_peers(&[4, 5, 6]);
+        member.run_for(100, TIMELY);
+        assert_eq!(member.monitor.get_suspicion().until_view, expected_leader);
+    }
+}
+
+#[test]
 fn suspects_the_leader_only_if_the_view_needs_an_abstaining_member() {
     // Member 0 leads, and member 1 runs the monitor.
     let cases: [(&[usize], &[usize], bool); 7] = [

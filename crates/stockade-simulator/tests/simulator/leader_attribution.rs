@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stockade_replica::wire::Frame;
-use stockade_simulator::{Config, HostId, Simulation, Violation};
+use stockade_simulator::{Config, Fault, HostId, Simulation, Violation};
 use stockade_types::Instant;
 
 use crate::{leader_delays::*, script::*};
@@ -150,5 +150,38 @@ fn keeps_a_leader_while_the_pace_rises() -> TestResult {
         (0..7).filter(|_| has_cpu_wait).for_each(|host| simulation.report_cpu_wait(host, 0.8));
         assert_eq!(measure_view_duration(&mut simulation, from_ms(5_000)).is_none(), has_cpu_wait);
     }
+    Ok(())
+}
+
+/// Starts a load after 3 s without one, and pauses the leader for 700 ms after `delay_ms`. Returns whether the view ends.
+fn pause_leader_after_onset(simulation: &mut Simulation, delay_ms: u64) -> Result<bool, Violation> {
+    simulation.set_message_rate(0.0);
+    simulation.run_for(from_ms(3_000))?;
+    simulation.set_message_rate(200.0);
+    simulation.schedule_fault(from_ms(delay_ms), Fault::Pause(0));
+    simulation.schedule_fault(from_ms(delay_ms + 700), Fault::Resume(0));
+    Ok(measure_view_duration(simulation, from_ms(delay_ms + 2_000)).is_some())
+}
+
+#[test]
+fn keeps_a_leader_whose_small_host_stalls_at_the_start_of_a_load() -> TestResult {
+    for (has_small_hosts, delay_ms, is_replaced) in
+        [(true, 1, false), (true, 1_500, false), (true, 5_000, true), (false, 1, true)]
+    {
+        let mut simulation = start_steady_group(Config { has_small_hosts, ..create_wide_area_config(4) })?;
+        assert_eq!(
+            pause_leader_after_onset(&mut simulation, delay_ms)?,
+            is_replaced,
+            "has_small_hosts={has_small_hosts}, delay_ms={delay_ms}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn replaces_a_leader_that_stalls_at_the_start_of_each_load() -> TestResult {
+    let mut simulation = start_steady_group(Config { has_small_hosts: true, ..create_wide_area_config(4) })?;
+    assert!(!pause_leader_after_onset(&mut simulation, 300)?);
+    assert!(pause_leader_after_onset(&mut simulation, 300)?);
     Ok(())
 }

@@ -45,6 +45,7 @@ impl Group<'_> {
     fn create_config(&self) -> Config {
         let (scenario, network) = (self.scenario, &self.scenario.network);
         let mut config = Config::new(self.layout.members.len(), scenario.seed);
+        config.has_small_hosts = !scenario.simulated_hosts.is_empty();
         config.parameters = scenario.parameters.clone();
         config.load.messages_per_s = 0.0;
         let (sync_latency, delay) =
