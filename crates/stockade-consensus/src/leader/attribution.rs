@@ -1,15 +1,18 @@
 //! Excuses the part of a delay that another leader would not avoid.
 //!
 //! Invariant: a leader that delays a block has served some honest member late, which does not excuse that delay. Once that
-//! member states that it is late, all members excuse only what [`HostAllowance`] has in its budget.
-//! Worst delay: [`MAX_HOST_ALLOWANCE`] for a quarter of the time, and only beside an honest host that is slow or pauses.
+//! member states that it is late, all members excuse only what [`HostAllowance`] has in its budget, and nothing once two do.
+//! Worst delay: [`MAX_HOST_ALLOWANCE`] for a quarter of the time, if all of the leader's victims but one are overloaded.
 //! Memory: that of the [`FollowerTimer`].
 
 use std::time::Duration;
 
-use stockade_types::Instant;
+use stockade_types::{Instant, MemberSet};
 
-use super::{ViewObservation, deadlines::Deadlines, follower_timer::FollowerTimer};
+use super::{
+    ViewObservation, deadlines::Deadlines, follower_timer::FollowerTimer,
+    next_view::select_overloaded_members,
+};
 use crate::{Context, peak::Peak, tuning::*};
 
 /// The excuses of one view.
@@ -24,16 +27,17 @@ pub(super) struct Attribution {
 
 impl Attribution {
     /// Returns the part of `overdue_time` that counts against the leader, and the allowance for slow hosts.
-    /// `is_disputed` means that a member is late, which may be a victim whose votes and slices the leader delays.
+    /// Any of `late_members` may be a victim whose votes and slices the leader delays.
     pub fn attribute_delay(
         &mut self,
         context: &Context,
         view: &ViewObservation,
         overdue_time: Duration,
-        is_disputed: bool,
+        late_members: MemberSet,
         is_pace_rising: bool,
     ) -> (Duration, Duration) {
         let (now, deadlines) = (context.now.instant, Deadlines::compute(context));
+        let is_disputed = !late_members.is_empty();
         let symbol_at = context.peers[context.membership.get_leader(view.view)].symbol_received_at;
         let follower_delay =
             self.timer.update_wait(now, view.final_height, symbol_at).saturating_sub(deadlines.certification);
@@ -54,7 +58,8 @@ impl Attribution {
         self.explained_time -= revoked_time;
         let unexplained_time = overdue_time - explained_time;
         let allowance =
-            self.allowance.update_allowance(context, follower_delay, unexplained_time, is_pace_rising);
+            self.allowance.update_allowance(context, follower_delay, unexplained_time, is_pace_rising)
+                * u32::from(is_pace_rising || !has_victims(context, view, late_members));
         let attributed_time =
             unexplained_time.saturating_sub(allowance) + revoked_time * u32::from(allowance.is_zero());
         if !(unexplained_time + attributed_time).is_zero() {
@@ -72,7 +77,18 @@ impl Attribution {
     }
 }
 
-/// Notices that the hosts need a longer interval than in the recent past, which takes the group some seconds to adopt.
+/// Returns whether two members are late although they vote and their hosts keep up. The code has a slice to spare, so a
+/// leader needs that many victims to delay a block for longer than a repair takes.
+fn has_victims(context: &Context, view: &ViewObservation, late_members: MemberSet) -> bool {
+    let min_height = view.final_height.saturating_sub(MAX_PIPELINE_DEPTH as u64 / 2);
+    let voters = context.peers.select_members(|peer| {
+        peer.prepare_height.max(peer.commit_height) >= min_height && peer.position.exemption_slot.is_none()
+    });
+    let late_voters = late_members & voters;
+    late_voters.len() >= 2 && (late_voters - select_overloaded_members(context)).len() >= 2
+}
+
+/// Notices that the hosts need a much longer interval than in the recent past, which takes the group some seconds to adopt.
 #[derive(Debug, Default)]
 pub(super) struct PaceRise {
     /// The longest pace within about [`FAILURE_MEMORY`], and when it last applied.
@@ -82,12 +98,12 @@ pub(super) struct PaceRise {
 }
 
 impl PaceRise {
-    /// Returns whether the own request or the agreed pace has just exceeded its recent maximum. Colluders can move the
+    /// Returns whether the own request or the agreed pace has just doubled its recent maximum. Colluders can move the
     /// agreed pace between honest members' requests, but that repeats no rise.
     pub fn update_pace(&mut self, context: &Context) -> bool {
         let (now, pace) = (context.now.instant, &context.timing.pace);
         let pace = pace.get_min_interval().max(Duration::from_millis(pace.get_requested_ms().into()));
-        if pace > self.highest_pace {
+        if !pace.is_zero() && pace >= 2 * self.highest_pace {
             self.rising_until = now + 2 * PEAK_LIFETIME;
         }
         if pace >= self.highest_pace || now - self.reached_at > FAILURE_MEMORY {

@@ -33,6 +33,8 @@ pub(super) struct FollowerTimer {
     undecoded_blocks: VecDeque<(TimedBlock, Instant)>,
     /// The height of the newest decoded body, which can precede its proposal.
     decoded_height: u64,
+    /// The time by which its slice followed its proposal. The next slices are assumed to be as late.
+    slice_delay: Duration,
     /// When all final blocks had been served. A block is final only after its parent.
     served_at: Instant,
 }
@@ -55,6 +57,7 @@ impl FollowerTimer {
         let blocks = self.undecoded_blocks.iter_mut().map(|entry| &mut entry.0).chain(&mut self.blocks);
         for block in blocks.filter(|block| block.height == height) {
             block.slice_at = block.slice_at.max(Some(arrived_at));
+            self.slice_delay = arrived_at - block.proposed_at;
         }
     }
 
@@ -62,7 +65,8 @@ impl FollowerTimer {
     /// arrival time of the leader's last symbol.
     pub fn update_wait(&mut self, now: Instant, final_height: u64, symbol_at: Option<Instant>) -> Duration {
         for block in self.blocks.iter_mut().filter(|block| block.symbol_at.is_none()) {
-            block.symbol_at = symbol_at.filter(|&symbol_at| symbol_at + ARRIVAL_MARGIN >= block.proposed_at);
+            block.symbol_at = symbol_at
+                .filter(|&symbol_at| symbol_at + ARRIVAL_MARGIN >= block.proposed_at + self.slice_delay);
         }
         let wait =
             now - self.blocks.front().map_or(now, |block| block.get_served_time(now)).max(self.served_at);
