@@ -128,13 +128,26 @@ def test_rejects_message_without_reply(timed_records, assert_violation, outcome,
 
 
 @pytest.mark.parametrize(("reply_codes", "is_logged"), [([], True), (["unavailable"], False)])
-def test_accepts_timeout_of_saved_or_refused_message_only_without_check_performance(
+def test_accepts_only_a_short_timeout_and_only_without_check_performance(
     timed_records, run_checker, assert_violation, reply_codes, is_logged
 ):
     refuse_last_message(timed_records, "outcome_unknown", reply_codes, is_logged)
-    assert_violation(timed_records, "overload", "without a busy reply")
-    set_check_performance(timed_records, False)
+    for check_performance, timeout_s in [(True, 4), (False, 10.1)]:
+        set_check_performance(timed_records, check_performance)
+        write_latencies(timed_records, lambda line, timeout_s=timeout_s: 100 if line["receipt"] else timeout_s)
+        assert_violation(timed_records, "overload", "without a busy reply")
+    write_latencies(timed_records, lambda line: 100 if line["receipt"] else 4)
     assert any("1 messages timed out" in note for note in run_checker(timed_records)["overload"]["notes"])
+
+
+def test_short_faults_of_the_ci_scenario_excuse_no_timeout(records, assert_violation):
+    refuse_last_message(records, "outcome_unknown", ["unavailable"], is_logged=True)
+    lines = records.read_lines("messages.jsonl")
+    for line in lines:
+        if line["outcome"] == "outcome_unknown":
+            line["completed_s"] = line["scheduled_s"] + 20
+    records.write_lines("messages.jsonl", lines)
+    assert_violation(records, "overload", "without a busy reply")
 
 
 def test_rejects_saved_message_that_was_refused(timed_records, assert_violation):

@@ -124,14 +124,18 @@ fn check_resources(scenario: &Scenario, run: &GroupRun<'_>) -> Vec<String> {
     worst.into_iter().map(describe).collect()
 }
 
-/// Outside faults, a message gets a receipt or an explicit refusal, also during an overload.
+const SUBMIT_TIMEOUT_S: f64 = 10.0;
+
+/// Outside faults, a message gets a receipt or an explicit refusal, also during an overload. A client that gives up before the
+/// API's default timeout may only have met a slow machine.
 fn check_replies(scenario: &Scenario, run: &GroupRun<'_>) -> Vec<String> {
     let mut without_overloads = scenario.clone();
     without_overloads.load.phases.clear();
     let intervals =
         get_stable_intervals(&without_overloads, run.measurements, scenario.get_measured_interval());
     let count = run.get_honest_figures(&intervals).unanswered_count;
-    let is_violated = scenario.expect.check_performance && count > 0;
+    let is_asserted = scenario.expect.check_performance || scenario.load.timeout_s >= SUBMIT_TIMEOUT_S;
+    let is_violated = is_asserted && count > 0;
     is_violated.then(|| format!("{count} messages got neither a receipt nor a refusal")).into_iter().collect()
 }
 

@@ -168,6 +168,17 @@ fn create_fault_free_report(
     Report::create(&scenario, hosts.collect()).unwrap()
 }
 
+#[test]
+fn only_a_short_timeout_without_check_performance_excuses_an_unanswered_message() {
+    for (timeout_s, is_violated) in [(4, false), (10, true)] {
+        let text = format!("load.timeout_s = {timeout_s}\nexpect.check_performance = false");
+        let report = create_fault_free_report(&text, &[(RunKind::Baseline, |_, _| 200)], |group| {
+            group.load.entries.values_mut().for_each(|bins| bins[50].unanswered_count = 1)
+        });
+        assert_eq!(has_violation(&report, Promise::Overload, "neither a receipt"), is_violated, "{text}");
+    }
+}
+
 const SILENCE: &str = "hostile.strategies = [{ name = 'silent' }]";
 
 #[test]

@@ -125,6 +125,7 @@ pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Resul
             "max_overload_p99_ms": expect.max_overload_p99_ms,
             "max_rss_bytes": expect.max_rss_bytes,
             "max_peer_bytes_per_s": measurements.iter_measured_replicas().map(|(_, replica)| replica.peer_bytes_per_s_limit).max(),
+            "recovery_s": expect.recovery_s,
             "check_performance": expect.check_performance,
         },
     });

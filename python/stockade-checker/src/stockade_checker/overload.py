@@ -10,7 +10,8 @@ from .performance import compute_p99
 from .records import Run, Submission
 from .verdicts import Verdict
 
-RECOVERY_S = 30
+# The replicas' default `submit_timeout_ms`. A message needs an outcome within it, however slow the machine is.
+SUBMIT_TIMEOUT_S = 10
 # A client does not send to a replica that has just replied busy, so a message can end as busy with no reply of its own.
 MAX_BACKOFF_S = 5
 
@@ -20,9 +21,11 @@ def get_end_time(submission: Submission) -> float:
 
 
 def overlaps_fault(run: Run, submission: Submission) -> bool:
+    """Return whether the message ended or expired during a fault or the recovery from it."""
+    end_s = get_end_time(submission)
+    last_valid_s = min(end_s, max(submission.scheduled_s, (submission.expires_at_ms - run.start_unix_ms) / 1000))
     return any(
-        fault.start_s <= get_end_time(submission)
-        and (fault.end_s is None or submission.scheduled_s < fault.end_s + RECOVERY_S)
+        fault.start_s <= end_s and (fault.end_s is None or last_valid_s < fault.end_s + run.limits.recovery_s)
         for fault in run.faults
     )
 
@@ -32,11 +35,17 @@ def find_busy_replicas(run: Run, submission: Submission) -> list[int]:
 
 
 def is_only_late(run: Run, submission: Submission, logged_ids: Container[bytes]) -> bool:
-    """Return whether the client timed out on a message that the group saved, or that an honest replica refused."""
-    return submission.outcome == "outcome_unknown" and (
-        bytes.fromhex(submission.message_id) in logged_ids
-        or any(
-            reply.code in ("busy", "unavailable") and reply.replica not in run.hostile for reply in submission.replies
+    """Return whether the client gave up before `SUBMIT_TIMEOUT_S` on a message that was saved or refused."""
+    is_early = get_end_time(submission) - submission.scheduled_s < SUBMIT_TIMEOUT_S
+    return (
+        is_early
+        and submission.outcome == "outcome_unknown"
+        and (
+            bytes.fromhex(submission.message_id) in logged_ids
+            or any(
+                reply.code in ("busy", "unavailable") and reply.replica not in run.hostile
+                for reply in submission.replies
+            )
         )
     )
 
@@ -115,5 +124,7 @@ def check_overload(run: Run, submissions: list[Submission], logged_ids: Containe
         f"{unsent_count} not sent during the client's backoff, {excused_count} during faults"
     )
     if timeout_count:
-        verdict.notes.append(f"{timeout_count} messages timed out (not asserted: check_performance is false)")
+        verdict.notes.append(
+            f"{timeout_count} messages timed out within {SUBMIT_TIMEOUT_S} s (not asserted: check_performance is false)"
+        )
     return verdict

@@ -39,6 +39,7 @@ class Limits(Struct):
     check_performance: bool
     max_busy_p99_ms: float = math.inf
     max_overload_p99_ms: float = math.inf
+    recovery_s: float = 30
 
 
 class Overload(Struct):
@@ -61,6 +62,7 @@ class Run(Struct):
     format_version: Literal[1]
     run: Literal["baseline", "attack", "control"]
     group: int
+    start_unix_ms: int
     duration_s: float
     hostile: set[int]
     audited: set[int]
