@@ -99,6 +99,10 @@ impl BodyStore {
         Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.to_tip_signature())
     }
 
+    pub fn has_advance_fragments(&self) -> bool {
+        !self.advance.batches.is_empty()
+    }
+
     pub fn has_decoded_copy(&self, block: BlockId) -> bool {
         self.bodies.get(&block).is_some_and(|body| body.has_decoded_copy)
     }

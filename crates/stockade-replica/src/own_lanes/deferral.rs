@@ -1,13 +1,13 @@
 //! Decides when admitted messages stay unsealed, or *deferred*, because their lane is not being ordered.
 //!
 //! Invariants:
-//! - Small messages are deferred only while the replica itself sees no progress. Claims of peers only make that earlier.
+//! - Small messages are deferred only while the replica itself sees no progress, or delivery would skip them. Claims of peers only make that earlier.
 //! - The bulk lane holds one sealed message beyond what its rate has in transit, and none beyond a late one.
 //!
 //! Rationale: any member can save a signed message at any later time, so only an unsealed one can be refused.
 //! Memory: one entry per own batch that is not final.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use stockade_consensus::{Context, Orderer};
 use stockade_types::{Instant, LaneTip};
@@ -62,6 +62,8 @@ pub(super) struct Deferral {
     /// Why no message is sealed.
     stall_cause: Option<DropCause>,
     is_space_low: bool,
+    /// Whether a sealed large message has waited longer than normal for its proposal.
+    has_waiting_large_message: bool,
     /// A large message is sealed only if at most this many bytes of its lane wait for a proposal.
     max_unproposed_bulk_bytes: u64,
 }
@@ -92,14 +94,25 @@ impl Deferral {
         });
         self.stall_cause = if !condition.has_voting_quorum && now - self.finalized_at > normal_wait {
             Some(DropCause::WithdrawnWithoutQuorum)
+        } else if is_lane_stalled {
+            Some(DropCause::Withdrawn(BusyCause::LaneStalled))
         } else {
-            is_lane_stalled.then_some(DropCause::Withdrawn(BusyCause::LaneStalled))
+            // Other lanes can fill the pool while a message is deferred, and delivery would then skip it.
+            let is_table_full =
+                !orderer.get_ledger().has_delivery_capacity(context.id, &context.membership.epoch);
+            is_table_full.then_some(DropCause::Withdrawn(BusyCause::DeduplicationTable))
         };
         let proposed_sequence = orderer.get_proposed_tip(bulk_tip.lane).sequence;
-        let is_bulk_late = (self.bulk_sequences.update_sequences(now, proposed_sequence, bulk_tip.sequence))
-            .is_some_and(|signed_at| now - signed_at > max_wait);
-        self.max_unproposed_bulk_bytes = if is_bulk_late { 0 } else { max_unproposed_bulk_bytes };
+        let bulk_wait = (self.bulk_sequences.update_sequences(now, proposed_sequence, bulk_tip.sequence))
+            .map_or(Duration::ZERO, |signed_at| now - signed_at);
+        self.has_waiting_large_message = bulk_wait > normal_wait;
+        self.max_unproposed_bulk_bytes = if bulk_wait > max_wait { 0 } else { max_unproposed_bulk_bytes };
         self.is_space_low = condition.is_space_low;
+    }
+
+    /// Returns whether the bulk lane waits for its turn, instead of being idle, on time or stalled.
+    pub fn is_bulk_lane_waiting(&self) -> bool {
+        self.has_waiting_large_message && self.stall_cause.is_none()
     }
 
     /// Returns the answer to an overdue small message, if such messages are deferred.

@@ -1,10 +1,11 @@
 //! The replica's own lanes: [`admission`] accepts or refuses a client's message, [`sealing`] puts it into a signed
-//! batch unless [`deferral`] holds it, and [`forwarding`] brings the batch to the leader. This module passes on the
+//! batch unless [`deferral`] or [`claims`] hold it, and [`forwarding`] brings the batch to the leader. This module passes on the
 //! events that concern several.
 //!
 //! Memory: the bounds of the lane writer and the lane senders.
 
 mod admission;
+mod claims;
 mod deferral;
 mod forwarding;
 mod queue_delay;

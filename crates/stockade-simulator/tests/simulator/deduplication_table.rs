@@ -164,6 +164,30 @@ fn saves_admitted_messages_while_hostile_lanes_fill_the_pool() {
     assert_eq!(saved_count, admitted_count, "admitted messages were not saved");
 }
 
+/// Host 1 admits the messages while its lane is stalled, and hostile lanes fill the pool before the stall ends.
+#[test]
+fn refuses_deferred_messages_that_delivery_would_skip() -> TestResult {
+    let mut simulation = start_group_with_table(7, 1_400)?;
+    mute_lanes(&mut simulation, 5);
+    offer_load(&mut simulation, 1..2, 60, 1)?;
+    offer_load(&mut simulation, 1..2, 1, ROUNDS_PER_LIFETIME * 3 / 4)?;
+    simulation.run_for(LIFETIME / 10)?;
+    save_message(&mut simulation, 2)?;
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![1], receivers: (0..7).collect() })?;
+    simulation.run_for(Duration::from_millis(1_850))?;
+    let message = simulation.create_message(0, LIFETIME);
+    // A late replica refuses the first offer of a message.
+    assert!((0..2).any(|_| simulation.offer_message(1, message.clone()) == Admission::Admitted));
+    (5..7).try_for_each(|owner| fill_table(&mut simulation, owner, 600))?;
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    assert_eq!(
+        (simulation.list_withdrawn_ids(), simulation.get_dropped_count()),
+        (vec![message.get_id()], 0)
+    );
+    Ok(())
+}
+
 fn is_table_full(simulation: &Simulation, host: HostId) -> bool {
     simulation.get_status(host).unwrap().is_deduplication_full
 }

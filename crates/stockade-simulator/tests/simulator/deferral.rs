@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use stockade_replica::{Admission, BusyCause, Timeliness, wire::Frame};
+use stockade_replica::{
+    Admission, BusyCause, Timeliness,
+    wire::{Control, Frame},
+};
 use stockade_simulator::{Fault, HostId, Simulation, Violation};
 use stockade_types::{LaneId, Message};
 
@@ -154,5 +157,49 @@ fn false_claim_of_lag_beside_a_crashed_member_refuses_no_message() -> TestResult
     let messages = send_attempts(&mut simulation, Duration::from_secs(6))?;
     simulation.run_for(Duration::from_secs(1))?;
     assert!(messages.iter().all(|message| is_saved(&simulation, message)));
+    Ok(())
+}
+
+/// Returns the latencies of a large message at host 1 that host 3 falsely claims, and of the unclaimed one behind it.
+fn measure_latencies_under_false_claim(has_other_large_messages: bool) -> Result<[Duration; 2], Violation> {
+    let mut simulation = start_steady_group(create_wide_area_config(4))?;
+    let messages = [(); 2].map(|()| simulation.create_message(100_000, LIFETIME));
+    let (ids, mut replaced_count) = (vec![messages[0].get_id()], 0);
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        if let Frame::Control { body, .. } = frame
+            && (sender, receiver) == (3, 1)
+        {
+            replaced_count += 1;
+            if replaced_count % 3 == 0 {
+                *body = Control::Claim(ids.clone());
+            }
+        }
+        true
+    });
+    let mut request_indexes = [0; 2];
+    for step in 0..140 {
+        if has_other_large_messages {
+            offer_payload(&mut simulation, 2, 100_000);
+        }
+        if step == 40 {
+            request_indexes = messages.clone().map(|message| simulation.submit_message(1, message));
+        }
+        simulation.run_for(STEP)?;
+    }
+    assert_eq!(simulation.list_withdrawn_ids(), []);
+    Ok(request_indexes.map(|index| simulation.get_completion(index).expect("the message is saved").latency))
+}
+
+#[test]
+fn false_claim_delays_only_its_message_and_by_at_most_3_seconds() -> TestResult {
+    let latencies_ms = measure_latencies_under_false_claim(true)?.map(|latency| latency.as_millis());
+    assert!(matches!(latencies_ms, [3_000..3_600, ..600]), "latencies_ms={latencies_ms:?}");
+    Ok(())
+}
+
+#[test]
+fn false_claim_delays_nothing_while_the_bulk_rate_is_unused() -> TestResult {
+    let latencies_ms = measure_latencies_under_false_claim(false)?.map(|latency| latency.as_millis());
+    assert!(matches!(latencies_ms, [..600, ..600]), "latencies_ms={latencies_ms:?}");
     Ok(())
 }
