@@ -18,4 +18,10 @@ unless every share is fixed: what one member may add alone, all may add concurre
 A second model tried to refute this, and could not for such rules. Reservations that the log orders before admission would be another kind of rule, and would
 add a commit to a burst.
 
+A replica now [leaves its deferred messages unsealed](../deferred-sealing.md) while delivery would skip them, and refuses them after 4 s. That spares the messages that a replica admits after the first 1.6 s of a cut.
+It cannot spare those that are already signed.
+
+One further count per member would close the gap, by reasoning: delivery takes an entry from the pool while it can, and from the owner's reserve only otherwise. An owner that admits no more than its free reserve then loses nothing.
+It was not built, because each entry must record its origin, which changes the delivery rules, the snapshots and the replay of older logs.
+
 **Tests.** `deduplication_table.rs` in the simulator, and `dropped_message_is_answered_before_the_timeout_with_its_cause`.

@@ -62,12 +62,12 @@ while commits are late. A trace of the leader's budgets at a load average of 69 
 budget, and blocks came every 46 to 71 ms instead of 40. That gave 0.6 MB/s before the pace showed any shortage of CPU. A shortage divides the rate by four more.
 At a load average of about 30, 13 members ordered 1.1 MB/s and 7 members 2.2 MB/s. No run had an idle machine.
 
-The fall has no floor, which is an open bug. The main lanes' guarantees are exempt from the window, so they can keep the commits late. In simulation, one message of 200 kB
+The fall had no floor, [until later](large-messages-starve-beside-small-ones.md). The main lanes' guarantees are exempt from the window, so they can keep the commits late. In simulation, one message of 200 kB
 then waited 19 s while 1,355 small ones were saved (`saves_a_large_message_beside_small_ones_that_saturate_the_host`). A small guarantee for the bulk lanes would
 bound that wait. It was not tried, since it changes the leader's budget for every block.
 
-**What remains.** Admission cannot foresee that fall, so a queue of 5 s times out if the rate halves. Scaling the limit by the stretched interval or by the pace
+**What remained** until [deferred sealing](../deferred-sealing.md). Admission cannot foresee that fall, so a queue of 5 s times out if the rate halves. Scaling the limit by the stretched interval or by the pace
 changed little (48 instead of 53 messages admitted in the first second), since both follow the burst. Bursts within one link delay at up to half of the members
 are not known to each other. A lane always admits one message, so a dozen lanes with 2 MiB each exceed 10 s of the bulk rate too.
 
-**Tests.** `simultaneous_bursts_admit_only_the_large_messages_that_are_saved_within_10_seconds` and the three after it.
+**Tests.** `simultaneous_bursts_at_all_members_are_saved_or_refused_within_10_seconds` and the three after it.

@@ -11,4 +11,6 @@ The backlog now drains in about 20 s at half of the capacity with 4, 7 and 13 me
 
 **Cost.** None without copies. With them, the rate of a bulk lane can only double about every 2 s.
 
+Every bulk lane is [now sealed that way](../deferred-sealing.md), with or without copies.
+
 **Tests.** `retries.rs` in the simulator. It was never seen on real processes.
