@@ -302,6 +302,13 @@ impl Scenario {
                 self.faults.push((time, Fault::SetSlowHost { host, slow_host }));
             }
         }
+        // Only a host with a standing queue gets whole bodies.
+        let start = self.draw_time(rng) / 4;
+        let [fault, undo] = [rng.f64() * 30.0, 0.1].map(|cost_factor| Fault::SetSlowHost {
+            host: first_host,
+            slow_host: SlowHost { cost_factor, steal_share: 0.6..=0.9 },
+        });
+        self.add_interval(start, (self.heal_time - start) * 9 / 10, fault, undo);
     }
 
     fn add_clock_offsets(&mut self, rng: &mut Rng) {
