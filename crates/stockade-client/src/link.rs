@@ -55,6 +55,7 @@ pub(crate) enum LinkEvent {
         tags: Vec<u64>,
         failure: ReplicaFailure,
         retry_after: Duration,
+        has_small_message: bool,
         /// The newest epoch when the link was started.
         link_epoch: u64,
     },
@@ -220,6 +221,8 @@ impl Link {
         }
         for mut refusal in batch.refusals {
             let mut queue = lock(&self.queue);
+            let has_small_message =
+                refusal.tags.iter().any(|tag| queue.sent.get(tag).is_some_and(|sent| sent.is_small));
             refusal.tags.retain(|tag| queue.sent.remove(tag).is_some());
             if refusal.tags.is_empty() {
                 return Err(ReplicaFailure::from_invalid_answer(
@@ -234,6 +237,7 @@ impl Link {
                 tags: refusal.tags,
                 failure,
                 retry_after,
+                has_small_message,
                 link_epoch: self.epoch,
             });
         }

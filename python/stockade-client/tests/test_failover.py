@@ -252,3 +252,22 @@ def test_subscription_looks_for_a_later_epoch_before_every_member_has_timed_out(
         while "GetEpochs" not in methods:
             assert methods.count("Subscribe") < 4
             subscription.receive_messages(timeout_s=0.05)
+
+
+def test_refusal_of_a_large_message_diverts_only_large_ones(create_mocked_client, monkeypatch):
+    calls = []
+
+    def refuse_stream(_forward, requests, _context):
+        calls.append("large")
+        tags = [submission.tag for submission in next(requests).submissions]
+        yield pb.ResultBatch(refusals=[pb.Refusal(tags=tags, code=pb.ERROR_CODE_BUSY)])
+
+    def forward_message(forward, request, _context):
+        calls.append("small")
+        return forward(request)
+
+    client = create_mocked_client({"SubmitStream": refuse_stream, "Submit": forward_message}, hedge_delay_s=20)
+    monkeypatch.setattr("stockade_client.connections.CONGESTION_LIFETIME_S", 3600)
+    for payload in (bytes(40_000), bytes(40_000), b"small"):
+        client.submit_message(payload)
+    assert calls == ["large", "small"]

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use stockade_client::{ClientConfig, ClientError, ErrorCode, SubmitOptions};
+use stockade_client::{Client, ClientConfig, ClientError, ErrorCode, SavedMessage, SubmitOptions};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    mock::{Behavior, MockGroup},
+    mock::{Behavior, FIRST_REPLICA, MockGroup},
     submitting::{assert_saved_once, submit_to_first_replica},
 };
 
@@ -92,4 +92,35 @@ async fn outage_costs_one_probe_per_member_and_pause_and_its_messages_are_saved_
     assert!(attempt_count <= max_count, "attempt_count {attempt_count} exceeds max_count {max_count}");
     group.lock_log().behaviors.fill(Behavior::Honest);
     assert!(results.join_all().await.iter().all(Result::is_ok));
+}
+
+async fn submit_large_message(client: &Client) -> Result<SavedMessage, ClientError> {
+    let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+    client.submit_message(client.create_message(&[0; 40_000]).unwrap(), options).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_large_message_diverts_only_large_ones() {
+    let group = MockGroup::start(&[Behavior::RefuseLargeMessages]);
+    let client = group.create_client(ClientConfig::default());
+    submit_large_message(&client).await.unwrap();
+    submit_large_message(&client).await.unwrap();
+    assert_eq!(group.lock_log().submission_counts[0], 1);
+    // The burst exceeds the smallest congestion window.
+    let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+    let submit_message = |_| client.submit_message(client.create_message(b"payload").unwrap(), options);
+    let results = (0..100).map(submit_message).collect::<JoinSet<_>>().join_all().await;
+    assert!(results.into_iter().all(|result| result.unwrap().replica == FIRST_REPLICA));
+}
+
+/// Each replica's `retry_after_ms` has passed before the next one replies.
+#[tokio::test(start_paused = true)]
+async fn overload_of_large_messages_ends_only_those_as_busy() {
+    let group = MockGroup::start(&[Behavior::RefuseLargeMessages; 4]);
+    group.lock_log().commit_latency = Duration::from_millis(100);
+    let client = group.create_client(ClientConfig::default());
+    let result = submit_large_message(&client).await;
+    assert!(matches!(result, Err(ClientError::Busy { .. })), "{result:?}");
+    assert_eq!(group.lock_log().submission_counts, [1, 1, 1, 1, 0]);
+    assert_eq!(submit_to_first_replica(&client).await.result.unwrap().replica, FIRST_REPLICA);
 }

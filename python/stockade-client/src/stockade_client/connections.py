@@ -92,8 +92,8 @@ class Connections:
         self._closing_ancestors: dict[tuple[bytes, int], bytes] = {}
         # The ranges of summaries that have led below all `_closing_ancestors` of their epoch.
         self.new_range_count = 0
-        # Replica: the end of its congestion.
-        self._congestions: dict[int, float] = {}
+        # By replica and `is_large`: the end of its congestion. Large messages have a lane with limits of its own.
+        self._congestions: dict[tuple[int, bool], float] = {}
         self.exact_query_permits = threading.Semaphore(MAX_EXACT_QUERIES)
         self.lateness = LateMembers()
         self.copy_pacers: defaultdict[int, CopyPacer] = defaultdict(CopyPacer)
@@ -125,7 +125,7 @@ class Connections:
     def close_channels(self) -> None:
         self._channels.close_all()
 
-    def rank_replicas(self, rotation: int = 0) -> list[int]:
+    def rank_replicas(self, rotation: int = 0, *, is_large: bool = False) -> list[int]:
         """Return the members in this client's random order, rotated by `rotation`; late, busy, avoided last."""
         now = time.monotonic()
         replicas = sorted((item.replica for item in self.group.get_newest_epoch().members), key=self._ranks.__getitem__)
@@ -135,7 +135,7 @@ class Connections:
         avoided = sorted((replica for replica in replicas if end_times[replica] > now), key=end_times.__getitem__)
         offset = rotation % max(len(preferred), 1)
         preferred = preferred[offset:] + preferred[:offset] + [replica for replica in usable if replica in late]
-        return sorted(preferred, key=lambda replica: max(self._congestions.get(replica, 0.0), now)) + avoided
+        return sorted(preferred, key=lambda item: max(self._congestions.get((item, is_large), 0.0), now)) + avoided
 
     def list_usable_followers(self) -> list[int]:
         """Return the followers that are not avoided, in this client's random order."""
@@ -145,9 +145,9 @@ class Connections:
     def list_late_replicas(self) -> set[int]:
         return self.lateness.list_late_replicas(self.group.get_newest_epoch())
 
-    def list_congested_replicas(self) -> set[int]:
-        now = time.monotonic()
-        return {replica for replica, end_time in self._congestions.copy().items() if end_time > now}
+    def list_congested_replicas(self, *, is_large: bool = False) -> set[int]:
+        now, congestions = time.monotonic(), self._congestions.copy()
+        return {key[0] for key, end_time in congestions.items() if key[1] == is_large and end_time > now}
 
     def list_avoided_replicas(self) -> set[int]:
         now = time.monotonic()
@@ -162,12 +162,14 @@ class Connections:
             duration_s = min(max(2 * duration_s * is_recent, MIN_AVOIDANCE_S), MAX_AVOIDANCE_S)
         self._avoidances[replica] = now + duration_s, duration_s
 
-    def record_failure(self, replica: int, error: ReplicaError) -> None:
+    def record_failure(self, replica: int, error: ReplicaError, *, is_large: bool = False) -> None:
+        """`is_large` means that the failure concerns only large messages."""
         self.has_connected |= error.code not in (*CONNECTION_CODES, "timeout")
         if error.is_late:
             self.lateness.record_reply(replica, is_late=True)
         if error.code == "busy":
-            self._congestions[replica] = time.monotonic() + CONGESTION_LIFETIME_S
+            end_time = time.monotonic() + CONGESTION_LIFETIME_S
+            self._congestions |= {(replica, True): end_time, (replica, is_large): end_time}
         elif error.code not in ("expired", "invalid", "too_large", "not_found"):
             self.avoid_replica(replica)
 

@@ -53,6 +53,8 @@ MAX_RETRY_AFTER_S = 2.0
 MAX_OUTAGE_PAUSE_S = 1.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
 MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
+# A replica orders a larger payload in a lane of its own.
+MAX_INLINE_PAYLOAD_BYTES = 32 * 1024
 MAX_SHARED_BATCH_PAYLOAD_BYTES = 1024 * 1024
 FINAL_ERRORS: dict[str, type[StockadeError]] = {
     "expired": ExpiredError,
@@ -73,6 +75,7 @@ class ChunkSubmission:
         self._connections, self._checker, self._options = connections, checker, connections.options
         self._messages, self._rotation = messages, rotation
         self._is_small = len(messages) == 1 and len(messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES
+        self._large_tags = {tag for tag, item in enumerate(messages) if len(item.payload) > MAX_INLINE_PAYLOAD_BYTES}
         self._entry = entry
         # The attempt at an avoided `entry`. The message does not depend on it, so it is no reason to delay another.
         self._copy: Stream | None = None
@@ -136,7 +139,7 @@ class ChunkSubmission:
         finally:
             for stream in list(self._attempts):
                 self._end_attempt(stream)
-        if self._pending and self._connections.includes_honest_member(self._connections.list_congested_replicas()):
+        if self._pending and self._connections.includes_honest_member(self._list_congested_replicas()):
             for tag in self._pending - self._uncertain:
                 self._fail_message(tag, BusyError, f"still busy after timeout_s {self._options.timeout_s}")
         self._fail_pending(OutcomeUnknownError, f"no receipt within timeout_s {self._options.timeout_s}")
@@ -150,7 +153,7 @@ class ChunkSubmission:
     def _send_copy_if_due(self, entry: int) -> None:
         """The replica replies once any lane has saved the message."""
         connections = self._connections
-        is_overloaded = connections.includes_honest_member(connections.list_congested_replicas())
+        is_overloaded = connections.includes_honest_member(self._list_congested_replicas())
         if self._is_small and not is_overloaded and connections.copy_pacers[entry].take_copy_turn():
             self._copy = self._start_stream(entry, {0}, ATTEMPT_TIMEOUT_S)
 
@@ -198,7 +201,8 @@ class ChunkSubmission:
         excluded = {tag: self._list_excluded_replicas(tag) for tag in self._pending} if self._claimants else {}
         skipped = {stream.replica for stream in self._attempts}
         skipped |= set.intersection(*excluded.values()) if excluded else set()
-        replicas = [replica for replica in self._connections.rank_replicas(self._rotation) if replica not in skipped]
+        ranked = self._connections.rank_replicas(self._rotation, is_large=self._has_large_message())
+        replicas = [replica for replica in ranked if replica not in skipped]
         if not replicas:
             return now + RETRY_DELAY_S
         # Untried replicas come first, so f replicas that refuse quickly cannot take every attempt.
@@ -225,10 +229,16 @@ class ChunkSubmission:
         self._attempts[stream], self._attempt_epochs[stream] = tags, self._epoch
         return stream
 
+    def _has_large_message(self) -> bool:
+        return not self._large_tags.isdisjoint(self._pending)
+
+    def _list_congested_replicas(self) -> set[int]:
+        return self._connections.list_congested_replicas(is_large=self._has_large_message())
+
     def _list_untried_replicas(self) -> set[int]:
         """Return the members that may have capacity, as far as this client knows."""
         connections = self._connections
-        excluded = connections.list_congested_replicas() | connections.list_avoided_replicas() | self._failures.keys()
+        excluded = self._list_congested_replicas() | connections.list_avoided_replicas() | self._failures.keys()
         return {member.replica for member in connections.group.get_newest_epoch().members} - excluded
 
     def _is_probe_due(self, active: set[int]) -> bool:
@@ -255,7 +265,9 @@ class ChunkSubmission:
             latency_s = stream.received_at - stream.started_at if self._is_saved_by_copy else None
             self._connections.copy_pacers[stream.replica].record_outcome(latency_s, self._options.hedge_delay_s)
 
-    def _record_failure(self, replica: int, error: ReplicaError, retry_after_s: float = RETRY_DELAY_S) -> None:
+    def _record_failure(
+        self, replica: int, error: ReplicaError, retry_after_s: float = RETRY_DELAY_S, *, is_large: bool = False
+    ) -> None:
         self._failures[replica] = error
         self._busy_reply_count += error.code == "busy"
         if error.code in FINAL_ERRORS:
@@ -268,7 +280,7 @@ class ChunkSubmission:
             pause_s = min(self._upload_bytes * FIRST_TRANSFER_S_PER_BYTE, MAX_OUTAGE_PAUSE_S)
             self._resume_time = max(self._resume_time, time.monotonic() + pause_s)
         self._retry_times[replica] = time.monotonic() + min(max(retry_after_s, 0.01), MAX_RETRY_AFTER_S)
-        self._connections.record_failure(replica, error)
+        self._connections.record_failure(replica, error, is_large=is_large)
 
     def _handle_response(self, stream: Stream, response: pb.ResultBatch | ReplicaError) -> None:
         is_newest = stream is next(reversed(self._attempts))
@@ -282,8 +294,11 @@ class ChunkSubmission:
             self._connections.lateness.record_reply(stream.replica, response.is_late)
             for refusal in response.refusals:
                 error = ReplicaError(ERROR_CODE_NAMES.get(refusal.code, "unspecified"), refusal.message)
-                self._record_failure(stream.replica, error, refusal.retry_after_ms / 1000 or RETRY_DELAY_S)
-                self._handle_refusal(stream, set(refusal.tags), error.code)
+                retry_after_s, tags = refusal.retry_after_ms / 1000 or RETRY_DELAY_S, set(refusal.tags)
+                self._record_failure(
+                    stream.replica, error, retry_after_s, is_large=bool(tags) and tags <= self._large_tags
+                )
+                self._handle_refusal(stream, tags, error.code)
             stream.acknowledge_response()
         except REPLICA_ERRORS as cause:
             error = convert_error(cause)
@@ -405,7 +420,7 @@ class ChunkSubmission:
     def _settle_busy_replies(self) -> None:
         if self._options.retries_busy or not self._busy_tags or self._list_untried_replicas():
             return
-        if self._connections.includes_honest_member(congested := self._connections.list_congested_replicas()):
+        if self._connections.includes_honest_member(congested := self._list_congested_replicas()):
             self._checker.refresh_epoch()
             for tag in self._busy_tags & self._list_unadmitted_tags():
                 self._fail_message(tag, BusyError, f"replicas {sorted(congested)} are busy")
