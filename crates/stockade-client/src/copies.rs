@@ -1,7 +1,8 @@
 //! Decides which messages an avoided entry replica gets as copies, beside the member that is trusted with them. No I/O.
 //!
-//! Invariant: it gets one copy per probe interval, unless its last receipt came first and within its normal latency. So no
-//! timer delays the use of a member that has recovered, and no copies add to the load of a slow member or a slow group.
+//! Invariant: it gets one copy per probe interval, unless its last receipt came first and within its normal latency, and the
+//! hosts have capacity to spare. So no timer delays the use of a member that has recovered, and no copies add to the load of
+//! a slow member, a slow group or full hosts.
 //! Rationale: a hostile leader can serve a member in time exactly while no message depends on it, so the avoidance must be
 //! long. The rule needs no measurement of other members, which a client at one location lacks.
 //! Memory: constant per member.
@@ -38,8 +39,8 @@ impl CopyPacer {
         self.is_fast = latency.is_some_and(|latency| latency <= limit);
     }
 
-    pub fn is_copy_due(&self, now: Instant, is_avoided: bool) -> bool {
-        (is_avoided && self.is_fast)
+    pub fn is_copy_due(&self, now: Instant, is_avoided: bool, are_hosts_full: bool) -> bool {
+        (is_avoided && self.is_fast && !are_hosts_full)
             || ((is_avoided || self.is_overdue) && self.next_probe_at.is_none_or(|time| now >= time))
     }
 

@@ -13,6 +13,11 @@ const SAMPLE_COUNT: usize = 8;
 /// Blocks that are further apart than this many `block_interval_ms` show an idle group.
 const MAX_PACE_FACTOR: u64 = 6;
 
+/// Returns whether `linger_time` stands for at least twice the default interval of blocks, so that the hosts are full.
+pub(crate) fn are_hosts_full(linger_time: Duration) -> bool {
+    8 * linger_time >= Duration::from_millis(Parameters::default().block_interval_ms)
+}
+
 /// `blocks` yields the height and the `timestamp_ms` of verified blocks, in descending order of height.
 pub(crate) fn compute_linger_time(
     block_interval_ms: u64,

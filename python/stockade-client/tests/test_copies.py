@@ -2,6 +2,7 @@
 
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -25,6 +26,7 @@ def reply_late(forward, request, _context):
 def create_client(create_mocked_client, monkeypatch):
     """Return a client to which replica 0 has replied `is_late`, and the replicas of its later attempts."""
     monkeypatch.setattr(copies, "PROBE_INTERVAL_S", 3600)
+    monkeypatch.setattr(copies, "FULL_HOST_INTERVAL_MS", 3_600_000)
 
     def create_client(stream_handlers, hedge_delay_s=20):
         handlers = {replica: {"SubmitStream": stream_handlers.get(replica)} for replica in range(4)}
@@ -57,7 +59,24 @@ def test_recovered_entry_supplies_every_receipt_while_it_is_avoided(create_clien
     assert (attempts, len(indexes)) == ([0, 1] * 3, 3)
 
 
-def test_entry_whose_receipt_does_not_come_first_gets_only_probes(create_client, monkeypatch):
+def test_full_hosts_get_only_probes(create_client, monkeypatch):
+    monkeypatch.setattr(copies, "LATENCY_MARGIN_S", 20)
+    monkeypatch.setattr(copies, "FULL_HOST_INTERVAL_MS", 1)
+    client, attempts = create_client({1: stall_stream})
+    for _ in range(3):
+        client.submit_message(b"payload", entry=0)
+    assert attempts == [0, 1, 1, 1]
+
+
+@pytest.mark.parametrize(("interval_ms", "expected"), [(45, False), (120, True), (1000, False)])
+def test_pace_shows_full_hosts_unless_the_group_is_idle(interval_ms, expected):
+    pace = copies.BlockPace()
+    earlier, later = (SimpleNamespace(height=height, timestamp_ms=height * interval_ms) for height in (7, 10))
+    pace.record_blocks(earlier, later, 40)
+    assert pace.are_hosts_full == expected
+
+
+def test_entry_whose_receipt_does_not_come_first_gets_only_probes(create_client):
     client, attempts = create_client({0: stall_stream})
     for _ in range(3):
         client.submit_message(b"payload", entry=0)

@@ -40,6 +40,7 @@ def test_late_member_gets_no_further_message(create_mocked_client, entry, payloa
 
 def test_member_is_used_again_after_a_timely_probe(create_mocked_client, monkeypatch):
     monkeypatch.setattr(lateness, "LATENESS_LIFETIME_S", 0.1)
+    monkeypatch.setattr(lateness, "LATENESS_LIFETIME_WITHOUT_COPIES_S", 0.1)
     calls, late_replicas = [], {0}
     client = create_mocked_client(create_handlers(calls, late_replicas), range(4), hedge_delay_s=20)
     client.submit_message(b"late")

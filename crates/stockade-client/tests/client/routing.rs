@@ -125,6 +125,21 @@ async fn slow_member_or_slow_group_gets_only_probes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_member_on_full_hosts_gets_only_probes_and_is_avoided_for_30_seconds() {
+    let client = LocatedClient::start().await;
+    client.group.lock_log().timestamp_offset_ms = 1_000_000;
+    client.group.lock_log().block_interval_ms = 120;
+    client.submit_for(1).await;
+    client.set_behavior(Behavior::Late);
+    client.submit_for(1).await;
+    client.set_behavior(Behavior::Honest);
+    let phase = client.submit_for(5).await;
+    assert!(phase.entry_attempt_count <= 10, "{phase:?}");
+    client.submit_at_rate(25, 1).await;
+    assert_eq!(client.submit_for(1).await.remote_attempt_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn member_that_was_stalled_for_70_seconds_gets_its_messages_alone_within_3_seconds() {
     let client = LocatedClient::start().await;
     client.set_behavior(Behavior::Stall);

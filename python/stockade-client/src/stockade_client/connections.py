@@ -20,7 +20,7 @@ from . import stockade_pb2 as pb
 from .calls import CallSet
 from .channels import Channel, Channels
 from .codec import RECOVERY_VIEW, SUMMARY_BYTES, Certificate, Summary
-from .copies import CopyPacer
+from .copies import BlockPace, CopyPacer
 from .errors import ForbiddenError, StockadeError, UnavailableError, VerificationError
 from .failures import (
     CONNECTION_CODES,
@@ -95,7 +95,8 @@ class Connections:
         # By replica and `is_large`: the end of its congestion. Large messages have a lane with limits of its own.
         self._congestions: dict[tuple[int, bool], float] = {}
         self.exact_query_permits = threading.Semaphore(MAX_EXACT_QUERIES)
-        self.lateness = LateMembers()
+        self.pace = BlockPace()
+        self.lateness = LateMembers(self.pace)
         self.copy_pacers: defaultdict[int, CopyPacer] = defaultdict(CopyPacer)
         self.has_connected = False
         # When a large upload last showed that the uplink is fast.
@@ -325,6 +326,9 @@ class Connections:
                 del self._certificates[next(iter(self._certificates))]
             if (newest := self.newest_summary) is None or newest.height < certificate.height:
                 self._newest_position = position
+                if newest is not None:
+                    block_interval_ms = self.group.get_newest_epoch().parameters["block_interval_ms"]
+                    self.pace.record_blocks(newest, position.summary, block_interval_ms)
         return summaries, block_proof, certificate.epoch
 
     def _fetch_summaries(

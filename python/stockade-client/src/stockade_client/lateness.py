@@ -9,17 +9,20 @@ import threading
 import time
 
 from .codec import Epoch
+from .copies import BlockPace
 
 # A leader can delay about 0.5 s of messages at each return, which is below 1% of this time.
 LATENESS_LIFETIME_S = 120.0
+# The same on full hosts, where the member gets no copies meanwhile.
+LATENESS_LIFETIME_WITHOUT_COPIES_S = 30.0
 # After that lifetime the member gets one attempt as a probe, and no other for this long unless it replies timely.
 PROBE_TIMEOUT_S = 2.0
 
 
 class LateMembers:
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        # An entry stays after its end, until the member has replied timely.
+    def __init__(self, pace: BlockPace) -> None:
+        self._pace, self._lock = pace, threading.Lock()
+        # In the order of the claims. An entry stays after its end, until the member has replied timely.
         self._end_times: dict[int, float] = {}
         self._newest_view = (0, 0)
 
@@ -27,8 +30,8 @@ class LateMembers:
         if not self._end_times:
             return set()
         now, end_times = time.monotonic(), self._end_times.copy()
-        late = [member.replica for member in epoch.members if end_times.get(member.replica, now) > now]
-        late.sort(key=end_times.__getitem__, reverse=True)
+        members = {member.replica for member in epoch.members}
+        late = [replica for replica in reversed(end_times) if replica in members and end_times[replica] > now]
         return set(late[: len(epoch.members) - epoch.get_max_faulty() - 1])
 
     def record_attempt(self, replica: int) -> None:
@@ -45,6 +48,8 @@ class LateMembers:
     def record_reply(self, replica: int, is_late: bool) -> None:
         with self._lock:
             if is_late:
-                self._end_times[replica] = time.monotonic() + LATENESS_LIFETIME_S
+                lifetime_s = LATENESS_LIFETIME_WITHOUT_COPIES_S if self._pace.are_hosts_full else LATENESS_LIFETIME_S
+                others = {other: end_time for other, end_time in self._end_times.items() if other != replica}
+                self._end_times = others | {replica: time.monotonic() + lifetime_s}
             elif self._end_times.get(replica, 0.0) <= time.monotonic() + PROBE_TIMEOUT_S:
                 self._end_times.pop(replica, None)

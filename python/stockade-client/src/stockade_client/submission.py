@@ -154,7 +154,8 @@ class ChunkSubmission:
         """The replica replies once any lane has saved the message."""
         connections = self._connections
         is_overloaded = connections.includes_honest_member(self._list_congested_replicas())
-        if self._is_small and not is_overloaded and connections.copy_pacers[entry].take_copy_turn():
+        pacer = connections.copy_pacers[entry]
+        if self._is_small and not is_overloaded and pacer.take_copy_turn(connections.pace.are_hosts_full):
             self._copy = self._start_stream(entry, {0}, ATTEMPT_TIMEOUT_S)
 
     def _submit_unary(self) -> None:
