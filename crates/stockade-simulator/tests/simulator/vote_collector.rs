@@ -1,6 +1,6 @@
 //! Commit votes that pass through the leader, and certificates that are fetched.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use stockade_replica::wire::{CertificateRequest, Control, Frame};
 use stockade_simulator::{FIRST_FULL_HOST_SEED, Fault, HostId, Simulation, Violation, sweep_seeds};
@@ -72,15 +72,43 @@ fn full_hosts_exchange_one_send_per_peer_and_block_at_the_cost_of_one_hop() -> T
     Ok(())
 }
 
+/// Every quorum has a full host.
 #[test]
-fn full_members_that_no_quorum_needs_cost_the_others_nothing() -> TestResult {
+fn full_hosts_add_no_hop_for_the_others() -> TestResult {
     let mut simulation = start_paced_group(INTERVAL, 0)?;
     let (baseline, direct_counts) = measure_blocks(&mut simulation, 1)?;
-    fill_hosts(&mut simulation, [5, 6])?;
+    fill_hosts(&mut simulation, 4..7)?;
     let (p99, counts) = measure_blocks(&mut simulation, 1)?;
     assert!(p99 < baseline + Duration::from_millis(5), "{p99:?} against {baseline:?}");
-    assert!(counts[6].iter().all(|&count| count < 10.0), "{counts:?}");
+    assert!(counts[6][1] < 10.0, "{counts:?}");
     assert!(counts[0][0] < direct_counts[0][0] + 0.5, "{counts:?} against {direct_counts:?}");
+    Ok(())
+}
+
+/// The leader takes the claims of the last `claim_count` members for true.
+#[test]
+fn leader_sends_certificates_to_all_only_if_every_quorum_has_an_overloaded_host() -> TestResult {
+    for (claim_count, silent_count, expected) in [(2, 0, 2), (3, 0, 6), (3, 2, 4)] {
+        let mut simulation = start_paced_group(INTERVAL, silent_count)?;
+        let receivers = Rc::new(RefCell::new(BTreeSet::new()));
+        let filter_receivers = receivers.clone();
+        FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+            if let Some(status) = get_status_mut(frame).filter(|_| sender >= 7 - claim_count && receiver == 0)
+            {
+                (status.position.is_host_full, status.position.requested_pace_ms) = (true, u8::MAX);
+            }
+            if is_certificate(frame) && receiver < 7 - silent_count {
+                filter_receivers.borrow_mut().insert(receiver);
+            }
+            true
+        });
+        simulation.run_for(Duration::from_secs(1))?;
+        assert_eq!(
+            receivers.borrow().len(),
+            expected,
+            "claim_count={claim_count}, silent_count={silent_count}"
+        );
+    }
     Ok(())
 }
 
