@@ -27,6 +27,8 @@ struct Model {
     /// What the leader is told, although the allocation follows each block at once.
     unfinalized_count: usize,
     is_short_of_cpu: bool,
+    /// The interval, if the hosts set it.
+    pace: Option<Duration>,
     /// The ordered tip and the waiting batches of each member's main lane, followed by those of the bulk lanes.
     lanes: Vec<(LaneTip, VecDeque<Arc<Batch>>)>,
     template: Batch,
@@ -74,6 +76,7 @@ impl Model {
             interval: INTERVAL,
             unfinalized_count: 3,
             is_short_of_cpu: false,
+            pace: None,
             lanes,
             group,
         }
@@ -138,9 +141,9 @@ impl Model {
             let conditions = BlockConditions {
                 now: self.now,
                 interval: self.interval,
-                base_interval: INTERVAL,
+                base_interval: self.pace.unwrap_or(INTERVAL),
                 window: 4 * INTERVAL,
-                host_share: None,
+                host_share: self.pace.map(|_| 1.0),
                 unfinalized_count: self.unfinalized_count,
                 backlog_bytes: 0,
                 allocation: &self.allocation,
@@ -419,4 +422,16 @@ fn replica_without_the_earlier_blocks_guarantees_the_current_rates_after_two_sec
     }
     (model.allocation, model.scheduler) = (restored, CutScheduler::default());
     assert_eq!(model.run_blocks(10 * BLOCKS_PER_S, &rates).waiting_counts[..27], [0; 27]);
+}
+
+/// Three honest lanes each have one uneven arrival just as the filler of four members starts.
+#[test]
+fn onset_of_filler_makes_no_long_body_while_the_hosts_set_the_pace() {
+    let mut model = Model::new(13);
+    (model.interval, model.pace) = (3 * INTERVAL, Some(3 * INTERVAL));
+    model.run_blocks(20, &create_zipf_rates(9, HONEST_RATE));
+    (0..3).for_each(|index| model.offer_bytes(index, 120_000));
+    (9..13).for_each(|index| model.offer_bytes(index, 600_000));
+    let outcome = model.run_blocks(1, &create_zipf_rates(9, HONEST_RATE));
+    assert!(outcome.max_block_bytes < 1_200_000, "{outcome:?}");
 }

@@ -62,7 +62,7 @@ fn run_phases(phases: &[(usize, f64)]) -> Result<Vec<Second>, Violation> {
 /// The host falls behind at 120 ms per block, and keeps up at 240.
 #[test]
 fn pace_lengthens_until_the_queue_of_a_needed_host_is_short() -> TestResult {
-    let seconds = run_phases(&[(4, 15.0), (16, 33.0)])?;
+    let seconds = run_phases(&[(4, 25.0), (18, 42.0)])?;
     assert!(seconds.iter().all(|second| second.refused_count == 0), "{seconds:?}");
     assert!(
         seconds[10..].iter().all(|second| second.max_latency < Duration::from_millis(1_000)),
