@@ -155,6 +155,13 @@ impl LogProgress {
         let _ = tokio::time::timeout(CERTIFICATE_TIMEOUT, head.wait_for(|head| head.height >= height)).await;
     }
 
+    /// Like [`Self::wait_for_head`], for the block of the message at `index`.
+    pub async fn wait_for_index(&self, index: u64) {
+        let mut head = self.head.subscribe();
+        let _ =
+            tokio::time::timeout(CERTIFICATE_TIMEOUT, head.wait_for(|head| head.message_count > index)).await;
+    }
+
     /// Succeeds once the lease covers the time of this call. After a round trip that is longer than the lease, that time
     /// is already past, which only delays the read.
     pub async fn wait_for_lease(&self, mode: ReadMode) -> Result<(), ApiError> {

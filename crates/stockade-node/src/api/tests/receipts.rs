@@ -22,6 +22,21 @@ async fn retry_returns_the_original_receipt_even_after_the_expiry() {
 }
 
 #[tokio::test]
+async fn retry_gets_its_receipt_if_the_replica_names_its_index_before_the_delivery() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_delivering = false;
+    let body = create_body(b"", 1, LATE_EXPIRY_MS);
+    let _submission = server.send_request(1, SUBMIT, &body).await;
+    wait_until(|| !server.lock_replica().admitted.is_empty()).await;
+    server.lock_replica().refusal = Some(Admission::Duplicate { index: 0 });
+    let retry = server.send_request(1, SUBMIT, &body).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    server.lock_replica().deliver_block(true);
+    let (status, _, reply) = read_response(retry).await;
+    assert_eq!((status, &reply["index"]), (200, &json!(0)), "{reply}");
+}
+
+#[tokio::test]
 async fn admitted_message_expires_only_when_block_time_passes_its_expiry() {
     let server = TestServer::start(ApiConfig::default());
     server.lock_replica().is_delivering = false;

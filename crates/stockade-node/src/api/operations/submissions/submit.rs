@@ -309,6 +309,10 @@ impl Submissions {
                 }
                 // The message's block may be delivered and still lack a certificate.
                 submissions.progress.wait_for_head(height).await;
+                // The replica can name the index of a duplicate before the API learns of its block.
+                if let Some(index) = job.iter().filter_map(|&(_, index)| index).max() {
+                    submissions.progress.wait_for_index(index).await;
+                }
                 let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
                 let read = move |history: &History, evidence| Ok(read_answers(history, &evidence, &job));
                 match submissions.reads.read_once(&session.client, complete_height, read).await {
