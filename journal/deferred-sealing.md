@@ -56,6 +56,9 @@ On real processes, 13 members shared four cores with the load generator, and got
 
 The last two changes were measured only together. The first version had two mistakes. The cap is per block, so it fell with the block rate. And the bytes in transit were the nominal share times the normal wait, which *grows* with the stretch, so one run sealed 43 messages.
 
+The second version repeated that mistake for the pace, which also lengthens the normal wait. On a busier machine, 9 of 12 runs with seven members timed out messages, 5 to 13 in the four that were read.
+The time in transit is now derived from the round trip and the configured interval alone. While the hosts are slow, a lane can therefore stay below its share.
+
 ## Copies of a large message
 
 Clients retry at further replicas when capacity is short, and each idle lane sealed its copy. Six messages of 1 MB took 14.7 s at a capacity of 1 MB/s, with and without deferral.
@@ -74,4 +77,5 @@ A waiting lane sends each member two frames per second. Copies are still sealed 
 
 - The messages that are signed in the first 0.5 to 1.6 s of a stall time out if it lasts 10 s. No protocol closes that window. In an idle lane, it starts with the first message.
 - An idle bulk lane seals one message of any size. Bursts of 2 MiB at 11 or more members, but at most half of them, therefore exceed 10 s of the default bulk rate, by calculation.
+- If every member refuses late, the Python client ends as `OutcomeUnknownError` at its timeout, because it cancels its first attempt after the hedge delay. The Rust client ends as busy.
 - A replica whose disk is full, or whose event loop is blocked, withdraws nothing until it runs again.

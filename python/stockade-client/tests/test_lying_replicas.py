@@ -180,6 +180,28 @@ def test_names_forbidden_call(create_mocked_client):
         client.submit_message(b"forbidden")
 
 
+def create_late_busy_handlers():
+    def delay_handler(handle_call):
+        def handle_late(*arguments):
+            time.sleep(4)
+            return handle_call(*arguments)
+
+        return handle_late
+
+    return {name: delay_handler(call) for name, call in create_refusing_handler(pb.ERROR_CODE_BUSY).items()}
+
+
+def test_saves_at_the_one_member_that_does_not_reply_busy_after_a_deferral(create_mocked_client):
+    create_mocked_client(create_late_busy_handlers(), replicas=(0, 1, 2), retries_busy=False).submit_message(b"saved")
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="the first attempt is cancelled before its reply")
+def test_reports_busy_if_every_member_replies_busy_after_a_deferral(create_mocked_client):
+    client = create_mocked_client(create_late_busy_handlers(), replicas=range(4), retries_busy=False, timeout_s=12)
+    with pytest.raises(BusyError):
+        client.submit_message(b"refused")
+
+
 def test_retries_busy_replicas(create_mocked_client):
     busy_handlers = create_refusing_handler(pb.ERROR_CODE_BUSY)
     handlers = [busy_handlers["SubmitStream"]] * 12

@@ -5,6 +5,7 @@
 
 mod failover;
 mod followers;
+mod late_refusals;
 mod mock;
 mod negative_answers;
 mod overload;
