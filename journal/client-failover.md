@@ -11,6 +11,7 @@ A replica now says that it is late, and both libraries avoid it for 30 s. Three 
 - The reference latency is the lower of two medians: of all members, and of those that are not late. The first alone fails as above. The second alone can have a hostile majority.
 
 After 30 s the member gets one message. Restoring its whole share would make a latency's worth of messages late every 30 s, which is about 1%.
+The avoidance has since become 120 s, with [copies](client-copies.md).
 
 ## Silent connections
 
