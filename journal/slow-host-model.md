@@ -13,7 +13,7 @@ Each slow host is one FIFO queue for its sends and receives (`stockade-simulator
 |---|---|---|
 | A receive | 220 µs | 200 to 300 µs |
 | A send: the frames of one step to one peer, up to 64 kB | 70 µs | 50 to 130 µs |
-| A byte, in either direction | 5 ns | Under 8 ns, without the replica's own work |
+| A byte, in either direction | 5 ns | Under 8 ns, without the replica's own work. A busy leader later paid 13 ns per sent byte |
 | Storage, API and clients | 17% of the core | 10 to 17% |
 | Steal time | Drawn each second | 20 to 65% on the worst hosts |
 | The waiting share that the replica observes | A function of the busy share | 16, 28 and 59% at 54, 68 and 91% busy |
