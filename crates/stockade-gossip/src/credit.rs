@@ -1,4 +1,4 @@
-//! The cumulative credit of one link, for control frames, requests, batches and symbols.
+//! The cumulative credit of one link, for control frames, requests, batches, symbols and fragments.
 //!
 //! Invariant: a correct sender never exceeds its credit, under any delay, loss, reordering or pause, because an
 //! overrun is judged by the amounts that the receiver granted and never by the rate of arrival. Credit is never
@@ -32,16 +32,18 @@ pub struct CreditHeader {
     pub requests: Grant,
     pub batch_bytes: Grant,
     pub symbol_bytes: Grant,
+    pub fragment_bytes: Grant,
 }
 
 impl CreditHeader {
     /// Returns the grants in the order of [`CreditKind`].
     pub fn to_grants(self) -> [Grant; CREDIT_KIND_COUNT] {
-        [self.frames, self.requests, self.batch_bytes, self.symbol_bytes]
+        [self.frames, self.requests, self.batch_bytes, self.symbol_bytes, self.fragment_bytes]
     }
 
-    pub fn from_grants([frames, requests, batch_bytes, symbol_bytes]: [Grant; CREDIT_KIND_COUNT]) -> Self {
-        Self { frames, requests, batch_bytes, symbol_bytes }
+    pub fn from_grants(grants: [Grant; CREDIT_KIND_COUNT]) -> Self {
+        let [frames, requests, batch_bytes, symbol_bytes, fragment_bytes] = grants;
+        Self { frames, requests, batch_bytes, symbol_bytes, fragment_bytes }
     }
 }
 
@@ -51,9 +53,11 @@ pub enum CreditKind {
     Requests,
     BatchBytes,
     SymbolBytes,
+    /// The batches of the bulk lane, from their owner to the leader.
+    FragmentBytes,
 }
 
-pub const CREDIT_KIND_COUNT: usize = CreditKind::SymbolBytes as usize + 1;
+pub const CREDIT_KIND_COUNT: usize = CreditKind::FragmentBytes as usize + 1;
 
 /// One kind of credit on one link, in both directions.
 #[derive(Debug)]

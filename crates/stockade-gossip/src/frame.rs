@@ -36,7 +36,7 @@ impl CreditHeader {
 pub enum Frame<C, A> {
     /// Spends frame credit.
     Control { credit: CreditHeader, body: C },
-    /// An encoded batch, from its owner to the leader. Spends batch credit.
+    /// An encoded batch, from its owner to the leader. Spends batch credit, or fragment credit for a bulk lane.
     Batch(Bytes),
     /// `body` is `None` if the holder lacks the artifact or the requester's quota is spent.
     Response { request_id: u64, body: Option<Bytes> },

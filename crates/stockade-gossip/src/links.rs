@@ -6,18 +6,21 @@
 //! | Requests | A base rate, and 5/4 of the typical link's requests | Fixed |
 //! | Symbols | 5/4 of the typical link's bytes, and a window per leader. The leader's link gets the capacity instead, and from a full host also the whole copies | Half a second at the capacity |
 //! | Batches | At a leader, a base rate and 5/4 of the lanes' allowance. Elsewhere the senders share one base rate | Three batches, and a round trip of that allowance. It closes while a second window waits at the leader |
+//! | Fragments | At a leader, the same from what the main lanes leave of that allowance. Elsewhere none | The same, but it does not close |
 //!
 //! The *typical* link has the `f + 1`-th highest recent usage, so it uses no more than some correct member's link.
 //!
 //! Invariant: `f` members cannot raise each other's rates. Rates belong to the member, so a new link adds only its
-//! initial credit. The shares of the backlogged members sum to at most twice the shared window.
+//! initial credit. The shares of the backlogged members sum to at most twice the shared window. Fragments change neither
+//! the rate nor the window of any main lane, so a small message never waits for credit behind a large one.
 //! Memory: one entry per replica id. `journal/flood-prices.md` has the measurements.
 
 use std::{cmp::Ordering, time::Duration};
 
 use borsh::BorshSerialize;
 use stockade_types::{
-    BULK_WINDOW_BYTES, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MemberSet, ReplicaId, Thresholds,
+    BULK_WINDOW_BYTES, Batch, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MemberSet, ReplicaId,
+    Thresholds,
 };
 
 use crate::{
@@ -42,6 +45,14 @@ pub(crate) fn get_charge(encoding: &[u8]) -> u64 {
     (encoding.len() as u64).max(MIN_FRAME_CHARGE_BYTES)
 }
 
+/// Returns the credit that a batch spends on the way from its owner to the leader.
+pub(crate) fn get_batch_credit_kind(encoding: &[u8]) -> CreditKind {
+    match Batch::decode_header(encoding) {
+        Ok(header) if header.lane.is_bulk() => CreditKind::FragmentBytes,
+        _ => CreditKind::BatchBytes,
+    }
+}
+
 /// Returns the frame credit that a control frame with `body` spends: about one per packet, which is what it costs.
 pub(crate) fn get_control_charge(body: &impl BorshSerialize) -> u64 {
     1 + (borsh::object_length(body).unwrap_or(0) / MAX_DATAGRAM_FRAME_BYTES) as u64
@@ -52,9 +63,8 @@ pub fn get_frame_charge<C: BorshSerialize, A>(frame: &Frame<C, A>) -> Option<(Cr
     match frame {
         Frame::Control { body, .. } => Some((CreditKind::Frames, get_control_charge(body))),
         Frame::Request { .. } => Some((CreditKind::Requests, 1)),
-        Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => {
-            Some((CreditKind::BatchBytes, get_charge(encoding)))
-        }
+        Frame::Batch(encoding) => Some((get_batch_credit_kind(encoding), get_charge(encoding))),
+        Frame::OverdueBatch(encoding) => Some((CreditKind::BatchBytes, get_charge(encoding))),
         Frame::Symbol(symbol) => Some((CreditKind::SymbolBytes, get_charge(&symbol.frame))),
         Frame::Credit(_) | Frame::Response { .. } => None,
     }
@@ -240,15 +250,15 @@ impl Links {
         // Correct relays forward what the leader sends, even if too few of them are linked to be typical. They forward no whole body.
         let source = Some(leader).filter(|_| !accepts_whole_bodies);
         let slice_bytes = add_typical_spending(CreditKind::SymbolBytes, peers.without(leader), source);
-        self.update_batch_accounts(
-            now,
-            (peers, linked),
-            limits,
-            allowances.unwrap_or(&LaneAllowances::default()),
-        );
+        let no_allowances = LaneAllowances::default();
+        let main_allowances = allowances.unwrap_or(&no_allowances);
+        self.update_batch_accounts(now, (peers, linked), limits, CreditKind::BatchBytes, main_allowances);
+        let bulk_allowances = self.subtract_main_usage(main_allowances);
+        self.update_batch_accounts(now, (peers, linked), limits, CreditKind::FragmentBytes, &bulk_allowances);
         if !std::mem::replace(&mut self.has_allowances, allowances.is_some()) && allowances.is_some() {
             // The owners send all their unordered batches to a new leader.
             self.fill_tokens(CreditKind::BatchBytes);
+            self.fill_tokens(CreditKind::FragmentBytes);
         }
         if self.leader.replace(leader) != Some(leader) {
             // Only a leader can make a correct relay spend more than the typical link, by sending it longer slices.
@@ -277,6 +287,24 @@ impl Links {
         amount as u64
     }
 
+    /// Returns what the main lanes leave of `allowances` to the bulk lanes, which keep at least half of the limit.
+    fn subtract_main_usage(&self, allowances: &LaneAllowances) -> LaneAllowances {
+        let mut excess_rate = 0;
+        let subtract_usage = |&(member, guaranteed_rate): &(ReplicaId, u64)| {
+            let usage = self.members[member.to_index()].get_usage(CreditKind::BatchBytes);
+            let used_rate = (usage / USAGE_DECAY.as_secs_f64()) as u64;
+            excess_rate += used_rate.saturating_sub(guaranteed_rate);
+            (member, guaranteed_rate.saturating_sub(used_rate))
+        };
+        let guaranteed_bytes_per_s = allowances.guaranteed_bytes_per_s.iter().map(subtract_usage).collect();
+        let limit_rate = allowances.limit_bytes_per_s;
+        LaneAllowances {
+            limit_bytes_per_s: limit_rate - excess_rate.min(limit_rate / 2),
+            guaranteed_bytes_per_s,
+            waiting_bytes: Vec::new(),
+        }
+    }
+
     /// A member is *backlogged* while it sends more than its guaranteed rate. Those members share the limit, equally
     /// or by their usage, whichever gives them more. What one of them leaves unused thus goes to the others.
     fn update_batch_accounts(
@@ -284,6 +312,7 @@ impl Links {
         now: Instant,
         (peers, linked): (MemberSet, MemberSet),
         limits: &Limits,
+        kind: CreditKind,
         allowances: &LaneAllowances,
     ) {
         let [guaranteed_rates, waiting_bytes] =
@@ -292,7 +321,7 @@ impl Links {
                 values.iter().for_each(|&(member, value)| indexed_values[member.to_index()] = value);
                 indexed_values
             });
-        let get_usage = |peer: ReplicaId| self.members[peer.to_index()].get_usage(CreditKind::BatchBytes);
+        let get_usage = |peer: ReplicaId| self.members[peer.to_index()].get_usage(kind);
         let is_backlogged = |peer: &ReplicaId| {
             let guaranteed_bytes = get_bytes_in(USAGE_DECAY, guaranteed_rates[peer.to_index()]);
             get_usage(*peer) as u64 >= guaranteed_bytes + RESERVED_BATCH_CREDIT / 2
@@ -301,17 +330,18 @@ impl Links {
         let total_usage: f64 = backlogged.iter().map(get_usage).sum();
         let round_trips = peers.iter().map(|peer| self.members[peer.to_index()].round_trip);
         let max_round_trip = select_typical(round_trips.collect()).max(MAX_CREDITED_ROUND_TRIP);
-        let mut base = limits.credit[CreditKind::BatchBytes as usize];
-        if allowances.limit_bytes_per_s == 0 {
-            let is_sending = |peer: &ReplicaId| {
-                !self.members[peer.to_index()].accounts[CreditKind::BatchBytes as usize].tokens.is_full(now)
-            };
+        let mut base = limits.credit[kind as usize];
+        if allowances.limit_bytes_per_s == 0 && kind == CreditKind::FragmentBytes {
+            base.rate_per_s = 0;
+        } else if allowances.limit_bytes_per_s == 0 {
+            let is_sending =
+                |peer: &ReplicaId| !self.members[peer.to_index()].accounts[kind as usize].tokens.is_full(now);
             base.rate_per_s /= linked.iter().filter(is_sending).count().max(1) as u64;
         }
         for peer in linked.iter() {
             let member = &mut self.members[peer.to_index()];
             let share = if backlogged.contains(peer) {
-                (member.get_usage(CreditKind::BatchBytes) / total_usage).max(1.0 / backlogged.len() as f64)
+                (member.get_usage(kind) / total_usage).max(1.0 / backlogged.len() as f64)
             } else {
                 0.0
             };
@@ -330,7 +360,7 @@ impl Links {
                 burst: if backlogged.contains(peer) { window } else { own_bytes + shared_bytes },
                 window: window.min((2 * window).saturating_sub(waiting_bytes[peer.to_index()])),
             };
-            member.accounts[CreditKind::BatchBytes as usize].set_limit(now, limit);
+            member.accounts[kind as usize].set_limit(now, limit);
         }
     }
 }

@@ -241,6 +241,26 @@ fn large_message_leaves_within_a_round_trip_of_its_first_fragments() {
 }
 
 #[test]
+fn fragments_get_credit_for_a_large_message_and_for_the_whole_limit() {
+    let mut senders = Senders::new(CreditKind::FragmentBytes, Some(LIMIT_BYTES_PER_S));
+    for _ in 0..10 {
+        senders.run_for(860, |_| 0);
+        senders.demands[2] += BULK_WINDOW_BYTES;
+        senders.run_for(140, |_| 0);
+        senders.assert_honest_demands_are_met();
+    }
+    senders.run_for(5_000, |index| if index == 2 { LIMIT_BYTES_PER_S } else { 0 });
+    senders.assert_honest_demands_are_met();
+}
+
+#[test]
+fn member_that_does_not_lead_renews_no_credit_for_fragments() {
+    let mut senders = Senders::new(CreditKind::FragmentBytes, None);
+    senders.run_for(2_000, flood_beside(0));
+    assert_eq!(senders.run_for(5_000, flood_beside(0))[HOSTILE], [0; 13]);
+}
+
+#[test]
 fn new_leader_grants_a_backlog_at_once() {
     let mut senders = Senders::new(CreditKind::BatchBytes, Some(LIMIT_BYTES_PER_S));
     let allowances = senders.allowances.take();

@@ -16,7 +16,7 @@ const BASE: LaneTip = LaneTip::empty(LaneId::main_of(OWNER));
 const WINDOW_BATCH_COUNT: usize = 34;
 
 /// Seals batches of 60,000 times `byte`.
-fn seal_chain(group: &TestGroup, base: LaneTip, batch_count: usize, byte: u8) -> Vec<Arc<Batch>> {
+pub fn seal_chain(group: &TestGroup, base: LaneTip, batch_count: usize, byte: u8) -> Vec<Arc<Batch>> {
     let bytes = Bytes::from(vec![byte; 60_000]);
     let seal_child = |parent: &mut LaneTip, _| {
         let content = match base.lane.is_bulk() {

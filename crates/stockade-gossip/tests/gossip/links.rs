@@ -7,10 +7,14 @@ use stockade_gossip::{
     CheckPurpose, CodedBody, CreditHeader, CreditKind, FetchSpec, Frame, Gossip, Grant, INITIAL_CREDIT,
     Limits, Outcome, Received, Transmit, Urgency,
 };
-use stockade_types::{Channel, Instant, MemberSet, Parameters, Reason, ReplicaId, Thresholds};
+use stockade_types::{
+    Channel, Instant, LaneId, LaneTip, MemberSet, Parameters, Reason, ReplicaId, Thresholds,
+    testing::TestGroup,
+};
 
 use crate::{
     fetcher::{at_ms, create_set, create_spec},
+    lane_rules::seal_chain,
     network::{Network, SOURCE},
     slices::create_body,
 };
@@ -54,6 +58,21 @@ fn create_batch_header(batch_bytes: Grant) -> Frame<(), ()> {
 fn count_sendable_batches(member: &mut Member) -> u64 {
     let encoding = Bytes::from(vec![0; 1_000]);
     (0..100_000).take_while(|_| member.send_batch(PEER, Channel::Batch, &encoding, false)).count() as u64
+}
+
+#[test]
+fn fragments_spend_no_credit_of_the_main_lane() {
+    let fragment = seal_chain(&TestGroup::new(4), LaneTip::empty(LaneId::bulk_of(PEER)), 1, 0).remove(0);
+    let (mut sender, mut receiver) = (create_member(0), create_member(0));
+    while sender.send_batch(PEER, Channel::Bulk, &fragment.encoding, false) {
+        receive_frame(&mut receiver, Frame::Batch(fragment.encoding.clone())).unwrap();
+    }
+    assert_eq!(count_sendable_batches(&mut sender), INITIAL_BATCH_CREDIT / 1_000);
+    for _ in 0..INITIAL_BATCH_CREDIT / 1_000 {
+        receive_frame(&mut receiver, Frame::Batch(vec![0; 1_000].into())).unwrap();
+    }
+    let frame = Frame::Batch(fragment.encoding.clone());
+    assert_eq!(receive_frame(&mut receiver, frame), Err(Reason::CreditOverrun));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use stockade_gossip::{CREDIT_KIND_COUNT, CreditHeader, Grant, INITIAL_CREDIT, ge
 use stockade_replica::wire::{Control, Frame, Status};
 
 /// The credit of each kind that a strategy within its quota leaves to the replica.
-const RESERVED_CREDIT: [u64; CREDIT_KIND_COUNT] = [40, 4, 16 << 10, 128 << 10];
+const RESERVED_CREDIT: [u64; CREDIT_KIND_COUNT] = [40, 4, 16 << 10, 128 << 10, 16 << 10];
 
 pub(super) struct Link {
     /// The newest status sent, without votes and batch statement.
