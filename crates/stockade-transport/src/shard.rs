@@ -16,7 +16,8 @@ use crate::erasure::{self, MAX_DATA_SHARDS};
 
 pub(crate) const SHARD_HEADER_BYTES: usize = 14;
 /// A shard fits a packet on every path.
-const MAX_SHARD_BYTES: usize = MAX_DUPLICATED_FRAME_BYTES - SHARD_HEADER_BYTES;
+const MAX_SHARD_BYTES: usize = 1086;
+const _: () = assert!(SHARD_HEADER_BYTES + MAX_SHARD_BYTES <= MAX_DUPLICATED_FRAME_BYTES);
 const MAX_TRACKED_FRAMES: usize = 256;
 pub(crate) const MAX_PARTIAL_BYTES: usize = 4 * MAX_PROTECTED_FRAME_BYTES;
 const _: () = assert!(MAX_PROTECTED_FRAME_BYTES.div_ceil(MAX_SHARD_BYTES) <= MAX_DATA_SHARDS);

@@ -262,7 +262,7 @@ pub const RECORD_HEADER_BYTES: usize = 2;
 /// Largest frame on [`Channel::Datagram`].
 pub const MAX_DATAGRAM_FRAME_BYTES: usize = MAX_PACKET_BYTES - PACKET_OVERHEAD_BYTES - RECORD_HEADER_BYTES;
 /// Largest frame on [`Channel::Duplicated`] and [`Channel::Cumulative`]. It fits a packet on every path.
-pub const MAX_DUPLICATED_FRAME_BYTES: usize = 1100;
+pub const MAX_DUPLICATED_FRAME_BYTES: usize = 1120;
 /// The most consecutive packets that carry such a frame.
 pub const MAX_COPY_COUNT: usize = 3;
 /// A datagram frame of this size is limited by bytes, and a smaller one by `peer_datagrams_per_s`.

@@ -1,27 +1,23 @@
-//! Chooses the batches of a block: the guaranteed ones, then the other main lanes' and the bulk lanes' in equal shares.
+//! Chooses the batches of a block: the guaranteed ones, then the other main lanes' in equal shares, then the bulk lanes'.
 //!
 //! Invariants:
-//! - Beyond their guarantees, the waiting lanes of one kind get equal bytes over time (start-time fair queueing).
+//! - Beyond their guarantees, the waiting main lanes get equal bytes over time (start-time fair queueing).
 //! - A body holds at most its budget and one batch of each kind, and the excess is taken from the next budgets. A large
 //!   message therefore travels with several blocks, and the last of them orders it.
-//! - A large message that lacks space accumulates it. No other is ordered until the capacity's backlog has drained for
-//!   it, and younger messages leave the oldest one space to travel.
 //!
 //! Memory: O(lanes).
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
-};
+use std::{cmp::Reverse, collections::BinaryHeap};
 
 use stockade_types::{LaneId, LaneTip, MAX_LANES, MAX_MEMBERS, MemberSet, Parameters, ReplicaId};
 
 use super::{
     Allocation,
     budget::{BlockConditions, BlockPlanner},
+    bulk::{BulkBudget, BulkScheduler},
     lane_queue::LaneQueue,
 };
-use crate::{get_hard_backlog_limit, tuning::MAX_ADVANCE_BYTES};
+use crate::get_hard_backlog_limit;
 
 /// What a block does for one [`LaneQueue`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,12 +28,11 @@ pub(crate) struct LaneChoice {
     pub ordered_count: usize,
 }
 
-/// The parts of a block beyond the guarantees; see [`super::budget::BlockBudget`].
+/// The parts of a block for the main lanes beyond their guarantees; see [`super::budget::BlockBudget`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Share {
     Relief,
     Spare,
-    Bulk,
 }
 
 /// The fair queue of one [`Share`].
@@ -52,15 +47,12 @@ struct FairQueue {
 pub(crate) struct CutScheduler {
     planner: BlockPlanner,
     /// Indexed by [`Share`].
-    fair_queues: [FairQueue; 3],
-    /// What the main lanes and the bulk lanes have carried beyond their budgets.
-    excess_bytes: [u64; 2],
+    fair_queues: [FairQueue; 2],
+    /// What the main lanes have carried beyond their budgets.
+    excess_bytes: u64,
+    bulk_scheduler: BulkScheduler,
     /// Each lane's newest batch that has travelled.
     carried_tips: [Option<LaneTip>; MAX_LANES],
-    /// The tip before a large message that did not fit the capacity's backlog.
-    awaiting_backlog_space: Option<LaneTip>,
-    /// The tips before the messages that did not fit [`MAX_ADVANCE_BYTES`], oldest first; at most one per lane.
-    awaiting_advance_space: VecDeque<LaneTip>,
 }
 
 impl Default for CutScheduler {
@@ -68,30 +60,25 @@ impl Default for CutScheduler {
         Self {
             planner: BlockPlanner::default(),
             fair_queues: [FairQueue { virtual_time: 0, finish_times: [0; _] }; _],
-            excess_bytes: [0; 2],
+            excess_bytes: 0,
+            bulk_scheduler: BulkScheduler::default(),
             carried_tips: [None; MAX_LANES],
-            awaiting_backlog_space: None,
-            awaiting_advance_space: VecDeque::new(),
         }
     }
 }
 
 /// The choices for one block, and the space that they leave.
-struct Cut<'a> {
-    queues: &'a [LaneQueue],
-    choices: Vec<LaneChoice>,
+pub(super) struct Cut<'a> {
+    pub queues: &'a [LaneQueue],
+    pub choices: Vec<LaneChoice>,
     free_backlog_bytes: u64,
     /// The part of that which is left to the guarantees of the next blocks.
-    reserved_bytes: u64,
-    /// The size of the messages that have begun to travel.
-    advance_bytes: u64,
-    /// The queue whose message has waited longest to begin.
-    oldest_index: Option<usize>,
+    pub reserved_bytes: u64,
 }
 
 impl Cut<'_> {
     /// Orders the first `count` batches of the queue at `index`, if the capacity's backlog has `reserved_bytes` to spare.
-    fn try_order(&mut self, index: usize, count: usize, reserved_bytes: u64) -> bool {
+    pub fn try_order(&mut self, index: usize, count: usize, reserved_bytes: u64) -> bool {
         let (queue, choice) = (&self.queues[index], &mut self.choices[index]);
         let added_bytes = queue.get_bytes(count) - queue.get_bytes(choice.ordered_count);
         let is_within_backlog = added_bytes + reserved_bytes <= self.free_backlog_bytes;
@@ -107,12 +94,6 @@ impl Cut<'_> {
             queue.get_bytes(choice.carried.end) - queue.get_bytes(choice.carried.start)
         };
         self.queues.iter().zip(&self.choices).map(get_bytes).sum()
-    }
-
-    /// Returns the space that the queue at `index` must leave for the oldest message to travel.
-    fn get_oldest_bytes(&self, index: usize) -> u64 {
-        (self.oldest_index.filter(|&oldest| oldest != index && self.choices[oldest].carried.end == 0))
-            .map_or(0, |oldest| self.queues[oldest].get_bytes(self.queues[oldest].round_up(1)))
     }
 }
 
@@ -135,6 +116,7 @@ impl CutScheduler {
 
     /// Returns one choice per queue.
     pub fn choose_batches(&mut self, queues: &[LaneQueue], conditions: &BlockConditions) -> Vec<LaneChoice> {
+        self.planner.saved_bytes -= self.bulk_scheduler.repay_loan(self.planner.saved_bytes);
         let (budget, mut cut) =
             (self.planner.plan_block(queues, conditions), self.start_cut(queues, conditions));
         for (index, &count) in budget.guaranteed_counts.iter().enumerate() {
@@ -145,9 +127,21 @@ impl CutScheduler {
         let unused_bytes =
             self.share_bytes(&mut cut, Share::Relief, budget.relieved_members, budget.spare_bytes);
         let unused_bytes = self.share_bytes(&mut cut, Share::Spare, members, unused_bytes);
+        let main_bytes = cut.get_carried_bytes();
         let advance_bytes = if unused_bytes > 0 { budget.advance_bytes } else { 0 };
-        self.share_bytes(&mut cut, Share::Bulk, members, budget.bulk_bytes + unused_bytes + advance_bytes);
-        self.planner.record_carried_bytes(cut.get_carried_bytes(), guaranteed_bytes);
+        let bulk_budget = BulkBudget {
+            base_bytes: budget.bulk_bytes,
+            total_bytes: budget.bulk_bytes + unused_bytes + advance_bytes,
+            is_main_lane_waiting: unused_bytes == 0,
+            has_honest_backlog: unused_bytes == 0 && !budget.relieved_members.is_empty(),
+            max_bytes: budget.max_loan_bytes,
+            window_bytes: budget.window_bytes,
+        };
+        let spent_bytes = self.bulk_scheduler.choose_fragments(&mut cut, bulk_budget, conditions);
+        // A loan has a window of its own, so that it delays no main lane.
+        let bulk_bytes = (cut.get_carried_bytes() - main_bytes).min(bulk_budget.total_bytes);
+        self.planner
+            .record_carried_bytes(main_bytes - guaranteed_bytes + bulk_bytes, main_bytes + spent_bytes);
         for (queue, choice) in queues.iter().zip(&cut.choices) {
             self.planner.record_ordered_bytes(queue.previous.lane, queue.get_bytes(choice.ordered_count));
             self.carried_tips[queue.previous.lane.to_index()] =
@@ -157,7 +151,7 @@ impl CutScheduler {
     }
 
     /// Returns a cut that carries nothing, and whose choices start after the batches that have travelled.
-    fn start_cut<'a>(&mut self, queues: &'a [LaneQueue], conditions: &BlockConditions) -> Cut<'a> {
+    fn start_cut<'a>(&self, queues: &'a [LaneQueue], conditions: &BlockConditions) -> Cut<'a> {
         let create_choice = |queue: &LaneQueue| {
             let tip = self.carried_tips[queue.previous.lane.to_index()];
             let count = queue
@@ -168,84 +162,41 @@ impl CutScheduler {
             LaneChoice { carried: count..count, ordered_count: 0 }
         };
         let choices: Vec<_> = queues.iter().map(create_choice).collect();
-        let find_queue = |tip: LaneTip| queues.iter().position(|queue| queue.previous == tip);
-        self.awaiting_backlog_space.take_if(|tip| find_queue(*tip).is_none());
-        self.awaiting_advance_space
-            .retain(|&tip| find_queue(tip).is_some_and(|index| choices[index].carried.end == 0));
         let parameters = &conditions.membership.epoch.parameters;
-        let get_advance_bytes =
-            |(queue, choice): (&LaneQueue, &LaneChoice)| queue.get_bytes(queue.round_up(choice.carried.end));
         Cut {
             free_backlog_bytes: get_hard_backlog_limit(parameters).saturating_sub(conditions.backlog_bytes),
             reserved_bytes: 2 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000,
-            advance_bytes: queues.iter().zip(&choices).map(get_advance_bytes).sum(),
-            oldest_index: self.awaiting_advance_space.front().and_then(|&tip| find_queue(tip)),
             queues,
             choices,
         }
     }
 
-    /// Divides `budget_bytes` among the bulk lanes or the main lanes of `members`, and returns the bytes that they do not need.
+    /// Divides `budget_bytes` among the main lanes of `members`, and returns the bytes that they do not need.
     fn share_bytes(&mut self, cut: &mut Cut, share: Share, members: MemberSet, budget_bytes: u64) -> u64 {
-        let (FairQueue { mut virtual_time, mut finish_times }, is_bulk) =
-            (self.fair_queues[share as usize], share == Share::Bulk);
-        let mut used_bytes = self.excess_bytes[usize::from(is_bulk)];
+        let FairQueue { mut virtual_time, mut finish_times } = self.fair_queues[share as usize];
+        let mut used_bytes = self.excess_bytes;
         let lanes = cut.queues.iter().map(|queue| queue.previous.lane).enumerate();
         let mut turns: BinaryHeap<_> = lanes
-            .filter(|(_, lane)| lane.is_bulk() == is_bulk && members.contains(lane.get_owner()))
+            .filter(|(_, lane)| !lane.is_bulk() && members.contains(lane.get_owner()))
             .map(|(index, lane)| {
                 Reverse((finish_times[lane.get_owner().to_index()].max(virtual_time), index))
             })
             .collect();
-        while let Some(Reverse((start_time, index))) = turns.pop() {
-            let Some(added_bytes) = self.take_turn(cut, index, budget_bytes.saturating_sub(used_bytes))
-            else {
+        while let Some(Reverse((start_time, index))) = turns.pop().filter(|_| used_bytes < budget_bytes) {
+            let (queue, count) = (&cut.queues[index], cut.choices[index].ordered_count);
+            let next_count = queue.round_up(count + 1);
+            if next_count == count || !cut.try_order(index, next_count, cut.reserved_bytes) {
                 continue;
-            };
+            }
+            let added_bytes = queue.get_bytes(next_count) - queue.get_bytes(count);
             used_bytes += added_bytes;
             virtual_time = start_time;
-            finish_times[cut.queues[index].previous.lane.get_owner().to_index()] = start_time + added_bytes;
+            finish_times[queue.previous.lane.get_owner().to_index()] = start_time + added_bytes;
             turns.push(Reverse((start_time + added_bytes, index)));
         }
         self.fair_queues[share as usize] = FairQueue { virtual_time, finish_times };
-        self.excess_bytes[usize::from(is_bulk)] = used_bytes.saturating_sub(budget_bytes);
+        self.excess_bytes = used_bytes.saturating_sub(budget_bytes);
         budget_bytes.saturating_sub(used_bytes)
-    }
-
-    /// Orders the next message of the queue at `index`, or carries its next fragment if the rest exceeds `free_bytes`.
-    /// Returns the carried bytes, or `None` if the queue gets no further turn in this block.
-    fn take_turn(&mut self, cut: &mut Cut, index: usize, free_bytes: u64) -> Option<u64> {
-        let (queue, LaneChoice { carried, ordered_count }) = (&cut.queues[index], cut.choices[index].clone());
-        let message_end = queue.round_up(ordered_count + 1);
-        let message_bytes = queue.get_bytes(message_end) - queue.get_bytes(ordered_count);
-        let uncarried_bytes = queue.get_bytes(message_end).saturating_sub(queue.get_bytes(carried.end));
-        if ordered_count == queue.batches.len() || (free_bytes == 0 && uncarried_bytes > 0) {
-            return None;
-        }
-        if queue.is_indivisible || message_end <= carried.end + 1 || uncarried_bytes <= free_bytes {
-            let is_bulk = queue.previous.lane.is_bulk();
-            if is_bulk && self.awaiting_backlog_space.is_some_and(|tip| tip.lane != queue.previous.lane) {
-                return None;
-            }
-            if !cut.try_order(index, message_end, cut.reserved_bytes) {
-                if is_bulk && ordered_count == 0 {
-                    self.awaiting_backlog_space = Some(queue.previous);
-                }
-                return None;
-            }
-            return Some(uncarried_bytes);
-        }
-        if carried.end == ordered_count {
-            if cut.advance_bytes + cut.get_oldest_bytes(index) + message_bytes > MAX_ADVANCE_BYTES {
-                if carried.end == 0 && !self.awaiting_advance_space.contains(&queue.previous) {
-                    self.awaiting_advance_space.push_back(queue.previous);
-                }
-                return None;
-            }
-            cut.advance_bytes += message_bytes;
-        }
-        cut.choices[index].carried.end += 1;
-        Some(queue.get_bytes(carried.end + 1) - queue.get_bytes(carried.end))
     }
 }
 

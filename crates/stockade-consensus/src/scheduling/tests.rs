@@ -3,9 +3,11 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use stockade_types::{
-    Batch, BatchContent, BlockHeader, Digest, Instant, LaneId, LaneTip, MAX_PAYLOAD_BYTES, Message,
-    Parameters, RULES_VERSION, ReplicaId, testing::TestGroup,
+    Batch, BatchContent, BatchKind, BlockHeader, Digest, Instant, LaneId, LaneTip, MAX_PAYLOAD_BYTES,
+    Message, Parameters, RULES_VERSION, ReplicaId, testing::TestGroup,
 };
+
+mod large_messages;
 
 use super::*;
 use crate::LaneWriter;
@@ -224,6 +226,37 @@ fn tenfold_burst_at_most_members_raises_the_limit_within_a_few_blocks() {
         let outcome = model.run_blocks(50, &create_zipf_rates(active_count, 22_000_000));
         assert!(outcome.sum_rates() > 21_000_000, "member_count={member_count}, {outcome:?}");
     }
+}
+
+/// The median member stays below an equal share of the provisioned rate.
+#[test]
+fn skewed_load_that_doubles_beyond_the_provisioned_rate_doubles_the_limit() {
+    for member_count in [7, 13, 40] {
+        let mut model = Model::new(member_count);
+        let mut rates = vec![500_000 / (member_count as u64 - 2); member_count];
+        rates[..2].copy_from_slice(&[1_600_000, 600_000]);
+        model.run_blocks(10 * BLOCKS_PER_S, &rates);
+        rates.iter_mut().for_each(|rate| *rate *= 2);
+        model.run_blocks(3 * BLOCKS_PER_S, &rates);
+        let outcome = model.run_blocks(10 * BLOCKS_PER_S, &rates);
+        assert_eq!(outcome.waiting_counts.iter().sum::<u64>(), 0, "member_count={member_count}, {outcome:?}");
+        let limit_rate =
+            model.scheduler.get_limit(&model.allocation, &model.group.membership.epoch.parameters);
+        assert!(
+            (PROVISIONED_RATE * 3 / 2..=2 * PROVISIONED_RATE).contains(&limit_rate),
+            "limit_rate={limit_rate}"
+        );
+    }
+}
+
+#[test]
+fn growth_of_the_load_gives_filler_nothing_on_hosts_that_are_short_of_cpu() {
+    let mut model = start_loaded_model(&create_zipf_rates(27, HONEST_RATE / 2));
+    model.is_short_of_cpu = true;
+    let rates = add_fillers(&create_zipf_rates(27, HONEST_RATE), FILLER_RATE);
+    model.run_blocks(3 * BLOCKS_PER_S, &rates);
+    let outcome = model.run_blocks(10 * BLOCKS_PER_S, &rates);
+    assert!(outcome.sum_rates() < PROVISIONED_RATE, "{outcome:?}");
 }
 
 #[test]

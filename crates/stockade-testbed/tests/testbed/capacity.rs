@@ -11,3 +11,18 @@ fn large_messages_at_all_members_build_no_lasting_queue() {
     let [_, max_ms] = outcome.large_message_ms.unwrap();
     assert!(max_ms < 300.0 && outcome.view == 0, "{outcome:?}");
 }
+
+/// The first 15 s are without filler in both runs.
+#[test]
+fn large_messages_keep_their_latency_beside_large_filler() {
+    let text = include_str!("../../../../scenarios/large_messages_beside_filler.toml");
+    let scenario = Scenario::from_toml(text, &["duration_s=26".into()]).unwrap();
+    let [baseline, attack] =
+        [RunKind::Baseline, RunKind::Attack].map(|kind| simulate_run(&scenario, kind).unwrap());
+    let [expected_ms, actual_ms] = [&baseline, &attack].map(|outcome| outcome.large_message_ms.unwrap());
+    assert!(
+        actual_ms.iter().zip(expected_ms).all(|(&actual_ms, expected_ms)| actual_ms <= 1.2 * expected_ms),
+        "the median and the maximum are {actual_ms:?} ms against {expected_ms:?}"
+    );
+    assert!(attack.missing_strategies.is_empty() && attack.view == 0, "{attack:?}");
+}
