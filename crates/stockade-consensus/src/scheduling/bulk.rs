@@ -13,7 +13,7 @@
 //! - A large message that lacks space accumulates it. No other is ordered until the capacity's backlog has drained for
 //!   it, and later messages leave the next backlogged one space to travel.
 //!
-//! Memory: six values per member, and one per block that is not final.
+//! Memory: seven values per member, and one per block that is not final.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -58,8 +58,10 @@ struct BulkAccount {
     waiting_fraction: f64,
     /// Of the carried bytes per second.
     mean_rate: f64,
-    /// Bytes per second.
+    /// Bytes per second, and the lane's weight.
     share_rate: f64,
+    /// While a lane has sent little, the backlogged ones also get what an equal division with `f` members would add for it.
+    initial_rate: f64,
     /// The virtual time, in seconds, at which the bytes end that the lane has carried while it was backlogged.
     finish_time: f64,
 }
@@ -147,7 +149,12 @@ impl BulkScheduler {
         let bulk_rate = conditions.allocation.get_bulk_rate();
         let get_base_bytes =
             |rate: f64| (budget.base_bytes as f64 * (rate / bulk_rate.max(1) as f64).min(1.0)) as u64;
-        let share_bytes = get_base_bytes(backlogged.iter().map(|&index| get_account(index).share_rate).sum());
+        let share_bytes = get_base_bytes(
+            backlogged
+                .iter()
+                .map(|&index| get_account(index).share_rate + get_account(index).initial_rate)
+                .sum(),
+        );
 
         let free_bytes = share_bytes.saturating_sub(self.excess_bytes[0]);
         let mut used_bytes = self.serve_backlogged_lanes(cut, (&sparse, &backlogged), free_bytes);
@@ -254,12 +261,11 @@ impl BulkScheduler {
         let pool_rate = (RESERVED_FRACTION * bulk_rate) as u64;
         self.reservations.update_reservations(pool_rate, needed_rates, get_decay(RESERVATION_DURATION));
         for index in membership.members.iter().map(|member| member.to_index()) {
-            // A lane that has sent little gets what an equal division with `f` members gives.
-            let account = &mut self.accounts[index];
-            let initial_rate =
-                bulk_rate / thresholds.one_honest as f64 - RESERVATION_FACTOR * account.mean_rate;
-            account.share_rate =
-                initial_rate.max(bulk_rate / thresholds.member_count as f64) + self.reservations.rates[index];
+            let (account, equal_rate) =
+                (&mut self.accounts[index], bulk_rate / thresholds.member_count as f64);
+            account.share_rate = equal_rate + self.reservations.rates[index];
+            let initial_rate = bulk_rate / thresholds.one_honest as f64 - equal_rate;
+            account.initial_rate = (initial_rate - RESERVATION_FACTOR * account.mean_rate).max(0.0);
         }
     }
 
