@@ -35,7 +35,7 @@ Tests then found these faults:
 | Honest overload of both kinds of lanes spent the loan. Admission followed that rate, and withdrew 4 of 86 messages while the loan was repaid | No loan while more than `f` main lanes wait, and lanes repay their own loans slowly |
 | Fillers that take turns spent the whole loan | The last quarter is for established lanes |
 | A loan doubled the window of a single lane while commits were slow | No loan without a competing lane |
-| A lane that had been served first had a lower weight afterwards, so one of its admitted messages was withdrawn | The weights depend only on the reservations |
+| A lane that had been served first had a lower weight afterwards, so one of its admitted messages was withdrawn | The weights depend only on the reservations. That did not suffice, so only established lanes go first while more than `f` main lanes wait |
 | Short blocks counted as savings and long ones were clipped at zero, which repaid 0.3 MB/s | Only savings beyond one large message repay |
 
 ## Results

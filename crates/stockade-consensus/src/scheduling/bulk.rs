@@ -9,6 +9,7 @@
 //!   come, first served, and grow only while no large message waits.
 //! - The sparse lanes get the rest: the established ones first, and then the shortest queue. They may borrow [`MAX_LOAN`]
 //!   of the bulk rate, which the saved bytes or the backlogged lanes repay. The mean rate of all is therefore no higher.
+//! - While more than `f` main lanes wait, nothing is lent, and only the established lanes go first.
 //! - The messages that have begun to travel fit [`MAX_ADVANCE_BYTES`], and backlogged lanes begin one only within half of that.
 //! - A large message that lacks space accumulates it. No other is ordered until the capacity's backlog has drained for
 //!   it, and later messages leave the next backlogged one space to travel.
@@ -74,6 +75,8 @@ pub(super) struct BulkScheduler {
     waiting_members: MemberSet,
     carried_bytes: [u64; MAX_MEMBERS],
     updated_at: Instant,
+    /// A commit time after the last block that has left more than `f` main lanes waiting.
+    overloaded_until: Instant,
     virtual_time: f64,
     /// What the backlogged lanes have carried beyond their shares, the sparse lanes beyond their bytes, and the
     /// backlogged lanes beyond the rest.
@@ -93,6 +96,7 @@ impl Default for BulkScheduler {
             waiting_members: MemberSet::EMPTY,
             carried_bytes: [0; _],
             updated_at: Instant::default(),
+            overloaded_until: Instant::default(),
             virtual_time: 0.0,
             excess_bytes: [0; _],
             borrowed_bytes: 0,
@@ -144,7 +148,11 @@ impl BulkScheduler {
     ) -> u64 {
         self.update_accounts(conditions);
         self.awaiting_backlog_space.take_if(|tip| cut.queues.iter().all(|queue| queue.previous != *tip));
-        let (sparse, backlogged) = self.classify_queues(cut);
+        if budget.has_honest_backlog {
+            self.overloaded_until = conditions.now + conditions.window.max(2 * conditions.interval);
+        }
+        let is_overloaded = conditions.now < self.overloaded_until;
+        let (sparse, backlogged) = self.classify_queues(cut, is_overloaded);
         let get_account = |index| self.accounts[get_owner_index(cut, index)];
         let bulk_rate = conditions.allocation.get_bulk_rate();
         let get_base_bytes =
@@ -162,13 +170,11 @@ impl BulkScheduler {
 
         self.unfinalized_bytes
             .drain(..self.unfinalized_bytes.len().saturating_sub(conditions.unfinalized_count));
-        // An honest backlog closes the window until its block is final.
-        let closed_bytes = if budget.has_honest_backlog { budget.window_bytes } else { 0 };
-        let window_bytes =
-            budget.window_bytes.saturating_sub(closed_bytes + self.unfinalized_bytes.iter().sum::<u64>());
+        let window_bytes = budget.window_bytes.saturating_sub(self.unfinalized_bytes.iter().sum());
         // A loan only makes up for what other lanes take.
         let is_contended = budget.is_main_lane_waiting || sparse.len() + backlogged.len() > 1;
-        let max_bytes = if is_contended { budget.max_bytes.min(used_bytes + window_bytes) } else { 0 };
+        let max_bytes =
+            if is_contended && !is_overloaded { budget.max_bytes.min(used_bytes + window_bytes) } else { 0 };
         let max_loan_bytes = (bulk_rate * MAX_LOAN.as_secs()).min(2 * MAX_ADVANCE_BYTES);
         let sparse_bytes = [max_loan_bytes / 4 * 3, max_loan_bytes].map(|loan_bytes| {
             let total_bytes = (budget.total_bytes + loan_bytes).saturating_sub(self.borrowed_bytes);
@@ -177,7 +183,7 @@ impl BulkScheduler {
         let free_bytes = sparse_bytes.map(|size_bytes| size_bytes.saturating_sub(self.excess_bytes[1]));
         let added_bytes = self.serve_sparse_lanes(cut, (&sparse, &backlogged), free_bytes);
         self.excess_bytes[1] = (self.excess_bytes[1] + added_bytes).saturating_sub(sparse_bytes[1]);
-        self.unfinalized_bytes.push_back(closed_bytes + added_bytes);
+        self.unfinalized_bytes.push_back(added_bytes);
         used_bytes += added_bytes;
 
         let repaid_bytes = self.borrowed_bytes.min(get_base_bytes(self.get_repayment_rate(bulk_rate)));
@@ -207,7 +213,7 @@ impl BulkScheduler {
     }
 
     /// Returns the indexes of the sparse lanes' queues in the order of their service, and those of the backlogged lanes'.
-    fn classify_queues(&mut self, cut: &Cut) -> (Vec<usize>, Vec<usize>) {
+    fn classify_queues(&mut self, cut: &Cut, is_overloaded: bool) -> (Vec<usize>, Vec<usize>) {
         let indexes = (0..cut.queues.len()).filter(|&index| cut.queues[index].previous.lane.is_bulk());
         let get_queued_bytes = |index: usize| cut.queues[index].get_bytes(cut.queues[index].batches.len());
         let is_established = |index| self.is_established(cut, index);
@@ -219,21 +225,24 @@ impl BulkScheduler {
                 .sum();
         // At the onset of filler, its lanes have not waited yet.
         let max_queued_bytes = if new_bytes > MAX_ADVANCE_BYTES { BULK_WINDOW_BYTES / 2 } else { u64::MAX };
-        let (mut sparse, backlogged): (Vec<_>, Vec<_>) = indexes.partition(|&index| {
+        let (mut sparse, mut backlogged): (Vec<_>, Vec<_>) = indexes.partition(|&index| {
             is_established(index) || (has_waited_little(index) && get_queued_bytes(index) <= max_queued_bytes)
         });
         sparse.sort_by_key(|&index| {
             let carried_bytes = cut.queues[index].get_bytes(cut.choices[index].carried.end);
             (!is_established(index), get_queued_bytes(index) - carried_bytes)
         });
-        for &index in &sparse {
-            let account = &mut self.accounts[get_owner_index(cut, index)];
-            account.finish_time = account.finish_time.max(self.virtual_time);
-        }
         // The lane is empty for a round trip after a message that fills its window, which must not make it sparse.
         backlogged
             .iter()
             .for_each(|&index| self.accounts[get_owner_index(cut, index)].waiting_fraction = 1.0);
+        // A lane that goes first admits more than it can keep up once it is backlogged too.
+        backlogged
+            .extend(sparse.extract_if(.., |&mut index| is_overloaded && !self.is_established(cut, index)));
+        for &index in &sparse {
+            let account = &mut self.accounts[get_owner_index(cut, index)];
+            account.finish_time = account.finish_time.max(self.virtual_time);
+        }
         (sparse, backlogged)
     }
 
