@@ -51,7 +51,7 @@ One batch missed its block, and the clients then stayed away for 0.4 s. The run 
 
 ## Costs
 
-- Filler shares the raised limit during an honest burst: it ordered 122 MB instead of 111. Hosts that are short of CPU raise nothing.
+- Filler shares the raised limit during an honest burst: it ordered 122 MB instead of 111. Hosts that lengthen the interval, or are short of CPU, raise nothing.
 - `f` members that refuse their own clients make the honest lanes grow by half, which counts as a burst until it fades within minutes.
 - Growth at fewer than half of the members raises nothing.
 - Each header with grants has a fifth one, of 4 to 10 bytes. The largest status needs 1,119 bytes, so the largest duplicated frame is 1,120 instead of 1,100.

@@ -260,6 +260,16 @@ fn growth_of_the_load_gives_filler_nothing_on_hosts_that_are_short_of_cpu() {
 }
 
 #[test]
+fn growth_of_the_load_raises_no_limit_while_the_hosts_set_the_pace() {
+    let mut model = start_loaded_model(&create_zipf_rates(27, HONEST_RATE / 2));
+    (model.interval, model.pace) = (3 * INTERVAL, Some(3 * INTERVAL));
+    model.run_blocks(BLOCKS_PER_S, &create_zipf_rates(27, HONEST_RATE));
+    let parameters = &model.group.membership.epoch.parameters;
+    assert!(model.allocation.get_grown_rate(parameters) > PROVISIONED_RATE * 3 / 2);
+    assert_eq!(model.scheduler.get_limit(&model.allocation, parameters), PROVISIONED_RATE);
+}
+
+#[test]
 fn reservations_outlast_a_burst_beside_filler() {
     let honest_rates = create_zipf_rates(27, HONEST_RATE);
     let (mut model, rates) = (start_loaded_model(&honest_rates), add_fillers(&honest_rates, FILLER_RATE));
