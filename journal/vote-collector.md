@@ -9,9 +9,9 @@ made 1,100 of each per second at 120 ms. It pays 200 to 300 µs per receive and 
 
 | Host | Receives commit votes | Sends its commit vote at once |
 |---|---|---|
-| With CPU to spare | At once | To the leader, and to hosts that are not full |
-| Full | With the next slice, and the leader's certificate at once | The same |
-| Overloaded: full, with a standing queue | The same | To the leader |
+| Without a queue | At once | To the leader, and to the hosts of this row |
+| Full, and exempt or with a queue of 40 ms in the last 30 s | With the next slice, and the leader's certificate at once | The same |
+| Overloaded: that, and it requests over 120 ms | The same | To the leader |
 
 The leader sends its certificate to all only while every quorum of recent voters has an overloaded host, so `f` false claims change only the claimers' links.
 Every vote still reaches every member with the next slice. A leader that withholds certificates therefore costs an interval, and no timer is needed.
@@ -50,7 +50,10 @@ Who uses the collector, with exempt relays and the pace that follows a queue. Ce
 | Full hosts, only for receiving | 208 / 381 | 422 / 967 | 172 / 303 | 346 / 700 |
 | **That, and overloaded ones for sending** | 216 / 383 | 419 / 836 | 171 / 299 | 294 / 545 |
 
-The price of the choice is that a full host without a queue still sends its commit vote to the hosts that are not full. Only an overloaded host, or one among full hosts, makes one send per peer and block.
+The price of the choice is that only an overloaded host, or one among users of the collector, makes one send per peer and block.
+
+**The queue of 40 ms** was added last, since most real one-core hosts count as full without falling behind, and the collector then only delays their receipts and loads the leader. That gain was not measured:
+in the simulator the queue at the load's start sets the flag for the whole all-honest run. It costs at an attack's onset. With two seeds, p99 under the three failures rose from 803 to 1,311 ms and from 553 to 639, and was unchanged on the lighter hosts.
 
 ## What failed
 
@@ -60,7 +63,8 @@ The price of the choice is that a full host without a queue still sends its comm
 - **One status per three blocks to exempt relays,** with the prepare certificate from the leader. It cut their receives from 140 to 85 per second in simulation, but added a second hop to every block that needs them: p50 under the
   failures rose from 326 to 388 ms, and p99 from 512 to 573. Their real hosts stayed 97% busy, with steal time and an adversary's process. It was not merged, so **the goal of 300 sends per second is missed.**
   A nearby member instead of the leader could forward the prepares without that hop; that was not built.
-- **A heartbeat of at most 165 ms,** which kept the timeouts on statuses unchanged. It doubled the sends again at longer intervals. The heartbeat of a deferring link is now one and a half intervals, and that link's timeouts
-  grow by the difference. An echo that was held for longer than before is reduced by 2% of the excess, which keeps the read lease's tolerance.
+- **A heartbeat of one and a half intervals,** with the link's timeouts longer by as much. The heartbeat of 165 ms that remains doubles the sends again above that interval. With the longer one, the needed host of the
+  `overloaded_hosts` tests carried the whole load at cost factors of 55 and 65, within 0.75 and 1.3 s, where it now finalizes three quarters at 55, within 3.5 s. From 72 on, the throttle then oscillated between
+  30 and 100% of the load, with up to 4.5 s. That was not traced, so it was not merged. An echo that is held longer would also need a correction for the read lease's tolerance of clock rates.
 
 A collector in each region would avoid the hop. By calculation the four regions lose only 5 to 25 ms through a central or eastern leader, so it was not built.

@@ -1,12 +1,12 @@
 //! Decides which links carry a commit vote at once, and who gets the leader's certificates instead.
 //!
-//! A full host gets the leader's certificate, and the others' commit votes only with their next statuses. A receive costs it
-//! three times as much as a send, so it still sends its own vote at once to the hosts that are not full. Only an
-//! *overloaded* one sends that to the leader alone.
+//! A full host that has had a standing queue *uses the collector*: it gets the leader's certificate, and the others' commit
+//! votes only with their next statuses. A receive costs it three times as much as a send, so it still sends its own vote at
+//! once to those who do not. Only an *overloaded* one sends that to the leader alone.
 //!
 //! Invariants:
 //! - Every vote still reaches every member, so a leader that withholds certificates costs at most a block interval.
-//! - A host that is not full waits for the leader's certificate only while every quorum has an overloaded host. `f` members
+//! - Any other member waits for the leader's certificate only while every quorum has an overloaded host. `f` members
 //!   therefore cannot cause that by their claims.
 //!
 //! Rationale and measurements: `journal/vote-collector.md`.
@@ -24,9 +24,9 @@ pub struct VoteRoutes {
     pub deferred_peers: MemberSet,
 }
 
-/// Returns whether the sender's host is full, and asks for the longer interval that only a standing queue justifies.
+/// Returns whether the sender uses the collector, and asks for the longer interval that only a long queue justifies.
 fn is_overloaded(position: &PeerState) -> bool {
-    position.is_host_full && Duration::from_millis(position.requested_pace_ms.into()) > MAX_PACE / 2
+    position.uses_collector && Duration::from_millis(position.requested_pace_ms.into()) > MAX_PACE / 2
 }
 
 impl Context<'_> {
@@ -53,13 +53,13 @@ impl Context<'_> {
     pub fn select_vote_routes(&self, leader: ReplicaId) -> VoteRoutes {
         let defers_to_all =
             if leader == self.id { self.needs_overloaded_peers() } else { self.defers_all_commits() };
-        let peers = self.peers.select_members(|peer| defers_to_all || peer.position.is_host_full);
+        let peers = self.peers.select_members(|peer| defers_to_all || peer.position.uses_collector);
         VoteRoutes { deferred_peers: peers.without(leader) }
     }
 
     /// Returns how much later a block can become final here because votes pass through a correct leader.
     pub(crate) fn get_collection_delay(&self) -> Duration {
         let delay = (self.timing.echoes.vote_time / 2).min(self.get_block_interval());
-        delay * u32::from(self.timing.pace.is_host_full() || self.needs_overloaded_peers())
+        delay * u32::from(self.timing.pace.uses_collector() || self.needs_overloaded_peers())
     }
 }

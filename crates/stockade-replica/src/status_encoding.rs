@@ -80,6 +80,7 @@ impl BorshSerialize for Status {
                 position.is_abstaining,
                 services.is_some(),
                 position.is_host_full,
+                position.uses_collector,
             ],
             writer,
         )?;
@@ -128,6 +129,7 @@ impl BorshDeserialize for Status {
             is_abstaining,
             has_services,
             is_host_full,
+            uses_collector,
         ] = read_flags(reader)?;
         let vote_count = u8::deserialize_reader(reader)?;
         let position = PeerState {
@@ -141,6 +143,7 @@ impl BorshDeserialize for Status {
             has_service_outage,
             is_abstaining,
             is_host_full,
+            uses_collector,
             epoch: read_varint(reader)?,
             view: read_varint(reader)?,
             height: read_varint(reader)?,
@@ -195,7 +198,7 @@ mod tests {
         let (mut random, mut decoded_count) = (fastrand::Rng::with_seed(1), 0);
         for _ in 0..20_000 {
             let mut bytes: Vec<u8> = (0..1_000).map(|_| random.u8(..) >> random.u8(..2)).collect();
-            (bytes[1], bytes[2]) = (bytes[1] % 64, bytes[2] & 0b1100_0011);
+            bytes[2] &= 0b1100_0011;
             let mut remainder = &bytes[..];
             let Ok(status) = Status::deserialize(&mut remainder) else { continue };
             assert_eq!(encode(&status), bytes[..bytes.len() - remainder.len()], "{status:?}");

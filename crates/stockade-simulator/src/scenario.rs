@@ -309,6 +309,14 @@ impl Scenario {
             slow_host: SlowHost { cost_factor, steal_share: 0.6..=0.9 },
         });
         self.add_interval(start, (self.heal_time - start) * 9 / 10, fault, undo);
+        // A short queue makes the others use the collector too.
+        for host in (0..self.config.member_count).filter(|&host| host != first_host && rng.f64() < share) {
+            let [fault, undo] = [40.0, 0.1].map(|cost_factor| Fault::SetSlowHost {
+                host,
+                slow_host: SlowHost { cost_factor, steal_share: 0.6..=0.9 },
+            });
+            self.add_interval(start, self.heal_time / 4, fault, undo);
+        }
     }
 
     fn add_clock_offsets(&mut self, rng: &mut Rng) {

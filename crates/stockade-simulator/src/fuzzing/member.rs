@@ -396,6 +396,7 @@ impl HostileMember {
                     is_suspicion_early: input.arbitrary()?,
                     is_late: input.arbitrary()?,
                     is_host_full: input.arbitrary()?,
+                    uses_collector: input.arbitrary()?,
                     ..PeerState::default()
                 },
                 acknowledged: Some([draw_near(input, 0)?, draw_near(input, 0)?]),

@@ -1,6 +1,6 @@
 //! Commit votes that pass through the leader, and certificates that are fetched.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc, time::Duration};
 
 use stockade_replica::wire::{CertificateRequest, Control, Frame};
 use stockade_simulator::{FIRST_FULL_HOST_SEED, Fault, HostId, Simulation, Violation, sweep_seeds};
@@ -23,9 +23,15 @@ fn start_paced_group(interval: Duration, silent_count: usize) -> Result<Simulati
     Ok(simulation)
 }
 
-/// Makes `hosts` full. They ask for no longer interval than [`INTERVAL`].
-fn fill_hosts(simulation: &mut Simulation, hosts: impl IntoIterator<Item = HostId>) -> TestResult {
-    hosts.into_iter().for_each(|host| simulation.report_cpu_wait(host, 0.301));
+/// Makes `hosts` full, after a queue that the longer round trips stand for. They ask for no longer interval than [`INTERVAL`].
+fn fill_hosts(simulation: &mut Simulation, hosts: Range<HostId>) -> TestResult {
+    for round_trip_ms in [160, 100] {
+        for (host, peer) in hosts.clone().flat_map(|host| (0..7).map(move |peer| (host, peer))) {
+            simulation.set_round_trip(host, peer, Duration::from_millis(round_trip_ms));
+        }
+        simulation.run_for(Duration::from_secs(1))?;
+    }
+    hosts.for_each(|host| simulation.report_cpu_wait(host, 0.301));
     simulation.run_for(Duration::from_secs(2))
 }
 
@@ -72,6 +78,17 @@ fn full_hosts_exchange_one_send_per_peer_and_block_at_the_cost_of_one_hop() -> T
     Ok(())
 }
 
+#[test]
+fn full_hosts_without_a_queue_vote_all_to_all() -> TestResult {
+    let mut simulation = start_paced_group(INTERVAL, 0)?;
+    (0..7).for_each(|host| simulation.report_cpu_wait(host, 0.9));
+    let log = FrameLog::install(&mut simulation, |_, _, _| true);
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(log.has_status(|_, status| status.position.is_host_full));
+    assert!(!log.has_frame(|_, frame| is_certificate(frame)));
+    Ok(())
+}
+
 /// Every quorum has a full host.
 #[test]
 fn full_hosts_add_no_hop_for_the_others() -> TestResult {
@@ -95,7 +112,7 @@ fn leader_sends_certificates_to_all_only_if_every_quorum_has_an_overloaded_host(
         FrameLog::install(&mut simulation, move |sender, receiver, frame| {
             if let Some(status) = get_status_mut(frame).filter(|_| sender >= 7 - claim_count && receiver == 0)
             {
-                (status.position.is_host_full, status.position.requested_pace_ms) = (true, u8::MAX);
+                (status.position.uses_collector, status.position.requested_pace_ms) = (true, u8::MAX);
             }
             if is_certificate(frame) && receiver < 7 - silent_count {
                 filter_receivers.borrow_mut().insert(receiver);

@@ -20,6 +20,7 @@ impl Strategy for FalseFullHost {
         let is_target = context.targets.contains(outgoing.peer);
         if let Some(status) = outgoing.get_status_mut().filter(|_| is_target) {
             (status.position.is_host_full, status.position.requested_pace_ms) = (true, u8::MAX);
+            status.position.uses_collector = true;
             status.echo_ms = status.echo_ms.map(|echo_ms| echo_ms.wrapping_sub(STATED_QUEUE_MS));
             self.status_count += 1;
         }
