@@ -57,4 +57,4 @@ The run with 2,671 ms on 50 hosts also replaced a leader, a second after the ons
    In one traced seed, seven of nine honest members ended up starved. Without that condition, the mean p99 changed by at most 8 ms in 12 runs, and no simulator test of leaders or starved members failed.
    It stays: a hostile leader can starve a member, which would then take honest voters for withholders and use its colluders' stated delays.
 
-The expected failures are `keeps_a_leader_whose_needed_follower_pauses_for_two_seconds_beside_liars` and `keeps_a_leader_whose_needed_follower_pauses_while_another_member_is_starved`.
+[leader-attribution.md](leader-attribution.md) has since fixed both.

@@ -70,6 +70,10 @@ impl FollowerTimer {
         }
         let wait =
             now - self.blocks.front().map_or(now, |block| block.get_served_time(now)).max(self.served_at);
+        // The last slices before a leader stops sending them may have reached only some members.
+        let unserved_blocks =
+            self.blocks.iter().rev().take_while(|block| block.slice_at.or(block.symbol_at).is_none());
+        let wait = wait.saturating_sub(now - unserved_blocks.last().map_or(now, |block| block.proposed_at));
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= final_height) {
             self.served_at = self.served_at.max(block.get_served_time(now));
             self.undecoded_blocks.extend(block.slice_at.is_none().then_some((block, now)));
@@ -89,5 +93,24 @@ impl FollowerTimer {
             block.slice_at.unwrap_or(final_at).min(final_at) - assumed_at
         });
         overstated_waits.max().unwrap_or_default().saturating_sub(ARRIVAL_MARGIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first block is served at once, and the second one is proposed after 100 ms.
+    #[test]
+    fn wait_ends_with_the_first_proposal_whose_slice_does_not_follow() {
+        let at_ms = |time_ms: u64| Instant(time_ms * 1_000);
+        for (last_symbol_ms, expected_ms) in [(1_100, 500), (1_000, 100)] {
+            let mut timer = FollowerTimer::default();
+            timer.record_proposal(at_ms(1_000), 1, true);
+            timer.update_wait(at_ms(1_010), 0, Some(at_ms(1_000)));
+            timer.record_proposal(at_ms(1_100), 2, true);
+            let wait = timer.update_wait(at_ms(1_500), 0, Some(at_ms(last_symbol_ms)));
+            assert_eq!(wait, Duration::from_millis(expected_ms), "last_symbol_ms={last_symbol_ms}");
+        }
     }
 }

@@ -72,10 +72,11 @@ fn replaces_a_leader_that_makes_each_block_wait_for_distant_colluders() -> TestR
     Ok(())
 }
 
-/// Starts 7 members whose hosts need 80 ms per block, and returns at [`PACED_ONSET`].
+/// Starts a group whose hosts need 80 ms per block, and returns at [`PACED_ONSET`].
 fn start_paced_group(config: Config) -> Result<Simulation, Violation> {
+    let member_count = config.member_count;
     let mut simulation = start_loaded_group(config)?;
-    (0..7).for_each(|host| simulation.report_cpu_wait(host, 0.55));
+    (0..member_count).for_each(|host| simulation.report_cpu_wait(host, 0.55));
     simulation.run_for(PACED_ONSET - ONSET)?;
     assert!(simulation.get_status(1).unwrap().block_interval_ms > 40);
     Ok(simulation)
@@ -105,33 +106,32 @@ fn keeps_a_leader_on_small_hosts_whose_needed_follower_is_slow_beside_liars() ->
     Ok(())
 }
 
-/// Returns for how long a leader stays that delays the slices of `victims` by 800 ms in the first `burst_ms` of every 4 s.
-/// Its colluder neither votes nor relays.
+/// Returns for how long a leader stays that delays its responses and the slices of `victims` by 800 ms, in the first
+/// `burst_ms` of every 4 s. Its colluders, hosts 8 and 9, neither vote nor relay.
 fn measure_paced_attack(victims: std::ops::Range<HostId>, burst_ms: u64) -> Option<Duration> {
-    let mut config = create_wide_area_config(7);
-    config.adversaries.insert(
-        0,
-        create_targeted_delayer(move |now, host, frame| {
-            from_ms(800)
-                * u32::from(is_in_burst(now, burst_ms) && victims.contains(&host) && is_body_frame(frame))
-        }),
-    );
+    let mut config = create_wide_area_config(10);
+    config.load.payload_bytes = 8_000;
+    let get_delay = move |now, host, frame: &Frame| {
+        let is_targeted = is_body_frame(frame) && (victims.contains(&host) || !is_slice(frame));
+        from_ms(800) * u32::from(is_in_burst(now, burst_ms) && is_targeted)
+    };
+    config.adversaries.insert(0, create_targeted_delayer(get_delay));
     let mut simulation = start_paced_group(config).unwrap();
-    simulation.mark_hostile(6);
+    (8..10).for_each(|host| simulation.mark_hostile(host));
     FrameLog::install(&mut simulation, |sender, _, frame| {
-        get_status_mut(frame).filter(|_| sender == 6).into_iter().for_each(|status| status.votes.clear());
-        sender != 6 || !is_body_frame(frame)
+        get_status_mut(frame).filter(|_| sender >= 8).into_iter().for_each(|status| status.votes.clear());
+        sender < 8 || !is_body_frame(frame)
     });
     measure_view_duration(&mut simulation, from_ms(20_000))
 }
 
 #[test]
 fn small_hosts_excuse_no_leader_whose_own_slices_are_late() {
-    for burst_ms in [4_000, 1_000] {
-        let duration = measure_paced_attack(1..6, burst_ms);
+    for (victims, burst_ms) in [(1..8, 4_000), (1..8, 1_000), (1..4, 4_000), (1..4, 1_000)] {
+        let duration = measure_paced_attack(victims.clone(), burst_ms);
         assert!(
             duration.is_some_and(|duration| duration < from_ms(1_300)),
-            "burst_ms={burst_ms}: {duration:?}"
+            "victims={victims:?}, burst_ms={burst_ms}: {duration:?}"
         );
     }
 }
