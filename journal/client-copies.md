@@ -30,7 +30,7 @@ Simulated, one seed. *Located* is one client per entry replica; the other column
 | `burst`, 7 members: p99; bytes | 365 ms | 291 ms; 5% more | |
 | `filler_with_leader`, 7 members: late time | 0.96 s | **1.07 s** | 1.04 s |
 
-These precede the rule for full hosts, and the present form of the probe after an overdue receipt.
+These precede the rule for full hosts, and the present form of the probe after an overdue receipt. With both, stage 0 of `tolerated_leader` is at 1.14, and stage 3 at 1.02, or 1.40 for located clients.
 
 On real processes, on 32 quiet cores, before the rule for full hosts:
 
@@ -39,7 +39,7 @@ On real processes, on 32 quiet cores, before the rule for full hosts:
 | `long_pause`, both kinds of client | Passed. No message of any entry was above 1.2 times its p99 later than 2.2 s after the heal |
 | `tolerated_leader` 2, on tmpfs | 1.04 at the worst entry, and 1.42 for located clients. The last release has 2.30 and 2.65 |
 | `partitions`, five runs | Three passed, with recovery in 3 to 8 s. Two earlier ones shared the machine with three other groups: one had no violation but was invalid, and **one failed** at 1.36 for one entry replica |
-| `faults`, in five slices on tmpfs | Four slices with 15 faults passed, with recovery in 2 to 12 s. The fifth could not start there, for lack of libfaketime |
+| `faults`, in five slices on tmpfs | Four slices with 15 faults passed, with recovery in 2 to 12 s. The fifth could not start there, for lack of libfaketime. On a busy machine it had no violation, but was invalid |
 
 After the partition of 13 members, those members reply `unavailable` for up to 7 s, while they catch up. That leaves little of the 10 s, and probably explains the failed run, which has no records.
 
