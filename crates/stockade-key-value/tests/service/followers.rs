@@ -186,6 +186,26 @@ fn follower_prunes_only_below_a_snapshot_of_its_service() {
     assert!(service.lock_state().restored_height.is_some());
 }
 
+#[test]
+fn diverged_follower_keeps_pruning() {
+    let (counters, _follower, service) = prune_follower_without_snapshot(false);
+    let get_status = || counters.group.get_status(FOLLOWER);
+    service.lock_state().offset = 9;
+    wait_until("the follower has found the divergence", || {
+        counters.group.save_message(0, "add");
+        get_status()["service_state"] == "diverged"
+    });
+    // Its last snapshot is at or below this height, and pruning ends at a checkpoint, one per 512 blocks.
+    let diverged_height = get_status()["height"].as_u64().unwrap();
+    while get_status()["height"].as_u64().unwrap() < (diverged_height + 200).next_multiple_of(512) {
+        counters.group.save_message(0, &"x".repeat(10_000));
+    }
+    wait_until("the follower has pruned above its last snapshot", || {
+        counters.group.save_message(0, &"x".repeat(10_000));
+        get_status()["first_height"].as_u64() > Some(diverged_height + 1)
+    });
+}
+
 /// Returns a follower whose service gives no results, and which has just copied the first result of its group.
 fn start_copying_follower() -> (CounterGroup, Node) {
     let (counters, service) = (CounterGroup::start(|_| {}), Arc::<Counter>::default());

@@ -25,6 +25,11 @@ pub(super) struct Findings {
 }
 
 impl Findings {
+    /// Returns whether the members contradict the service's state or results, so that its snapshots may be wrong.
+    pub fn is_contradicted(&self) -> bool {
+        self.diverged_height.is_some() || self.contradiction.is_some()
+    }
+
     pub fn read_from(path: &Path) -> io::Result<Self> {
         match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),

@@ -152,7 +152,7 @@ impl ServiceHost {
     pub fn get_first_replayed_height(&self) -> u64 {
         let progress = self.attachment.as_ref().map(|attachment| &attachment.progress);
         progress.map_or(u64::MAX, |progress| {
-            progress.first_replayed_height.load(std::sync::atomic::Ordering::Relaxed)
+            progress.get_first_replayed_height(self.reader.get_disk_usage().has_spare_space)
         })
     }
 

@@ -184,6 +184,16 @@ impl Progress {
             || health.contradiction.is_some()
     }
 
+    /// A disputed service creates no snapshot, so its last one keeps blocks only while the disk has spare space, and
+    /// none if the reset will delete it. The applier may be in an outage then, and cannot decide that.
+    pub fn get_first_replayed_height(&self, has_spare_space: bool) -> u64 {
+        let is_waived = self.get_findings().is_contradicted() || (!has_spare_space && self.is_disputed());
+        match is_waived && !stockade_types::is_bug_planted("diverged_follower_stops_pruning") {
+            true => u64::MAX,
+            false => self.first_replayed_height.load(Ordering::Relaxed),
+        }
+    }
+
     pub fn is_running(&self) -> bool {
         !self.is_stopped.load(Ordering::Relaxed)
     }

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - A member has one from its first message until a snapshot is certified, to recompute the results that it misses.
-//! - A pruning follower keeps the blocks after its newest one, since the members may not run its service.
+//! - A pruning follower keeps the blocks after its newest one, since the members may not run its service, unless it
+//!   has diverged.
 //! - One is restored only into the log that it was taken from, and not after the service has diverged from the members.
 //!
 //! Disk: one snapshot, and a second while it is written.

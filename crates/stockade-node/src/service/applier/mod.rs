@@ -107,7 +107,7 @@ impl Applier {
         }
         let height = self.application.get_applied_height().map_err(describe_error)?;
         let findings = self.progress.get_findings();
-        let is_contradicted = findings.diverged_height.is_some() || findings.contradiction.is_some();
+        let is_contradicted = findings.is_contradicted();
         let is_repair = height == 0 && (is_contradicted || findings.mismatch_height.is_some());
         self.result_history.is_repairing |= is_repair;
         // After a differing replay alone, a follower's snapshot is older than that replay, and may be its only one.
