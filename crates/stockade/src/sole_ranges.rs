@@ -8,15 +8,20 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use stockade_client::Client;
+use stockade_client::{Client, ErrorCode, FailureKind, ReplicaFailure};
 use stockade_node::HeldHistory;
 use stockade_types::{HeightRanges, MemberSet, ReplicaId};
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 /// A member that lacks a tenth of the blocks passes with a probability of 0.1%.
 const SAMPLE_BLOCK_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 4;
+/// For all attempts to read one block.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A further member's statement can make the samples unnecessary.
 const STATEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Two members determine their expired heights at different times, which differ by at most this many blocks.
@@ -180,7 +185,7 @@ impl Copies {
     }
 
     /// `read_block` fetches and verifies the block at a height from one member.
-    async fn check_statements<F: Future<Output = Result<(), String>>>(
+    async fn check_statements<F: Future<Output = Result<(), ReplicaFailure>>>(
         &mut self,
         members: &[HeldHistory],
         one_honest: usize,
@@ -192,7 +197,10 @@ impl Copies {
                 continue;
             }
             self.checked_members.insert(holder);
-            let read_sample = |height| read_block(holder, height).map_err(move |cause| (height, cause));
+            let read_sample = |height| {
+                let read_block = &read_block;
+                retry_read(move || read_block(holder, height)).map_err(move |cause| (height, cause))
+            };
             let reads =
                 stream::iter(draw_sample(&heights)).map(read_sample).buffer_unordered(MAX_CONCURRENT_READS);
             if let Err((height, cause)) = reads.try_collect::<()>().await {
@@ -223,11 +231,35 @@ fn draw_sample(heights: &HeightRanges) -> Vec<u64> {
     sample
 }
 
-async fn read_block(client: Client, holder: ReplicaId, height: u64) -> Result<(), String> {
-    let read = async { client.subscribe_blocks(holder, height..=height).await?.receive_block().await };
-    let outcome =
-        timeout(READ_TIMEOUT, read).await.map_err(|_| format!("no answer within {READ_TIMEOUT:?}"))?;
-    outcome.map(drop).map_err(|failure| failure.detail.to_string())
+async fn read_block(client: Client, holder: ReplicaId, height: u64) -> Result<(), ReplicaFailure> {
+    client.subscribe_blocks(holder, height..=height).await?.receive_block().await.map(drop)
+}
+
+/// Repeats `read` after each failure that says nothing about the holder's disk, for up to [`READ_TIMEOUT`].
+async fn retry_read<F: Future<Output = Result<(), ReplicaFailure>>>(
+    read: impl Fn() -> F,
+) -> Result<(), String> {
+    let is_transient = |failure: &ReplicaFailure| {
+        matches!(
+            failure.kind,
+            FailureKind::Refused(ErrorCode::Busy | ErrorCode::Unavailable)
+                | FailureKind::Connection
+                | FailureKind::Timeout
+        ) && !stockade_types::is_bug_planted("transient_failure_denies_a_copy")
+    };
+    let mut cause = format!("no answer within {READ_TIMEOUT:?}");
+    let attempts = async {
+        loop {
+            match read().await {
+                Err(failure) if is_transient(&failure) => {
+                    cause = format!("{} (retried for {READ_TIMEOUT:?})", failure.detail)
+                }
+                outcome => return outcome.map_err(|failure| failure.detail.to_string()),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    timeout(READ_TIMEOUT, attempts).await.unwrap_or(Err(cause))
 }
 
 /// Asks `replicas` for their histories, and stops once those leave no sole range and no needed result at any of `members`.
@@ -362,13 +394,38 @@ mod tests {
         let read_block = |holder: ReplicaId, height| {
             read_count.set(read_count.get() + 1);
             std::future::ready(
-                (holder.to_index() == 0 || height >= 1_900).then_some(()).ok_or("pruned".to_owned()),
+                (holder.to_index() == 0 || height >= 1_900)
+                    .then_some(())
+                    .ok_or(create_failure(FailureKind::Refused(ErrorCode::Pruned))),
             )
         };
         while copies.has_doubtful_heights(&members, 2) {
             copies.check_statements(&members, 2, read_block).await;
         }
         (list_sole_ranges(&members[0], copies.histories.values()).to_string(), read_count.get())
+    }
+
+    fn create_failure(kind: FailureKind) -> ReplicaFailure {
+        ReplicaFailure { replica: ReplicaId::from_index(0), kind, detail: format!("{kind:?}").into() }
+    }
+
+    #[tokio::test]
+    async fn transient_failures_of_the_sample_do_not_deny_a_copy() {
+        let refusals = [ErrorCode::Busy, ErrorCode::Unavailable].map(FailureKind::Refused);
+        let kinds = [refusals, [FailureKind::Connection, FailureKind::Timeout]].concat();
+        let members = [create_history(&json!({}))];
+        let mut copies = Copies {
+            histories: [(ReplicaId::from_index(0), members[0].clone())].into(),
+            ..Copies::default()
+        };
+        let read_count = std::cell::Cell::new(0);
+        let read_block = |_, _| {
+            let kind = kinds.get(read_count.replace(read_count.get() + 1));
+            std::future::ready(kind.copied().map(create_failure).map_or(Ok(()), Err))
+        };
+        copies.check_statements(&members, 2, read_block).await;
+        assert_eq!((copies.failures.as_str(), read_count.get()), ("", SAMPLE_BLOCK_COUNT + kinds.len()));
+        assert!(list_sole_ranges(&members[0], copies.histories.values()).is_empty());
     }
 
     /// The third member states blocks that it lacks.

@@ -79,14 +79,16 @@ pub async fn check_history(
         }
     }
     if !unreachable.is_empty() {
-        warnings.push(check_unreachable_members(&unreachable, has_learner, allow_unreachable)?);
+        warnings.push(check_unreachable_members(&unreachable, &failures, has_learner, allow_unreachable)?);
     }
     Ok(warnings)
 }
 
 /// Returns the warning about departing `replicas` that do not answer, in a group without another complete archive.
+/// `failures` is [`Copies::failures`].
 fn check_unreachable_members(
     replicas: &[ReplicaId],
+    failures: &str,
     has_learner: bool,
     allow_unreachable: bool,
 ) -> anyhow::Result<String> {
@@ -94,17 +96,32 @@ fn check_unreachable_members(
     if has_learner {
         return Ok(format!(
             "replicas {ids} do not answer. A learner without snapshots.retention_s waits for them while it lacks a block. If \
-             their disks are lost, pass --set 'snapshots.lost_members=[{ids}]' to `replica init`"
+             their disks are lost, pass --set 'snapshots.lost_members=[{ids}]' to `replica init`{failures}"
         ));
     }
+    let verb = if failures.is_empty() { "states" } else { "has shown" };
     let warning = format!(
-        "replicas {ids} do not answer, and no remaining member states that it is a ready and intact archive from height 1. If \
+        "replicas {ids} do not answer, and no remaining member {verb} that it is a ready and intact archive from height 1. If \
          one of them has no snapshots.retention_s, it may have the only copy of the old blocks: start it and let an archive \
-         fetch them first with --add-learner"
+         fetch them first with --add-learner{failures}"
     );
     ensure!(
         allow_unreachable,
         "{warning}. If each has snapshots.retention_s, is backed up or has lost its disk, pass --allow-unreachable"
     );
     Ok(warning)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_about_an_unreachable_member_names_the_failed_sample() {
+        let failures = ". Replica 3 states a copy, but has not supplied block 1: busy";
+        let error = check_unreachable_members(&[ReplicaId::from_index(2)], failures, false, false)
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains(failures) && !error.contains("no remaining member states"), "{error}");
+    }
 }
