@@ -49,8 +49,22 @@ Simulated, from the filler's onset: the median and the maximum in ms of about 48
 | Seed 3 | 305, 437 | 325, 539 | **1.23** |
 | 22 members | 309, 633 | 332, 671 | 1.06 |
 
+Real processes ran once, with 13 members on four cores of a machine that other work overloaded. **That run failed:** the median rose from 537 to 7,373 ms, and 9 of 34 messages were not saved.
+It was not traced, and no run on a quiet machine exists.
+
+On simulated one-core hosts (those of `full_hosts.toml`, with filler in place of the three failures), the small messages' p99 in ms was:
+
+| Filler | Before | After |
+|---|---|---|
+| 30 kB, four seeds | 486, 624, 693, 636 | **996**, 570, 548, 618 |
+| 2 MiB, one seed | 3,026 | 1,450 |
+
+With 40 real members and a build before the corrections in the table of faults, the stages of `filler.toml` were shortened to 8 to 13 s. p99 was 272 ms without filler, 297 with 30 kB and 315 with 2 MiB,
+in a run that was invalid for an emulator lateness of 2.14 ms. A valid run on tmpfs had 266, 279 and 307. So large filler costs one block interval even without a disk, and that target is still missed.
+
 ## Costs and what remains
 
+- Hosts that are short of CPU keep a quarter of the bulk rate, and reservations shrink with it. An established 1 MB/s then no longer fits, which probably explains the failed run.
 - Two such messages a second are nearly the whole bulk rate. They kept a median of 339 ms in an earlier step, but a cluster of them exhausted the loan and took 2.6 s.
 - Fillers that take turns, so that none waits, compete equally with an honest lane that has no reservation. Once that lane is backlogged, they can hold it to an equal share of the bulk rate,
   where it had `1 / (f + 1)`. They can also borrow 9 MB once, unless the hosts are short of CPU or the interval is stretched.

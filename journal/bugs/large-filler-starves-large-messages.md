@@ -4,6 +4,6 @@ Found by a model tester, with one honest message of 1 MB a second beside `f` mem
 
 **Cause.** Bulk lanes had equal shares and no reservation, and a message queued for space behind each filler's.
 
-**Fix.** Lanes that rarely wait, or that are within their reservation, go first. [The design](../large-message-shares.md) has the figures and the costs.
+**Fix.** Lanes that rarely wait, or that are within their reservation, go first. [The design](../large-message-shares.md) has the figures and the costs. It is open on hosts that are short of CPU, and is not confirmed on real processes.
 
 **Tests.** `large_messages_keep_their_latency_beside_large_filler`, `first_message_of_a_lane_overtakes_filler_from_its_onset` and `established_lane_keeps_its_rate_and_its_latency_beside_any_filler`.

@@ -135,6 +135,18 @@ fn established_lane_keeps_its_rate_and_its_latency_beside_any_filler() {
     }
 }
 
+/// Shedding leaves a quarter of the bulk rate, which is less than the lane had before the filler.
+#[test]
+#[should_panic(expected = "an established lane lost its rate")]
+fn established_lane_keeps_its_rate_beside_filler_on_hosts_that_are_short_of_cpu() {
+    let mut model = start_model(13);
+    model.measure_large_messages([0; 20].into_iter(), Filler::None);
+    model.is_short_of_cpu = true;
+    model.measure_large_messages([0; 20].into_iter(), Filler::Greedy(LARGEST_BYTES));
+    let waiting_bytes = model.get_waiting_bulk_bytes(0);
+    assert!(waiting_bytes <= 1_000_000, "an established lane lost its rate: waiting_bytes={waiting_bytes}");
+}
+
 #[test]
 fn filler_that_came_first_neither_raises_the_bulk_rate_nor_takes_an_equal_share_of_another_lane() {
     for member_count in [13, 40] {
