@@ -59,9 +59,8 @@ fn run_phases(phases: &[(usize, f64)]) -> Result<Vec<Second>, Violation> {
     Ok(seconds)
 }
 
-/// The host falls behind at 120 ms per block, and keeps up at 240.
 #[test]
-fn pace_lengthens_until_the_queue_of_a_needed_host_is_short() -> TestResult {
+fn no_message_is_refused_while_a_needed_host_keeps_up_at_a_longer_interval() -> TestResult {
     let seconds = run_phases(&[(4, 25.0), (18, 42.0)])?;
     assert!(seconds.iter().all(|second| second.refused_count == 0), "{seconds:?}");
     assert!(
