@@ -36,6 +36,8 @@ had doubled its sends, and the transport's tick follow.
 The `f + 1`-th member is the median once `f` are silent, exactly when the slowest is needed; hence the quorum.
 Scaling the heartbeat with `block_interval_ms` instead slowed failover for groups that have CPU to spare, and three tests caught it.
 
+A member now [requests the interval that it needs](following-a-full-host.md) at once, and up to 240 ms.
+
 ## Why the three failures still cost twice the latency
 
 The last voter of most certificates was on one of the five slowest hosts, which were 95 to 100% busy; the same two replicas took
