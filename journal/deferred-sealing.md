@@ -59,6 +59,11 @@ The last two changes were measured only together. The first version had two mist
 The second version repeated that mistake for the pace, which also lengthens the normal wait. On a busier machine, 9 of 12 runs with seven members timed out messages, 5 to 13 in the four that were read.
 The time in transit is now derived from the round trip and the configured interval alone. While the hosts are slow, a lane can therefore stay below its share.
 
+With that, 20 of 20 runs with seven members had no timeout; the two that were counted saved 28 and 37 large messages. Three runs with 13 members, at load averages of up to 220 on 32 cores, all failed:
+one on connections before the replicas listened, one with a single large timeout, and one with 52 timeouts, the first of a small message. They were not traced. The figures of the tables above precede this change.
+
+With two of four real members paused for 12 s, 4 of 30 requests timed out, those of about the first 0.4 s. No refused message was saved, and both libraries saved all of theirs. A pause of 3 s refused no admitted message.
+
 ## Copies of a large message
 
 Clients retry at further replicas when capacity is short, and each idle lane sealed its copy. Six messages of 1 MB took 14.7 s at a capacity of 1 MB/s, with and without deferral.
