@@ -10,6 +10,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 |---|---|
 | [The coded data path](coded-data-path.md) | |
 | [Serving members that the leader starves](recoded-slices.md) | |
+| [Whole bodies for overloaded hosts](relay-exemption.md) | |
+| [Commit votes through the leader, and vote repair](vote-collector.md) | |
 | [Fetching from holders that may withhold](fetching.md) | |
 | [One sync on a message's path](signing-reservation.md) | |
 | [The signing reservation under real power cuts](power-cuts.md) | |
@@ -31,6 +33,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 |---|---|
 | [Judging the leader by outcome](leader-outcome.md) | |
 | [The evidence behind the leader's deadline](leader-deadline.md) | |
+| [Which delays count against the leader](leader-attribution.md) | |
 | [What a leader is timed for, and what it is allowed](leader-allowances.md) | Superseded by [leader-outcome](leader-outcome.md) |
 | [Monitoring the leader on the coded data path](leader-monitoring.md) | Continued by [leader-allowances](leader-allowances.md) |
 | [Leader changes, epoch changes and block time](leader-changes.md) | Its timing of the leader is superseded by [leader-monitoring](leader-monitoring.md) |
@@ -50,7 +53,11 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Admitting mixed lifetimes to the deduplication table](table-allowance.md) | |
 | [Admission by the service's backlog](service-backlog.md) | Superseded by [service-shares](service-shares.md) |
 | [Dividing the services' time](service-shares.md) | |
-| [Pacing blocks by the hosts' CPU](host-pace.md) | |
+| [Pacing blocks by the hosts' CPU](host-pace.md) | Continued by [following-a-full-host](following-a-full-host.md) |
+| [Following a full host that the quorum needs](following-a-full-host.md) | |
+| [Skewed bursts, and credit for fragments](skewed-bursts.md) | |
+| [A share for large messages beside filler](large-message-shares.md) | |
+| [Signing only what is being ordered](deferred-sealing.md) | |
 | [Overload](overload.md) | |
 | [Saturation and overload of a CPU-limited group](saturation.md) | |
 | [The declared memory cap, and the memory under overload](memory-cap.md) | |
@@ -119,7 +126,8 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [Refusing the heaviest client](fair-admission.md) | |
 | [Read barriers without blocks](read-quorum.md) | |
 | [Followers](followers.md) | |
-| [Late members and silent connections](client-failover.md) | |
+| [Late members and silent connections](client-failover.md) | Continued by [client-copies](client-copies.md) |
+| [Copies for an avoided entry replica](client-copies.md) | |
 | [Readiness and negative answers](health.md) | |
 | [Answers without a proof](negative-answers.md) | |
 | [The client's hedging and cost](client.md) | |
@@ -164,6 +172,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 |---|---|
 | [The deterministic simulator](simulator.md) | |
 | [Testing the coded data path](simulator-coded-path.md) | |
+| [The simulator's one-core host](slow-host-model.md) | |
 | [Model check of the voting rules](model-check.md) | |
 | [Planted bugs that survive renames](planted-bugs.md) | |
 | [The time of `.ci/run`](test-time.md) | |
