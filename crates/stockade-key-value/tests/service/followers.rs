@@ -215,6 +215,43 @@ fn start_copying_follower() -> (CounterGroup, Node) {
     (counters, follower)
 }
 
+/// Returns a group whose services 0 and 1 are down, the index of a wrong result of the two others, and the service of
+/// a stopped follower that has copied it.
+fn copy_wrong_result() -> (CounterGroup, Value, Arc<Counter>) {
+    let (counters, service) = (CounterGroup::start(|_| {}), Arc::<Counter>::default());
+    service.lock_state().omits_results = true;
+    let _follower = counters.group.start_follower(service.clone());
+    counters.save_with_result(0..4);
+    counters.services[0..2].iter().for_each(|service| service.lock_state().is_down = true);
+    counters.services[2..4].iter().for_each(|service| service.lock_state().offset = 9);
+    let index = counters.group.save_message(2, "add")["index"].clone();
+    counters.wait_for_held_result(FOLLOWER, &index);
+    assert_eq!(counters.group.read_proven_result(&index), "11");
+    (counters, index, service)
+}
+
+#[test]
+fn restarted_follower_serves_no_copied_result_that_the_members_contradict() {
+    let (counters, index, service) = copy_wrong_result();
+    counters.services[0..2].iter().for_each(|service| service.lock_state().is_down = false);
+    (0..2).for_each(|replica| counters.wait_for_finding(replica, "/contradiction/first_height"));
+    let _follower = counters.group.start_follower(service);
+    wait_until("the follower has suspended the result", || {
+        let (status, reply) = counters.group.get(FOLLOWER, &format!("/v1/results/{index}"));
+        assert_ne!(status, 200, "{reply}");
+        reply.to_string().contains("suspended")
+    });
+}
+
+#[test]
+fn restarted_follower_serves_a_result_without_a_quorum_if_no_member_answers() {
+    let (mut counters, index, service) = copy_wrong_result();
+    counters.nodes = Default::default();
+    let _follower = counters.group.start_follower(service);
+    let path = format!("/v1/results/{index}?allow_stale=true");
+    assert_eq!(decode_result(&retry_until_answered(|| counters.group.get(FOLLOWER, &path)).1), "11");
+}
+
 #[test]
 fn follower_copies_the_newest_results_before_it_stops() {
     let (counters, follower) = start_copying_follower();

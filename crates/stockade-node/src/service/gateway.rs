@@ -177,7 +177,7 @@ impl ServiceGateway {
                             self.demand_block(&mut demand, section.height, delay);
                         }
                         (ResultState::Unapplied(_) | ResultState::Unsynced(_), _) => continue,
-                        (ResultState::Suspended(_), _) => {}
+                        (ResultState::Suspended(_) | ResultState::Uncompared(_), _) => {}
                     }
                 } else if matches!(state, Some(ResultState::Unsynced(_))) {
                     self.results.request_sync();
@@ -197,6 +197,10 @@ impl ServiceGateway {
             Some(ResultState::Suspended(height)) => ServiceCallError::Unavailable(format!(
                 "the result at index {index} is suspended after a divergence, and too few members have stated their \
                  results at height {height} to confirm or withdraw it; ask other members"
+            )),
+            Some(ResultState::Uncompared(height)) => ServiceCallError::Unavailable(format!(
+                "no quorum has signed the result at index {index}, and this follower has yet to compare its results at \
+                 height {height} with the members' since its start; retry, or ask the members"
             )),
             _ => self.create_timeout_error(format!("applied the message at index {index}")),
         })?

@@ -5,10 +5,11 @@
 //!   pruned it, or a quorum explicitly has no other root. Silence ends nothing, and `f` members neither start nor end one.
 //! - A follower suspends such a block instead, if it has copied the results.
 //! - Results that a quorum signs within [`SIGNING_DELAY`] cause no request.
+//! - A demanded comparison goes first, and asks every member. After its timeout no read waits for another one.
 //!
 //! Rationale: the samples of the services' states miss a difference once a member lacks earlier results. The roots are
 //! unsigned, like those samples, so a contradicted member still states them, and both sides of a split find it.
-//! Memory: three sets of [`MAX_RANGES`] ranges, and one [`RootRound`].
+//! Memory: four sets of [`MAX_RANGES`] ranges, and one [`RootRound`].
 
 use std::{io, ops::RangeInclusive, time::Duration};
 
@@ -69,6 +70,7 @@ struct Round {
     roots: RootRound,
     /// Whether its heights are the first ones of the contradiction.
     is_recheck: bool,
+    is_demanded: bool,
 }
 
 impl Round {
@@ -96,9 +98,17 @@ pub(super) struct ContradictionCheck {
     delayed_heights: Option<(Instant, HeightRanges)>,
     due_heights: HeightRanges,
     round: Option<Round>,
+    /// A read waits for the comparison of this height's window.
+    pub demanded_height: Option<u64>,
+    /// Of the demanded rounds that have ended, until the driver takes them.
+    pub compared_heights: HeightRanges,
 }
 
 impl ContradictionCheck {
+    pub fn has_demand(&self) -> bool {
+        self.demanded_height.is_some() || self.round.as_ref().is_some_and(|round| round.is_demanded)
+    }
+
     /// Call it when a job starts that seeks signatures at `heights`.
     pub fn add_heights(&mut self, heights: RangeInclusive<u64>) {
         self.new_heights.insert_range(heights);
@@ -143,7 +153,13 @@ impl ContradictionCheck {
             self.delayed_heights = Some((now + SIGNING_DELAY, std::mem::take(&mut self.new_heights)));
         }
         let is_complete = |round: &mut Round| round.roots.deadline <= now || round.is_decided();
-        if let Some(round) = self.round.take_if(is_complete).filter(|round| round.is_recheck) {
+        let ended_round = self.round.take_if(is_complete);
+        if let Some(round) = ended_round.as_ref().filter(|round| round.is_demanded) {
+            let heights = if round.is_decided() { round.roots.heights.clone() } else { 1..=u64::MAX };
+            self.demanded_height.take_if(|height| heights.contains(height));
+            self.compared_heights.insert_range(heights);
+        }
+        if let Some(round) = ended_round.filter(|round| round.is_recheck) {
             let unsettled_height = round
                 .find_unsettled_height()
                 .filter(|_| !is_bug_planted("silence_ends_a_contradiction") || round.roots.deadline > now);
@@ -163,9 +179,14 @@ impl ContradictionCheck {
         context: &ReconcilerContext,
     ) -> io::Result<Option<Round>> {
         let membership = prover.get_epochs().get_newest().clone();
-        let rechecked = self.contradiction.filter(|_| self.recheck_at <= context.now);
+        let demanded_height = self.demanded_height.take();
+        let rechecked =
+            self.contradiction.filter(|_| demanded_height.is_none() && self.recheck_at <= context.now);
         let highest_due_heights = self.due_heights.iter_ranges().next_back();
-        let (heights, peers) = if let Some(Contradiction { first_height, last_height, .. }) = rechecked {
+        let (heights, peers) = if let Some(height) = demanded_height {
+            // Just after a start, the claims of the members that contradict may not have arrived.
+            (get_window(height), membership.members)
+        } else if let Some(Contradiction { first_height, last_height, .. }) = rechecked {
             // A member that has withdrawn all its results claims none.
             (first_height..=last_height.min(*get_window(first_height).end()), membership.members)
         } else if let Some(highest) = highest_due_heights {
@@ -181,6 +202,6 @@ impl ContradictionCheck {
         stored.retain(|block| prover.get_signer().is_some() || block.segment.is_inserted());
         let blocks = prover.select_uncertified_blocks(&stored, SignerGoal::Quorum)?;
         let roots = RootRound::new(prover, (heights, &known_blocks), &blocks, peers, context.now);
-        Ok(Some(Round { roots, is_recheck: rechecked.is_some() }))
+        Ok(Some(Round { roots, is_recheck: rechecked.is_some(), is_demanded: demanded_height.is_some() }))
     }
 }

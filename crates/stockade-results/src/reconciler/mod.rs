@@ -175,6 +175,17 @@ impl ResultReconciler {
         self.contradiction_check.contradiction
     }
 
+    /// For a follower: compares its copied results in the window of `height` with the members' roots, without a delay.
+    pub fn demand_comparison(&mut self, height: u64) {
+        self.contradiction_check.demanded_height = Some(height);
+    }
+
+    /// Returns the heights that the demanded comparisons since the last call have covered, which is all of them if too
+    /// few members have answered. The contradicted ones are suspended by then.
+    pub fn take_compared_heights(&mut self) -> HeightRanges {
+        std::mem::take(&mut self.contradiction_check.compared_heights)
+    }
+
     pub fn restore_contradiction(&mut self, contradiction: Option<Contradiction>) {
         self.contradiction_check.contradiction = contradiction;
     }
@@ -200,6 +211,7 @@ impl ResultReconciler {
         !context.has_peers_to_ask()
             && self.jobs.is_empty()
             && self.get_contradiction().is_none()
+            && !self.contradiction_check.has_demand()
             && self.prover.store.list_suspended_heights().is_empty()
     }
 

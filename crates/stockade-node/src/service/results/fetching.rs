@@ -117,7 +117,17 @@ impl FetchThread {
                 outcome = outcome.and(self.reconciler.handle_response(&context, peer, request, &body));
             }
         }
+        let demanded_height = lock(&results.demanded_comparison).take();
+        if let Some(height) =
+            demanded_height.filter(|&height| lock(&results.uncompared_heights).contains_height(height))
+        {
+            self.reconciler.demand_comparison(height);
+        }
         outcome = outcome.and(self.reconciler.advance_jobs(&context));
+        for heights in self.reconciler.take_compared_heights().iter_ranges() {
+            lock(&results.uncompared_heights).remove_range(heights);
+            results.arrivals.send_replace(());
+        }
         let demands = lock(&results.fetch_queue.demands).clone();
         let mut denials = self.reconciler.take_denials();
         for (&height, &state) in &demands {

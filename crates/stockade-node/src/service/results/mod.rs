@@ -103,6 +103,11 @@ pub(super) struct Results {
     kept_root_height: AtomicU64,
     /// Readiness does not wait for their results.
     settled_heights: Mutex<HeightRanges>,
+    /// At a follower: the results from before its start, which the members may have withdrawn since. At most one range
+    /// per two windows.
+    uncompared_heights: Mutex<HeightRanges>,
+    /// One of those, for whose comparison a read waits. Waiting reads set it again.
+    demanded_comparison: Mutex<Option<u64>>,
     requests: mpsc::SyncSender<Request>,
     pub fetch_queue: FetchQueue,
 }

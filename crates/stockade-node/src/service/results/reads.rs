@@ -6,9 +6,9 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_replica::ServiceInput;
-use stockade_results::{Denial, ProvenResults, ResultLookup, get_window};
+use stockade_results::{Denial, ProvenResults, ResultLookup, SignerGoal, get_window};
 use stockade_storage::ReadError;
-use stockade_types::{DeliverySummary, MAX_RESULT_BYTES};
+use stockade_types::{DeliverySummary, MAX_RESULT_BYTES, is_bug_planted};
 
 use super::Results;
 use crate::{
@@ -56,6 +56,8 @@ pub(crate) enum ResultState {
     Unsynced(u64),
     /// The members have yet to confirm the results of the block at this height.
     Suspended(u64),
+    /// A follower has yet to compare the results of the block at this height with the members' since its start.
+    Uncompared(u64),
     /// Peers may supply the results of the block at this height.
     Lacking(u64),
     /// Like [`Self::Lacking`]. The error is the answer if one attempt repairs nothing.
@@ -140,6 +142,25 @@ impl Results {
         }
     }
 
+    /// Returns whether the results at `height` must wait for a comparison with the members', and asks for that.
+    /// No member withdraws those that a quorum has signed.
+    fn request_comparison(&self, height: u64) -> std::io::Result<bool> {
+        if !lock(&self.uncompared_heights).contains_height(height)
+            || is_bug_planted("follower_serves_uncompared_results")
+        {
+            return Ok(false);
+        }
+        let uncertified_heights =
+            self.prover.list_uncertified_heights(get_window(height), SignerGoal::Quorum)?;
+        if uncertified_heights.is_empty() {
+            lock(&self.uncompared_heights).remove_range(get_window(height));
+        } else {
+            *lock(&self.demanded_comparison) = Some(height);
+            self.fetch_queue.wake_thread();
+        }
+        Ok(uncertified_heights.contains_height(height))
+    }
+
     fn read_block_results(
         &self,
         block: &DeliverySummary,
@@ -159,6 +180,10 @@ impl Results {
             )
         };
         let report_absence = |cause| ServiceCallError::ResultMissing { index, cause };
+        // A comparison suspends the results before it ends, so this precedes their read.
+        if self.request_comparison(height)? {
+            return Ok(ResultState::Uncompared(height));
+        }
         let was_suspended = self.store.is_suspended(height);
         let results = match self.store.read_results(block, indexes, query.max_bytes)? {
             ResultLookup::Found(results) => results.into_iter().map(Bytes::from).collect(),

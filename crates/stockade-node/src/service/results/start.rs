@@ -50,6 +50,11 @@ impl Results {
                 epochs.clone(),
             )
             .into(),
+            uncompared_heights: Mutex::new(match key {
+                Some(_) => HeightRanges::default(),
+                None => (1..=store.find_highest_height().unwrap_or(u64::MAX)).into(),
+            }),
+            demanded_comparison: Mutex::default(),
             skipped_height: store.get_last_height().into(),
             store,
             reader,

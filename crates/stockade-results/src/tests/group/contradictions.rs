@@ -156,17 +156,23 @@ fn larger_side_of_a_split_does_not_confirm_the_results_that_one_of_its_members_s
     assert_eq!(group.list_proven_heights(0), list_result_heights());
 }
 
+/// Its index is [`MEMBER_COUNT`].
+fn add_follower(group: &mut Group) {
+    let mut follower = group.create_member(MEMBER_COUNT, |_| None);
+    let (store, epochs) = (follower.replica.store.clone(), &group.keys.epochs);
+    follower.prover = ResultProver::new(store.clone(), group.log.clone(), None, epochs.clone()).into();
+    follower.prover.set_epochs(epochs, epochs.get_newest().signing_id);
+    follower.reconciler = ResultReconciler::new(follower.prover.clone());
+    group.members.push(follower);
+}
+
 #[test]
 fn follower_serves_a_result_of_a_split_again_only_if_the_other_side_withdraws() {
     for (copied_side, other_side) in [(0..3, 3..MEMBER_COUNT), (3..MEMBER_COUNT, 0..3)] {
         let mut group = Group::new(|index, height| Some(u8::from(index > 2 && height == WRONG_HEIGHT)));
         group.unlinked = other_side.map(ReplicaId::from_index).collect();
-        let mut follower = group.create_member(MEMBER_COUNT, |_| None);
-        let (store, epochs) = (follower.replica.store.clone(), &group.keys.epochs);
-        follower.prover = ResultProver::new(store.clone(), group.log.clone(), None, epochs.clone()).into();
-        follower.prover.set_epochs(epochs, epochs.get_newest().signing_id);
-        follower.reconciler = ResultReconciler::new(follower.prover.clone());
-        group.members.push(follower);
+        add_follower(&mut group);
+        let store = group.members[MEMBER_COUNT].replica.store.clone();
         group.run_for(20);
         assert_eq!(group.members[MEMBER_COUNT].prover.list_own_blocks(12..=12).unwrap().len(), 1);
 
@@ -183,4 +189,21 @@ fn follower_serves_a_result_of_a_split_again_only_if_the_other_side_withdraws() 
         assert_eq!(group.list_proven_heights(MEMBER_COUNT), expected);
         assert!(!store.is_suspended(WRONG_HEIGHT));
     }
+}
+
+/// Only `f` members can contradict the result, and the follower may have the only copy of one that the others lack.
+#[test]
+#[should_panic(expected = "known issue")]
+fn follower_stops_serving_a_result_that_its_signers_have_withdrawn_while_right_members_are_down() {
+    let mut group = Group::new(|index, height| Some(u8::from(index > 2 && height == WRONG_HEIGHT)));
+    group.unlinked = (3..MEMBER_COUNT).map(ReplicaId::from_index).collect();
+    add_follower(&mut group);
+    group.run_for(20);
+    assert!(group.list_proven_heights(MEMBER_COUNT).contains(&WRONG_HEIGHT));
+    for member in &group.members[..3] {
+        member.replica.store.withdraw_heights(&(WRONG_HEIGHT..=WRONG_HEIGHT).into()).unwrap();
+    }
+    group.unlinked = (5..MEMBER_COUNT).map(ReplicaId::from_index).collect();
+    group.run_for(90);
+    assert!(!group.list_proven_heights(MEMBER_COUNT).contains(&WRONG_HEIGHT), "known issue");
 }
