@@ -89,3 +89,24 @@ fn admission_follows_a_needed_host_that_cannot_carry_the_load() -> TestResult {
     }
     Ok(())
 }
+
+/// The last two members state that they vote, but send no votes.
+#[test]
+fn pace_stays_while_the_group_waits_for_a_paused_full_host() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(7))?;
+    simulation.set_message_rate(100.0);
+    (0..5).for_each(|host| simulation.report_cpu_wait(host, 0.9));
+    simulation.run_for(Duration::from_secs(2))?;
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        get_status_mut(frame).filter(|_| sender >= 5).into_iter().for_each(|status| status.votes.clear());
+        true
+    });
+    simulation.apply_fault(Fault::Pause(SLOW_HOST))?;
+    simulation.run_for(Duration::from_millis(600))?;
+    for _ in 0..5 {
+        ENTRIES.into_iter().for_each(|host| simulation.report_cpu_wait(host, 0.0));
+        simulation.run_for(Duration::from_millis(400))?;
+    }
+    assert_eq!(simulation.get_status(0).unwrap().block_interval_ms, 120);
+    Ok(())
+}
