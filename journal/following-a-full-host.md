@@ -61,6 +61,16 @@ A threshold of 40% gave 57, 60 and 97, and was not tried on real hosts.
 
 **Not built: a pace that follows a lagging host that is not needed.** Any hostile member could then impose it.
 
+## A run on real hosts that refused 39,000 messages
+
+It preceded the fix of [the filler's onset](bugs/filler-onset-passes-for-burst.md). A needed host of two groups had 72 to 95% of steal time as the filler began, and 69 to 87% ten seconds later.
+No leader was replaced, and the load generators counted 687 messages without an answer; the rest were refused. Between and after those episodes, the leaders sent about twice their normal bytes, probably because the limit had risen.
+
+A simulated host with 90 to 95% of steal time for 2.5 s did not reproduce that rise with the fix, and a lower growth factor for the limit changed nothing. It showed another fault: the pace fell to 40 ms during the stall,
+which can end the throttle just before the backlog is ordered. The pace now stays while a block is late. In two seeds, the unsaved messages fell from 3,365 and 3,470 to 2,832 and 2,779.
+
+A lane may hold its guarantee times the share to the power of 0.75. With the square root, saved messages took up to 3.7 s under a lasting overload.
+
 ## What remains
 
 - **A host that is seconds behind when it becomes needed** stalls the group until it has fetched its history. The last two rows of the first table show no gain there.
