@@ -13,6 +13,7 @@ mod lane_rules;
 mod lanes;
 mod links;
 mod network;
+mod own_slices;
 mod recoded_bodies;
 mod slices;
 mod token_bucket;

@@ -130,3 +130,10 @@ fn keeps_a_leader_beside_nearby_withholders() {
 fn keeps_a_leader_beside_nearby_withholders_on_lossy_links() {
     assert_eq!(get_view_beside_nearby_withholders(1), 0, "an honest leader was replaced");
 }
+
+#[test]
+fn replaces_a_leader_that_sends_several_relays_the_same_slice() {
+    let text = include_str!("../../../../scenarios/duplicate_slices.toml");
+    let report = simulate_run(&Scenario::from_toml(text, &[]).unwrap(), RunKind::Attack).unwrap();
+    assert!(report.view > 0, "the hostile leader stayed: {report:?}");
+}

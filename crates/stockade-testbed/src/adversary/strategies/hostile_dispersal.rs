@@ -27,6 +27,8 @@ enum Mode {
     Invalid,
     /// Fills the targets' symbol buffers with bodies that lack enough slices. All colluders send the same bodies.
     Drain,
+    /// The skipped relays get a valid copy of the first relay's slice on time, so a body needs a colluder's slice.
+    Duplicate,
 }
 
 #[derive(Default, Deserialize)]
@@ -46,6 +48,9 @@ pub(super) struct HostileDispersal {
     substitute: Option<(BodyId, CodedBody)>,
     #[serde(skip)]
     symbol_count: u64,
+    /// For `duplicate`: the first relay's slice of the newest body.
+    #[serde(skip)]
+    first_slice: Vec<Symbol>,
 }
 
 impl HostileDispersal {
@@ -94,6 +99,10 @@ impl Strategy for HostileDispersal {
     }
 
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
+        if let Some(status) = outgoing.get_status_mut().filter(|_| self.mode == Mode::Duplicate) {
+            // The colluders' own replicas are late too, and stating that would dispute the delay.
+            (status.position.is_late, status.position.suspected_until) = (false, 0);
+        }
         let Frame::Symbol(symbol) = &mut outgoing.frame else { return true };
         let needed_count = symbol.layout.source_count.div_ceil(symbol.layout.slice_length);
         if self.mode == Mode::Drain
@@ -101,6 +110,24 @@ impl Strategy for HostileDispersal {
             || !context.colluders.contains(symbol.body.source)
             || (needed_count < MIN_NEEDED_SLICES && self.mode != Mode::Invalid)
         {
+            return true;
+        }
+        if self.mode == Mode::Duplicate {
+            let Some(rank) = context.get_honest_members().iter().position(|relay| relay == outgoing.peer)
+            else {
+                return true;
+            };
+            if symbol.body.source == context.id && rank == 0 {
+                self.first_slice.retain(|stored| stored.body == symbol.body);
+                self.first_slice.push(symbol.clone());
+            } else if symbol.body.source == context.id
+                && rank + 2 >= needed_count
+                && let Some(copy) =
+                    self.first_slice.get(usize::from(symbol.index) % symbol.layout.slice_length)
+            {
+                *symbol = copy.clone();
+                self.symbol_count += 1;
+            }
             return true;
         }
         if symbol.body.source != context.id {
