@@ -198,6 +198,7 @@ of its decision, and keeps the names of that time; [`docs/`](../docs) describes 
 | [What the fixes of losses and halts cost](cost-of-fixes.md) | |
 | [Forty members on real processes](reference-runs.md) | |
 | [Where the time goes](where-the-time-goes.md) | |
+| [Earlier runs on many hosts](earlier-host-runs.md) | Superseded by [where-the-time-goes](where-the-time-goes.md) |
 | [Is the tail worse than the release's?](tail-against-release.md) | |
 | [Real machines: what broke at each size](fleet.md) | |
 | [Other systems, side by side](peers.md) | |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[On 50 one-core hosts](where-the-time-goes.md#50-hosts-against-the-release), the median p99 under the three failures and with `f` silent members was above that of `96fea77`.
+[On 50 one-core hosts](earlier-host-runs.md#50-hosts-against-the-release), the median p99 under the three failures and with `f` silent members was above that of `96fea77`.
 Three runs against six do not show that: a one-sided rank test gives p = 0.19 and 0.13, and the hosts' steal time changed between the runs. So both builds were given the same slow hosts.
 
 **No cause of a higher p99 was found.** Two rules replace an honest leader when a needed follower pauses, and remain open.
