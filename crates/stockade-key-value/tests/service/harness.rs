@@ -47,6 +47,8 @@ pub fn decode_result(reply: &Value) -> String {
 pub struct Group {
     pub config_paths: Vec<PathBuf>,
     pub configs: Vec<NodeConfig>,
+    /// If false, the replicas get no [`Input::CpuWait`], so other programs do not lengthen the block interval.
+    pub is_pace_enabled: bool,
     launcher: Launcher,
 }
 
@@ -82,7 +84,7 @@ impl Group {
         group.configs.iter_mut().for_each(configure);
         let config_paths = group.write_to(launcher.get_path()).unwrap();
         let configs = config_paths.iter().map(|path| NodeConfig::read_from(path).unwrap()).collect();
-        Self { config_paths, configs, launcher }
+        Self { config_paths, configs, is_pace_enabled: true, launcher }
     }
 
     pub fn get_status(&self, replica: usize) -> Value {
@@ -151,11 +153,12 @@ impl Group {
         filter_output: impl FnMut(Output) -> Option<Output> + Send + 'static,
     ) -> Node {
         let (config, handle) = (self.configs[replica].clone(), ServiceHandle::default());
-        let service = Some((application, handle.clone()));
+        let (service, is_pace_enabled) = (Some((application, handle.clone())), self.is_pace_enabled);
         let run = move || {
             let mut filter_output = Some(filter_output);
             run_wrapped_service(&config, service, |replica, _| FilteredReplica {
                 replica,
+                is_pace_enabled,
                 filter_output: filter_output.take().expect("the replica starts once"),
             })
         };
@@ -188,12 +191,15 @@ impl Drop for Node {
 
 struct FilteredReplica<F> {
     replica: Replica,
+    is_pace_enabled: bool,
     filter_output: F,
 }
 
 impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.replica.handle_input(now, input);
+        if self.is_pace_enabled || !matches!(input, Input::CpuWait(_)) {
+            self.replica.handle_input(now, input);
+        }
     }
 
     fn submit_message(&mut self, now: Now, message: Message, precedence: Precedence) -> Admission {

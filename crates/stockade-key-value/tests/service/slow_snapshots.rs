@@ -91,11 +91,12 @@ fn prunes_while_every_quorum_has_a_service_that_finishes_three_intervals_later()
 /// The three holders need over 4 s for the snapshot, and replace each of theirs sooner.
 #[test]
 fn new_member_restores_the_first_snapshot_although_its_download_exceeds_the_interval() {
-    let group = Group::create(4, |config| {
+    let mut group = Group::create(4, |config| {
         enable_retention(config);
         config.snapshots.interval_blocks = Some(INTERVAL_BLOCKS);
         config.transport.sync_bytes_per_s = Some(500_000);
     });
+    group.is_pace_enabled = false;
     let _holders: Vec<_> =
         (0..3).map(|replica| group.start_node(replica, Arc::new(KeyValueStore::default()))).collect();
     for key in 0..8 {
