@@ -126,7 +126,7 @@ No audit found a lost or reordered message. A replica used 0.12 core and at most
 - **Under the three failures those two groups degraded as designed:** no leader change, 0.2% of their messages refused, ten timeouts, and a p99 of 5 to 6 s.
 - **Under filler they collapsed,** which no group did at `cb398387`. They saved 24 and 33% of the load, and each replaced its leader after 8 s and then reached a hostile one. The second run on 50 hosts had the same trigger, so this is probably a regression, and `84fe0706` did not end it.
   It is not traced. `e1142901` and `5d909a41` followed this run: during a stall the pace could fall and end the throttle. They were only simulated.
-- **Eight honest leaders were replaced before any attack,** as many as before: three in the first 6 s, and five later.
+- **Eight honest leaders were replaced before any attack,** as many as before: three in the first 6 s, and five later. Two more changes followed the silent members' return, and four the heal.
 - **One region was cut off for 29 s.** 604,210 messages of that window went unsaved; the report does not separate them by region.
 
 ## What stands in the way
