@@ -20,3 +20,24 @@ stockade-testbed run scenarios/NAME.toml --runs baseline --set duration_s=32
 
 Latency and CPU do not differ beyond the runs' spread. A replica with a service has about 5 MiB more, which fits the larger table of recent signatures.
 The costs outside these conditions are with their fixes: [the services' shares](service-shares.md), [the restore check](restore-check.md), and [filling a gap](racing-the-pruning.md).
+
+## With the changes for full hosts and deferred sealing
+
+`15280f0e` against `0b23896e`, in the same way. The machine's hypervisor was busy during the newer build's runs, which also included the attacks below. All six runs of `wan40` were valid.
+
+| `wan40` | `0b23896e` | `15280f0e` |
+|---|---|---|
+| p50 in ms | 247, 247, 246 | 247, 246, 248 |
+| p99 in ms | 268, 279, 279 | 268, 268, 305 |
+| Cores per replica | 0.157, 0.155, 0.152 | 0.159, 0.150, 0.159 |
+| Peak RSS in MiB | 78, 79, 80 | 79, 80, 82 |
+
+The medians do not differ beyond the spread; the worst p99 exceeds the scenario's limit of 300 ms. The attacks on 40 members ran only with the newer build, and saved every message without a leader change.
+**None of them passed,** and only one run was valid:
+
+| Scenario | Worst entry replica's ratio | At `e6738e14` |
+|---|---|---|
+| `filler` | 1.30; 1.25, invalid | 1.23 |
+| `advert_flood` | 1.28, invalid | 1.13 |
+| `withholding` | 2.15, invalid | 1.03 |
+| `equivocation` | 1.18, invalid, with a slow baseline | 1.43 |
