@@ -36,6 +36,7 @@ Tests then found these faults:
 | Fillers that take turns spent the whole loan | The last quarter is for established lanes |
 | A loan doubled the window of a single lane while commits were slow | No loan without a competing lane |
 | A lane that had been served first had a lower weight afterwards, so one of its admitted messages was withdrawn | The weights depend only on the reservations. That did not suffice, so only established lanes go first while more than `f` main lanes wait |
+| In an honest burst at all 7 members, the lanes that stayed sparse longest admitted at that rate, and 3 of 334 admitted messages were withdrawn | Only established lanes go first while a quorum of bulk lanes waits, which `f` members cannot cause. All 319 admitted messages are saved |
 | Short blocks counted as savings and long ones were clipped at zero, which repaid 0.3 MB/s | Only savings beyond one large message repay |
 
 ## Results

@@ -9,7 +9,7 @@
 //!   come, first served, and grow only while no large message waits.
 //! - The sparse lanes get the rest: the established ones first, and then the shortest queue. They may borrow [`MAX_LOAN`]
 //!   of the bulk rate, which the saved bytes or the backlogged lanes repay. The mean rate of all is therefore no higher.
-//! - While more than `f` main lanes wait, nothing is lent, and only the established lanes go first.
+//! - While more than `f` main lanes or a quorum of bulk lanes wait, nothing is lent, and only the established lanes go first.
 //! - The messages that have begun to travel fit [`MAX_ADVANCE_BYTES`], and backlogged lanes begin one only within half of that.
 //! - A large message that lacks space accumulates it. No other is ordered until the capacity's backlog has drained for
 //!   it, and later messages leave the next backlogged one space to travel.
@@ -75,7 +75,7 @@ pub(super) struct BulkScheduler {
     waiting_members: MemberSet,
     carried_bytes: [u64; MAX_MEMBERS],
     updated_at: Instant,
-    /// A commit time after the last block that has left more than `f` main lanes waiting.
+    /// A commit time after the last block that has left more than `f` main lanes or a quorum of bulk lanes waiting.
     overloaded_until: Instant,
     virtual_time: f64,
     /// What the backlogged lanes have carried beyond their shares, the sparse lanes beyond their bytes, and the
@@ -148,7 +148,8 @@ impl BulkScheduler {
     ) -> u64 {
         self.update_accounts(conditions);
         self.awaiting_backlog_space.take_if(|tip| cut.queues.iter().all(|queue| queue.previous != *tip));
-        if budget.has_honest_backlog {
+        let waiting_count = self.waiting_members.len();
+        if budget.has_honest_backlog || waiting_count >= conditions.membership.thresholds.quorum {
             self.overloaded_until = conditions.now + conditions.window.max(2 * conditions.interval);
         }
         let is_overloaded = conditions.now < self.overloaded_until;
