@@ -221,24 +221,23 @@ fn skip_first_block(items: &mut Vec<BlockItem>) -> Duration {
     Duration::ZERO
 }
 
-/// Adds the parent of a lane's only batch to its block. That changes no message, and no digest of the header.
+/// Adds the parent of a lane's oldest batch to its block. That changes no message, and no digest of the header.
 pub fn extend_lane_range(items: &mut Vec<BlockItem>) -> Duration {
     let decode_header = |item: &BlockItem| match item {
         BlockItem::Batch { encoding, .. } => Batch::decode_header(encoding).ok(),
         _ => None,
     };
-    for index in 1..items.len() {
-        let (Some(batch), BlockItem::Header { header, batch_count: 1 }) =
-            (decode_header(&items[index]), &items[index - 1])
-        else {
-            continue;
-        };
+    for header_index in 0..items.len() {
+        let BlockItem::Header { header, batch_count } = items[header_index].clone() else { continue };
+        // The last batch of a block is the oldest of its lane.
+        let index = header_index + batch_count as usize;
+        let Some(batch) = items.get(index).and_then(decode_header) else { continue };
         let is_parent = |item: &&BlockItem| {
             decode_header(item)
                 .is_some_and(|other| (other.lane, other.sequence + 1) == (batch.lane, batch.sequence))
         };
         if let Some(BlockItem::Batch { encoding, .. }) = items.iter().find(is_parent).cloned() {
-            items[index - 1] = BlockItem::Header { header: header.clone(), batch_count: 2 };
+            items[header_index] = BlockItem::Header { header, batch_count: batch_count + 1 };
             items.insert(index + 1, BlockItem::Batch { encoding, entry_indexes: Vec::new() });
             break;
         }
