@@ -41,3 +41,11 @@ The medians do not differ beyond the spread; the worst p99 exceeds the scenario'
 | `advert_flood` | 1.28, invalid | 1.13 |
 | `withholding` | 2.15, invalid | 1.03 |
 | `equivocation` | 1.18, invalid, with a slow baseline | 1.43 |
+
+A further comparison had `900c968f`, and all of its runs were valid. The ratio of 2.15 did not recur.
+
+| Three alternating runs | `0b23896e` | `900c968f` |
+|---|---|---|
+| `withholding` for 37 s: the worst entry replica's ratio to the time before the attack | 1.05, 1.04, 1.03 | 1.03, 1.03, 1.04 |
+| `saturation13`: saved of 400,000 messages/s | 283,024; 376,402; 386,208 | 351,765; 392,049; 370,697 |
+| Its peak RSS in MiB | 348, 423, 409 | 381, 396, 738, which is not explained |
