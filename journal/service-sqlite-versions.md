@@ -28,6 +28,6 @@ The first guess was that comparing digests and results suffices. It does not: qu
 | Compare only major and minor | Patch releases fix wrong answers, so they change answers |
 | **State the version beside the digest** | Chosen. A service that states none is not compared |
 
-A service is `diverged` while `f + 1` members state another version. **Cost:** while half of the members have upgraded SQLite, all services stop. They continue without a reset once a quorum agrees.
+A service is `diverged` while its version is not the one that [a quorum had last](bugs/echoed-runtime-stops-services.md). It continues without a reset once a quorum agrees.
 
 A database also stores its version and digest. A start with another version checks the indexes and the digest. With real builds, 3.54.1 opened an ordinary database of 3.40.1, and refused one with a corrupt index and one whose values it read differently.

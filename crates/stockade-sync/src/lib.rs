@@ -37,7 +37,7 @@ pub use protocol::{
 };
 pub use recovery_notices::create_recovery_notification;
 pub use service::{
-    ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict, GroupSpace,
+    ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict, GroupRuntime, GroupSpace,
     MAX_ARTIFACT_BYTES, MAX_ARTIFACT_BYTES_PER_MEMBER, MAX_ARTIFACT_BYTES_PER_S, MAX_ARTIFACT_KINDS,
     MAX_ARTIFACT_SLOTS, MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, MIN_ARTIFACT_CHARGE_BYTES, ResultGroup,
     SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput, SlotId,

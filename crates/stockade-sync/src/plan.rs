@@ -3,9 +3,9 @@
 //! Invariants:
 //! - [`choose_plan`] is a pure function of the previous mode, the local log and the peers' statements.
 //! - It selects a download only if a correct peer lacks a block that the replay needs, if the replay is slow, or if the disk
-//!   cannot hold the replay. With links to all correct peers, a claim delays it only while its blocks arrive.
+//!   cannot hold the replay. With a link to a correct peer, a claim delays it only while its blocks arrive.
 //! - An archive may be the only one. While a peer that prunes claims the block in question, it downloads only if the replay
-//!   is slow, and a correct peer lacks a needed block or is an archive.
+//!   is slow, and either a correct peer lacks a needed block or is an archive, or one peer does and at most `f` claim it.
 //!
 //! A restore deletes no block, so the replay and the download can both run, and the first to finish is used.
 //! Memory: none.
@@ -151,12 +151,19 @@ fn select_archives_and_non_holders(height: u64, offers: &Offers) -> MemberSet {
     peers.get_block_non_holders(height + 1) | archives.collect::<MemberSet>()
 }
 
+/// Returns whether an archive continues a slow replay, because the block after `height` may exist only at peers that prune.
+/// Beside a peer that contradicts them, `f` claims do not suffice: the members without a link cannot settle the question.
+fn can_rely_on_pruning_holders(height: u64, offers: &Offers) -> bool {
+    let others = select_archives_and_non_holders(height, offers);
+    let claimants = offers.peers.get_stating_peers() - others;
+    others.is_empty() || (others.len() < offers.one_honest && claimants.len() >= offers.one_honest)
+}
+
 /// Returns whether the rate of the replay starts or continues a download.
 fn is_replay_too_slow(previous: Mode, log: LocalLog, offers: &Offers) -> bool {
     matches!(previous, Mode::Download { id, cause: DownloadCause::SlowReplay } if id.height > log.height)
         || (matches!(log.replay_rate, ReplayRate::Slow(_))
-            && (log.has_retention
-                || select_archives_and_non_holders(log.height, offers).len() >= offers.one_honest))
+            && (log.has_retention || !can_rely_on_pruning_holders(log.height, offers)))
 }
 
 /// Returns the mode that follows `previous`.

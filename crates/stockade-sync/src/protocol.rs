@@ -9,7 +9,9 @@ use stockade_types::{
     ResultRequest, SecretKey, Signature,
 };
 
-use crate::{BlockRequest, DiskQuery, HistoryPosition, Inventory, ServiceOutput, SlotId, StateSample};
+use crate::{
+    BlockRequest, DiskQuery, GroupRuntime, HistoryPosition, Inventory, ServiceOutput, SlotId, StateSample,
+};
 
 /// The replica's state, which may advance between any two calls.
 #[derive(Clone, Copy, Debug)]
@@ -39,8 +41,9 @@ pub enum CatchUpFrame {
     Subscription(Vec<u16>),
     /// Each entry overwrites the sender's advert for the slot.
     Adverts(Vec<(SlotId, Option<ArtifactContent>)>),
-    /// The newest digests of the state of the sender's service. They replace the previous ones.
-    StateSamples(Vec<StateSample>),
+    /// The newest digests of the state of the sender's service, and the runtime that a quorum had last. They replace the
+    /// previous ones.
+    StateSamples(Vec<StateSample>, Option<GroupRuntime>),
     /// The sender's signatures of the results of single blocks, by height. It is sent as a datagram.
     ResultSignatures(Vec<(u64, Signature)>),
 }

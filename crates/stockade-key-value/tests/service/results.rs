@@ -478,3 +478,24 @@ fn service_with_another_runtime_is_diverged_until_it_has_that_of_the_group() {
     counters.start_node(3);
     counters.save_with_result(0..4);
 }
+
+#[test]
+fn group_saves_and_proves_results_at_each_step_of_a_rolling_upgrade_of_the_runtime() {
+    let mut counters = CounterGroup::create(|_| {});
+    let set_runtime = |counters: &mut CounterGroup, replica: usize, version| {
+        counters.services[replica].lock_state().runtime_version = Some(version);
+        counters.start_node(replica);
+    };
+    (0..4).for_each(|replica| set_runtime(&mut counters, replica, "1.0"));
+    counters.save_with_result(0..4);
+    counters.check_current_after_samples();
+    for (upgraded, diverged, running) in [(0, 0, 1..4), (1, 1, 2..4), (2, 3, 0..3)] {
+        set_runtime(&mut counters, upgraded, "1.1");
+        counters.wait_for_error(diverged, "a runtime other than");
+        running.clone().for_each(|replica| _ = counters.wait_for_state(replica, "current"));
+        counters.save_with_result(running);
+    }
+    set_runtime(&mut counters, 3, "1.1");
+    counters.wait_for_state(3, "current");
+    counters.check_current_after_samples();
+}

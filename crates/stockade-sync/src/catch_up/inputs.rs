@@ -77,7 +77,9 @@ impl CatchUp {
             }
             CatchUpFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
             CatchUpFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),
-            CatchUpFrame::StateSamples(samples) => self.divergence.handle_samples(peer, &samples),
+            CatchUpFrame::StateSamples(samples, group_runtime) => {
+                self.divergence.handle_samples(peer, &samples, group_runtime)
+            }
             CatchUpFrame::ResultSignatures(_) if self.driver.first_service_height.is_none() => {}
             CatchUpFrame::ResultSignatures(mut signatures) => {
                 signatures.truncate(MAX_SENT_SIGNATURES);

@@ -153,7 +153,8 @@ impl CatchUp {
             send_frame(peer, CatchUpFrame::Inventory(inventory))
         });
         for peer in (self.divergence.uninformed & linked).iter() {
-            if send_frame(peer, CatchUpFrame::StateSamples(self.divergence.list_newest_samples())) {
+            let samples = self.divergence.list_newest_samples();
+            if send_frame(peer, CatchUpFrame::StateSamples(samples, self.divergence.get_group_runtime())) {
                 self.divergence.uninformed.remove(peer);
             }
         }

@@ -312,21 +312,19 @@ fn false_claim_delays_the_download_of_an_archive_by_one_window() {
     }
 }
 
-/// Peer 1 is hostile, peer 2 has pruned the blocks, and peer 3 has no link. The archive sees the same if peer 2 lies.
+/// Peer 1 is hostile, peer 2 has pruned the blocks, and peer 3 has no link.
 #[test]
-fn archive_beside_a_false_claim_restores_only_once_it_has_links_to_the_correct_members() {
-    let mut fixture = Fixture::with_archives(&[0], &[1, 4_000]);
-    assert_eq!(fixture.find_download_second(0..60, 0, 40), None);
-    fixture.catch_up.reset_link(fixture.now, to_id(3), true);
-    fixture.send_inventory(3, create_ranges(4_000, &[]), &[5_000]);
-    assert_eq!(fixture.find_download_second(60..120, 0, 40), Some(60));
+fn archive_with_links_to_only_a_quorum_restores_despite_a_false_claim() {
+    for replay_rate in [0, 20] {
+        let second = Fixture::with_archives(&[0], &[1, 4_000]).find_download_second(0..60, replay_rate, 40);
+        assert_eq!(second, Some(10), "replay_rate={replay_rate}");
+    }
 }
 
+/// Peer 1 has the blocks, peer 2 is hostile, and peer 3 has no link.
 #[test]
-#[should_panic(expected = "the archive downloads no snapshot")]
-fn archive_with_links_to_only_a_quorum_restores_despite_a_false_claim() {
-    let second = Fixture::with_archives(&[0], &[1, 4_000]).find_download_second(0..60, 0, 40);
-    assert!(second.is_some(), "the archive downloads no snapshot");
+fn archive_with_links_to_only_a_quorum_skips_no_block_while_its_replay_gains() {
+    assert_eq!(Fixture::with_archives(&[0], &[1, 4_000]).find_download_second(0..60, 47, 40), None);
 }
 
 #[test]

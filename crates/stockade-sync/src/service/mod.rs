@@ -8,6 +8,7 @@ mod certifier;
 mod divergence;
 mod download;
 mod downloader;
+mod group_runtime;
 mod group_space;
 mod kinds;
 mod manifest;
@@ -41,6 +42,7 @@ pub(crate) use self::{
 pub use self::{
     certifier::SnapshotCertification,
     divergence::StateSample,
+    group_runtime::GroupRuntime,
     group_space::GroupSpace,
     kinds::{
         ArtifactError, ArtifactKind, ArtifactKinds, ArtifactPriority, ArtifactVerdict, MAX_ARTIFACT_BYTES,

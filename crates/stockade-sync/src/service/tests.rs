@@ -30,7 +30,7 @@ fn f_members_can_neither_mark_a_service_as_diverged_nor_clear_the_mark() {
             |state| StateSample { height, state_digest: Some(Digest([state; 32])), ..StateSample::default() };
         monitor.add_sample(create_sample(0), peers);
         for (index, &state) in peer_states.iter().enumerate() {
-            monitor.handle_samples(to_id(index + 1), &[create_sample(state); 3]);
+            monitor.handle_samples(to_id(index + 1), &[create_sample(state); 3], None);
         }
         monitor.compare_samples(peers, thresholds);
         monitor.get_diverged_height()
