@@ -7,7 +7,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::encode;
+use stockade_types::{create_private_directory, encode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A record's size and checksum.
@@ -96,10 +96,7 @@ pub fn delete_file(path: &Path) -> io::Result<()> {
 
 /// Creates an empty file whose name is durable, and its directory if that is missing.
 pub fn create_file(directory: &Path, path: &Path) -> io::Result<File> {
-    match fs::create_dir(directory) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-        result => result?,
-    }
+    create_private_directory(directory)?;
     let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
     sync_names(directory).map(|()| file)
 }

@@ -76,6 +76,9 @@ impl ResultStore {
     /// The caller holds the lock of `data_directory`. `segment_bytes` is the unit of pruning.
     pub fn open(data_directory: &Path, segment_bytes: u64) -> io::Result<Self> {
         let directory = data_directory.join(RESULT_DIRECTORY);
+        if directory.is_dir() {
+            stockade_types::create_private_directory(&directory)?;
+        }
         Ok(Self {
             appended: AppendedSegments::open(&directory, segment_bytes)?,
             inserted: InsertedSegments::open(&directory)?,

@@ -1,12 +1,16 @@
 //! Starts on data directories that are file copies, or whose damage the replica must find or get past by itself.
 
-use std::{fs, process::Command};
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    process::{Command, Stdio},
+};
 
 use nix::sys::signal::Signal;
 use stockade_types::Digest;
 
 use crate::{
-    harness::{Group, assert_command_fails, create_request, run_json_command, wait_until},
+    harness::{Group, assert_command_fails, create_request, get_binary_path, run_json_command, wait_until},
     recovery::damage_pattern,
     retention::{SNAPSHOT_OPTIONS, fetch_status_number, post_expiring_message, post_large_message},
 };
@@ -163,4 +167,22 @@ fn scrub_finds_damage_although_the_replica_restarts_more_often_than_a_pass_takes
     wait_until("the next process reports the damage", || {
         group.get(3, "/v1/status").1["damaged_block_count"] == 1
     });
+}
+
+#[test]
+fn snapshots_are_private_in_an_existing_data_directory() {
+    let mut group = Group::initialize("");
+    let directory = group.get_path().join("replica-0/data");
+    fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"umask 022; exec "$0" run --stop-on-stdin-close --config replica-0/config.toml"#]);
+    command.arg(get_binary_path()).current_dir(group.get_path());
+    command.stdin(Stdio::piped()).stderr(group.open_log(0));
+    group.launch_replica(0, &mut command);
+    let snapshot_directory = directory.join("snapshots");
+    wait_until("the replica has its snapshot directory", || snapshot_directory.exists());
+    let is_private = [directory, snapshot_directory]
+        .iter()
+        .any(|path| path.metadata().unwrap().permissions().mode() & 0o077 == 0);
+    assert!(is_private, "other users can read the snapshots");
 }

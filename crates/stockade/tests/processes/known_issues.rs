@@ -1,36 +1,15 @@
 //! Expected failures for rows of `docs/known-issues.md` about single commands.
 
 use std::{
-    fs::{self, Permissions},
     net::TcpListener,
-    os::unix::fs::PermissionsExt,
-    process::{Command, Stdio},
+    process::Stdio,
     time::{Duration, Instant},
 };
 
 use crate::{
     disaster::{PLAN_OPTIONS, back_up_replica, format_step, stop_all},
-    harness::{Group, TIMEOUT, create_command, create_request, get_binary_path, run_command, wait_until},
+    harness::{Group, TIMEOUT, create_command, create_request, run_command, wait_until},
 };
-
-#[test]
-#[should_panic(expected = "other users can read the snapshots")]
-fn snapshots_are_private_in_an_existing_data_directory() {
-    let mut group = Group::initialize("");
-    let directory = group.get_path().join("replica-0/data");
-    fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
-    let mut command = Command::new("sh");
-    command.args(["-c", r#"umask 022; exec "$0" run --stop-on-stdin-close --config replica-0/config.toml"#]);
-    command.arg(get_binary_path()).current_dir(group.get_path());
-    command.stdin(Stdio::piped()).stderr(group.open_log(0));
-    group.launch_replica(0, &mut command);
-    let snapshot_directory = directory.join("snapshots");
-    wait_until("the replica has its snapshot directory", || snapshot_directory.exists());
-    let is_private = [directory, snapshot_directory]
-        .iter()
-        .any(|path| path.metadata().unwrap().permissions().mode() & 0o077 == 0);
-    assert!(is_private, "other users can read the snapshots");
-}
 
 #[test]
 #[should_panic(expected = "but could not be asked for a later recovery")]

@@ -42,10 +42,13 @@ struct RecordBody {
     record: String,
 }
 
-/// Returns the response to a request that was not admitted. Probes are answered regardless.
-pub fn refuse_request(api: &Api, head: &Parts, error: ApiError) -> Response<Body> {
+/// Returns the response to a request that was not admitted. Probes are answered regardless, unless the client's key is
+/// denied or the request is for another group.
+pub fn refuse_request(api: &Api, head: &Parts, error: ApiError, is_denied: bool) -> Response<Body> {
     let result = match find_route(head) {
-        Some(route @ (Route::Liveness | Route::Readiness)) => {
+        Some(route @ (Route::Liveness | Route::Readiness))
+            if !is_denied && error.code != ErrorCode::GroupMismatch =>
+        {
             Query::parse_query(head.uri.query().unwrap_or_default(), &["timely"])
                 .and_then(|query| answer_probe(api, route, &query))
         }

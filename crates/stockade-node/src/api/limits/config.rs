@@ -10,7 +10,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    identity::ClientPolicy,
+    identity::{ClientKey, ClientPolicy},
     sizes::{
         CONNECTION_BYTES, MAX_SHARED_PAGE_BYTES, MAX_SHARED_PAGES, MONITORING_BYTES, TLS_CONNECTION_BYTES,
     },
@@ -28,6 +28,8 @@ pub enum ServeError {
     OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
     #[error("api.clients.{client:?}.{name} is 0, but must be positive")]
     ZeroPolicy { client: String, name: &'static str },
+    #[error("api.clients.{client:?} and another entry with other values are both the client {name}")]
+    AmbiguousPolicy { client: String, name: String },
     #[error("api.tls.{name} {path} is not usable: {cause}")]
     Tls { name: &'static str, path: PathBuf, cause: String },
     #[error("cannot use the listening socket: {0}")]
@@ -75,7 +77,7 @@ pub struct ApiConfig {
     pub trusted_proxies: Vec<IpAddr>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
-    /// By the common name of the client's certificate, or else by its address as the status shows it.
+    /// By the common name of the client's certificate, or else by its address.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub clients: BTreeMap<String, ClientPolicy>,
 }
@@ -126,9 +128,23 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
+    /// Returns `clients`, with each address also under the name that the status shows.
+    pub(super) fn list_policies(&self) -> BTreeMap<String, ClientPolicy> {
+        let by_address = self
+            .clients
+            .iter()
+            .filter_map(|(client, policy)| Some((ClientKey::find_address_name(client)?, *policy)));
+        by_address.chain(self.clients.clone()).collect()
+    }
+
     /// Checks the ranges of the values. It does not read the TLS files.
     pub fn validate(&self) -> Result<(), ServeError> {
+        let policies = self.list_policies();
         for (client, policy) in &self.clients {
+            if let Some(name) = ClientKey::find_address_name(client).filter(|name| policies[name] != *policy)
+            {
+                return Err(ServeError::AmbiguousPolicy { client: client.clone(), name });
+            }
             let values = [
                 ("weight", Some(policy.weight.into())),
                 ("max_messages_per_s", policy.max_messages_per_s),

@@ -27,6 +27,12 @@ impl ClientKey {
         })
     }
 
+    /// Returns the name of the client that `text` denotes, if that is an IP address or an IPv6 /64 prefix in any notation.
+    pub fn find_address_name(text: &str) -> Option<String> {
+        let address = text.strip_suffix("/64").unwrap_or(text).trim_matches(['[', ']']).parse().ok()?;
+        Some(Self::from_address(address).format_name(None))
+    }
+
     /// Returns a name that is safe in a metric's label and on a terminal. `common_name` is that of the certificate.
     pub fn format_name(self, common_name: Option<&str>) -> String {
         let replace_unsafe = |character: char| match character {

@@ -93,7 +93,7 @@ pub struct Quotas {
 impl Quotas {
     pub fn new(config: &ApiConfig) -> Self {
         Self {
-            config: config.clone(),
+            config: ApiConfig { clients: config.list_policies(), ..config.clone() },
             connections: Budget::new("max_connections", config.max_connections, None),
             in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
             read_only_in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),

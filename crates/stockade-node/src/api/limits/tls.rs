@@ -41,9 +41,11 @@ fn describe_failure<E: fmt::Display>(name: &'static str, path: &Path) -> impl Fn
 
 /// Each of several concatenated files may have a byte order mark, which would hide its first item.
 fn read_pem_text(name: &'static str, path: &Path) -> Result<String, ServeError> {
-    Ok(read_text_file(path, MAX_PEM_FILE_BYTES)
-        .map_err(describe_failure(name, path))?
-        .replace('\u{feff}', ""))
+    let text = read_text_file(path, MAX_PEM_FILE_BYTES).map_err(describe_failure(name, path))?;
+    match text.contains('\0') {
+        true => Err(describe_failure(name, path)("it contains NUL bytes, as UTF-16 does; save it as UTF-8")),
+        false => Ok(text.replace('\u{feff}', "")),
+    }
 }
 
 /// Returns at least one item.

@@ -135,9 +135,9 @@ impl Server {
     async fn serve_tls(self: Arc<Self>, accepted: Accepted, mut tls: watch::Receiver<Arc<TlsContext>>) {
         let Accepted { socket, address_client, admission, cell, is_proxy } = accepted;
         let (mut refusal, mut charge) = (admission.as_ref().err().cloned(), admission.ok());
-        let context = tls.borrow_and_update().clone();
+        let acceptor = tls.borrow().acceptor.clone();
         let request_timeout = Duration::from_millis(self.api.config.request_timeout_ms);
-        let mut stream = match timeout(request_timeout, context.acceptor.accept(socket)).boxed().await {
+        let mut stream = match timeout(request_timeout, acceptor.accept(socket)).boxed().await {
             Ok(Ok(stream)) => Box::new(stream),
             Ok(Err(error)) => return tracing::debug!(%error, "TLS handshake failed"),
             Err(_) => return,
@@ -145,6 +145,8 @@ impl Server {
         // The library's default is 64 KiB of records that the socket has not taken.
         stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES as usize));
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        // The files may have been reloaded during the handshake.
+        let context = tls.borrow_and_update().clone();
         let Some(role) = context.find_role(&chain) else {
             let message =
                 "the client's key is in api.tls.denied_client_keys_file, or its certificate has expired";
@@ -152,7 +154,7 @@ impl Server {
             let connection = Connection::new(address_client, ClientRole::Monitor, false, u64::MAX, refusal);
             return serve_http(&self.router, stream, cell.get_or_init(|| connection).clone()).boxed().await;
         };
-        drop(context);
+        drop((context, acceptor));
         let create_key =
             if role == ClientRole::Write { ClientKey::Certificate } else { ClientKey::ReadOnlyCertificate };
         let key = chain.first().map(|der| create_key(Digest::of_parts("stockade/client", [&der[..]])));
@@ -172,8 +174,9 @@ impl Server {
             while tls.changed().await.is_ok() && tls.borrow_and_update().find_role(&chain) == Some(role) {}
         };
         tokio::select! {
-            () = serve_http(&self.router, stream, cell.get_or_init(|| connection).clone()) => {}
+            biased;
             () = wait_for_role_change => {}
+            () = serve_http(&self.router, stream, cell.get_or_init(|| connection).clone()) => {}
         }
     }
 }

@@ -4,7 +4,7 @@
 
 use std::{
     future::ready,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -52,18 +52,14 @@ fn copy_head(head: &Parts) -> (Parts, usize) {
     (copy, size_bytes)
 }
 
-/// Returns the address that the proxy has appended. A client can write the earlier ones.
+/// Returns the address that the proxy has appended, with or without brackets or a port. A client can write the earlier ones.
 fn find_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
-    headers
-        .get_all("x-forwarded-for")
-        .iter()
-        .next_back()?
-        .to_str()
-        .ok()?
-        .rsplit(',')
-        .next()?
-        .trim()
-        .parse()
+    let value = headers.get_all("x-forwarded-for").iter().next_back()?;
+    let entry = str::from_utf8(value.as_bytes().rsplit(|&byte| byte == b',').next()?).ok()?.trim();
+    entry
+        .parse::<SocketAddr>()
+        .map(|address| address.ip())
+        .or_else(|_| entry.trim_matches(['[', ']']).parse())
         .ok()
 }
 
@@ -131,7 +127,13 @@ impl Router {
             Err(error) => {
                 let response = match is_grpc {
                     true => tonic::Status::from(error).into_http(),
-                    false => json::refuse_request(&self.api, &head, error),
+                    false => {
+                        let is_denied = connection
+                            .refusal
+                            .get()
+                            .is_some_and(|refusal| refusal.code == ErrorCode::Forbidden);
+                        json::refuse_request(&self.api, &head, error, is_denied)
+                    }
                 };
                 // A body could wait for a window update, which is not read while this stream takes the last entry.
                 let response =

@@ -75,7 +75,6 @@ impl Fixture {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the denied key reads a probe")]
 async fn denied_key_cannot_read_the_probes() {
     let fixture = Fixture::start();
     assert!(fixture.reload_denied_keys(fixture.certificate_pem.as_bytes()));
@@ -84,7 +83,6 @@ async fn denied_key_cannot_read_the_probes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the entry in UTF-16 is ignored")]
 async fn denied_key_in_utf16_takes_effect_or_is_refused() {
     let fixture = Fixture::start();
     let mut content = rcgen::generate_simple_self_signed(["other".into()]).unwrap().cert.pem().into_bytes();
@@ -94,9 +92,7 @@ async fn denied_key_in_utf16_takes_effect_or_is_refused() {
     }
 }
 
-/// On each connection, a random `select!` decides whether the request precedes the check of the role.
 #[tokio::test]
-#[should_panic(expected = "the denied key has saved messages")]
 async fn denied_key_cannot_submit_on_connections_that_were_accepted_before_the_reload() {
     let (fixture, mut streams) = (Fixture::start(), Vec::new());
     for _ in 0..64 {

@@ -126,27 +126,41 @@ async fn only_a_trusted_proxy_names_the_client() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the client exceeds its rate")]
-async fn rate_applies_to_a_forwarded_address_with_a_port() {
-    let policy = ClientPolicy { max_messages_per_s: Some(1), max_bytes_per_s: Some(1), weight: 1 };
-    let server = TestServer::start(ApiConfig {
-        trusted_proxies: vec![[127, 0, 0, 2].into()],
-        clients: [("192.0.2.7".into(), policy)].into(),
-        ..ApiConfig::default()
-    });
-    let request = format!(
-        "{SUBMIT} HTTP/1.1\r\nconnection: close\r\nx-forwarded-for: 192.0.2.7:51000\r\n\
-         content-length: {}\r\n\r\n{EMPTY_MESSAGE}",
-        EMPTY_MESSAGE.len()
-    );
-    let mut statuses = Vec::new();
-    for _ in 0..2 {
-        let mut stream = server.connect_from(2).await;
-        stream.write_all(request.as_bytes()).await.unwrap();
-        statuses.push(read_response(stream).await.0);
+async fn rate_applies_to_a_forwarded_address_in_any_notation() {
+    for (client, forwarded) in [
+        ("192.0.2.7", "192.0.2.7:51000"),
+        ("192.0.2.7", "é, 192.0.2.7"),
+        ("::ffff:192.0.2.7", "192.0.2.7"),
+        ("2001:db8::/64", "[2001:db8::7]:51000"),
+        ("2001:DB8:0::/64", "[2001:db8::7]"),
+        ("2001:db8::7", "2001:db8::7"),
+    ] {
+        let policy = ClientPolicy { max_messages_per_s: None, max_bytes_per_s: Some(1), weight: 1 };
+        let server = TestServer::start(ApiConfig {
+            trusted_proxies: vec![[127, 0, 0, 2].into()],
+            clients: [(client.into(), policy)].into(),
+            ..ApiConfig::default()
+        });
+        let request = format!(
+            "{SUBMIT} HTTP/1.1\r\nconnection: close\r\nx-forwarded-for: {forwarded}\r\n\
+             content-length: {}\r\n\r\n{EMPTY_MESSAGE}",
+            EMPTY_MESSAGE.len()
+        );
+        let mut statuses = Vec::new();
+        for _ in 0..2 {
+            let mut stream = server.connect_from(2).await;
+            stream.write_all(request.as_bytes()).await.unwrap();
+            statuses.push(read_response(stream).await.0);
+        }
+        assert_eq!(statuses, [200, 429], "client={client} forwarded={forwarded}");
     }
-    assert_ne!(statuses, [200, 200], "the client exceeds its rate");
-    assert_eq!(statuses, [200, 429]);
+}
+
+#[test]
+fn different_policies_for_one_prefix_are_rejected() {
+    let text = r#"clients = { "2001:db8::7" = { weight = 2 }, "2001:db8::8" = { weight = 3 } }"#;
+    let message = toml::from_str::<ApiConfig>(text).unwrap().validate().unwrap_err().to_string();
+    assert!(message.ends_with("are both the client 2001:db8::/64"), "{message}");
 }
 
 #[test]

@@ -22,7 +22,7 @@ use stockade_replica::{
     MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION,
     SnapshotCertification, SnapshotId, SnapshotManifest, SnapshotOffer, StorageInput, compute_chunk_digest,
 };
-use stockade_types::{Checkpoint, Digest, encode};
+use stockade_types::{Checkpoint, Digest, create_private_directory, encode};
 
 use crate::service::lock;
 
@@ -173,7 +173,7 @@ impl SnapshotStore {
     /// Ignores damaged manifests, whose files are deleted with the next snapshot. A failed read is an error, except
     /// that of one snapshot beside another that has a certification.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
-        fs::create_dir_all(&directory)?;
+        create_private_directory(&directory)?;
         let store = Self {
             directory,
             creation_error: Mutex::default(),
