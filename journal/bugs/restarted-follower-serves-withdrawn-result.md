@@ -11,7 +11,4 @@ Suspending all such results at the start was rejected: only the members can end 
 
 **Cost.** One round trip and up to 0.2 s per window with such results, or 5 s once. The first read in each other window lists that window's certificates.
 
-**Open.** The follower still needs `f + 1` members with another root. With fewer it serves the result, even if its signers have withdrawn it, since it cannot tell that from results that they have lost.
-The expected failure `follower_stops_serving_a_result_that_its_signers_have_withdrawn_while_right_members_are_down` shows that.
-
 **Tests.** `restarted_follower_serves_no_copied_result_that_the_members_contradict`, which fails with `follower_serves_uncompared_results` planted, and `restarted_follower_serves_a_result_without_a_quorum_if_no_member_answers`.

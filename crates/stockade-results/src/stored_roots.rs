@@ -14,8 +14,8 @@ use crate::ResultProver;
 pub(crate) enum StoredRoots {
     /// The statement of the member's blocks has the requested root.
     Equal,
-    /// `blocks` are in ascending order of height.
-    Different { blocks: Vec<BlockResults>, absent_heights: HeightRanges },
+    /// `blocks` are in ascending order of height. `withdrawn_heights` are the absent ones that are withdrawn or suspended.
+    Different { blocks: Vec<BlockResults>, absent_heights: HeightRanges, withdrawn_heights: HeightRanges },
 }
 
 impl StoredRoots {
@@ -31,6 +31,10 @@ impl StoredRoots {
 
     pub fn is_absent(&self, height: u64) -> bool {
         matches!(self, Self::Different { absent_heights, .. } if absent_heights.contains_height(height))
+    }
+
+    pub fn is_withdrawn(&self, height: u64) -> bool {
+        matches!(self, Self::Different { withdrawn_heights, .. } if withdrawn_heights.contains_height(height))
     }
 }
 
@@ -49,13 +53,15 @@ impl ResultProver {
         }
         let passed_heights = self.store.get_pruned_height().max(1)..=passed_height;
         let mut absent_heights = HeightRanges::default();
+        let withdrawn_heights =
+            self.store.list_withdrawn_heights().compute_intersection(&heights.clone().into());
         for height in heights {
-            let is_absent = self.store.is_withdrawn(height)
+            let is_absent = withdrawn_heights.contains_height(height)
                 || (passed_heights.contains(&height)
                     && blocks.binary_search_by_key(&height, |block| block.height).is_err()
                     && self.log.read_summary(height)?.is_some());
             absent_heights.extend(is_absent.then_some(height..=height));
         }
-        Ok(StoredRoots::Different { blocks, absent_heights })
+        Ok(StoredRoots::Different { blocks, absent_heights, withdrawn_heights })
     }
 }

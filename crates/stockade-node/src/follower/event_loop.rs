@@ -210,7 +210,10 @@ impl EventLoop {
     fn handle_report(&mut self, report: Report) -> Result<(), NodeError> {
         match report {
             Report::Confirmation { token, started_at, result: Ok(LogEnd { epochs, summary }) } => {
+                let (epoch, age) =
+                    (epochs.get_newest().epoch.number, self.upstream.clock.get_now().instant - started_at);
                 self.follower.record_confirmation(started_at, epochs, summary)?;
+                self.service.record_confirmed_epoch(epoch, std::time::Instant::now() - age);
                 let height = summary.map_or(0, |summary| summary.height);
                 self.upstream.confirmation.send_replace(Some((started_at, height)));
                 self.status.confirmation_error = None;

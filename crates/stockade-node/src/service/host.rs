@@ -148,6 +148,11 @@ impl ServiceHost {
         self.get_results().inspect(|results| results.record_stated_results(stated, self.has_service()));
     }
 
+    /// For a follower: a quorum has confirmed since `started_at` that no epoch follows `epoch`.
+    pub fn record_confirmed_epoch(&self, epoch: u64, started_at: std::time::Instant) {
+        self.get_results().inspect(|results| *lock(&results.confirmed_epoch) = Some((epoch, started_at)));
+    }
+
     /// For a follower: returns the height below which its service needs no block, also if it loses its state.
     pub fn get_first_replayed_height(&self) -> u64 {
         let progress = self.attachment.as_ref().map(|attachment| &attachment.progress);

@@ -99,11 +99,11 @@ impl Round {
     }
 
     /// Returns whether a correct member is among the reporters of each item that has `f + 1`.
-    fn is_confirmed(&self, prover: &ResultProver, context: &ReconcilerContext) -> bool {
+    fn is_confirmed(&self, context: &ReconcilerContext) -> bool {
         let Membership { epoch, thresholds, .. } = &*self.membership;
         let mut counts = self.statement_counts.values().chain(self.block_counts.values());
         counts.all(|count| !(thresholds.one_honest..thresholds.quorum).contains(count))
-            || context.confirms_epoch(prover, epoch.number, self.last_report_at)
+            || context.confirms_epoch(epoch.number, self.last_report_at)
     }
 
     /// Returns whether the peers that have not answered could give `f + 1` reports to a window that has no statement here.
@@ -254,8 +254,7 @@ impl Comparison {
                 self.round = Some(Round::new(round.query, membership, context.now));
                 return Ok(());
             }
-            let Some(valid) =
-                valid.filter(|_| round.is_finished(context) && round.is_confirmed(prover, context))
+            let Some(valid) = valid.filter(|_| round.is_finished(context) && round.is_confirmed(context))
             else {
                 self.round = Some(round);
                 return Ok(());

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use stockade_types::{HeightRanges, Instant, ReplicaId, ResultPeers, is_bug_planted};
 
-use crate::{LogPosition, ResultProver};
+use crate::LogPosition;
 
 pub(super) const MAX_RANGES: usize = 1_024;
 
@@ -14,11 +14,11 @@ pub(super) const SCRUB_DELAY: Duration = Duration::from_secs(600);
 /// Includes the indexes whose results each linked member has. A member that has only kept roots claims `u64::MAX`.
 pub type ResultClaims = BTreeMap<ReplicaId, HeightRanges>;
 
-/// The newest final block of the replica's log.
+/// The newest final block of a member's log, or the newest confirmation of a follower's epochs by a quorum.
 #[derive(Clone, Copy)]
 pub struct FinalHead {
     pub epoch: u64,
-    /// From its timestamp to [`ReconcilerContext::now`], by the replica's clock.
+    /// From the block's timestamp, or from the start of the confirmation, to [`ReconcilerContext::now`].
     pub age: Duration,
 }
 
@@ -58,10 +58,9 @@ impl ReconcilerContext<'_> {
     /// because the log shows that the epoch had not closed then. Fewer than a quorum's signatures count only after that.
     ///
     /// Rationale: a replica that has missed the next epoch would count a retired key beside the hostile members. Its own
-    /// signature of their results names no epoch, so it could not be revoked. A follower signs nothing.
-    pub(super) fn confirms_epoch(&self, prover: &ResultProver, epoch: u64, received_at: Instant) -> bool {
+    /// signature of their results names no epoch, so it could not be revoked. A follower would serve them.
+    pub(super) fn confirms_epoch(&self, epoch: u64, received_at: Instant) -> bool {
         self.final_head.is_some_and(|head| head.epoch <= epoch && received_at + head.age < self.now)
-            || prover.get_signer().is_none()
             || is_bug_planted("results_of_an_unconfirmed_epoch")
     }
 }

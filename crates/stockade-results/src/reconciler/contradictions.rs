@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A block for which `f + 1` members state other roots stays in the [`Contradiction`] until this member has withdrawn or
 //!   pruned it, or a quorum explicitly has no other root. Silence ends nothing, and `f` members neither start nor end one.
-//! - A follower suspends such a block instead, if it has copied the results.
+//! - A follower suspends such a block instead, if it has copied the results. There a withdrawal counts like another root,
+//!   unless `f + 1` members still state the copied one.
 //! - Results that a quorum signs within [`SIGNING_DELAY`] cause no request.
 //! - A demanded comparison goes first, and asks every member. After its timeout no read waits for another one.
 //!
@@ -66,6 +67,17 @@ fn find_contradiction(tally: &Tally, thresholds: &Thresholds) -> Option<Contradi
     })
 }
 
+fn suspend_copies(prover: &ResultProver, heights: &HeightRanges) -> io::Result<()> {
+    if heights.is_empty() || is_bug_planted("follower_serves_contradicted_results") {
+        return Ok(());
+    }
+    tracing::warn!(
+        ?heights,
+        "suspending copied results, since f + 1 members have other ones or have withdrawn them"
+    );
+    prover.store.suspend_heights(heights)
+}
+
 struct Round {
     roots: RootRound,
     /// Whether its heights are the first ones of the contradiction.
@@ -79,9 +91,19 @@ impl Round {
         let RootRound { awaited, tallies, thresholds, .. } = &self.roots;
         let is_uncontradicted =
             |tally: &Tally| tally.count_other_roots() + awaited.len() < thresholds.one_honest;
-        awaited.is_empty()
-            || self.find_unsettled_height().is_none()
-            || (!self.is_recheck && tallies.iter().all(is_uncontradicted))
+        let may_be_retracted = |tally: &Tally| self.is_retracted(tally, awaited.len());
+        let is_agreed = self.find_unsettled_height().is_none()
+            || (!self.is_recheck && tallies.iter().all(is_uncontradicted));
+        awaited.is_empty() || (is_agreed && !tallies.iter().any(may_be_retracted))
+    }
+
+    /// Returns whether a follower must suspend the block if `further_count` more members withdraw it.
+    fn is_retracted(&self, tally: &Tally, further_count: usize) -> bool {
+        let one_honest = self.roots.thresholds.one_honest;
+        self.roots.is_follower
+            && tally.equal_count < one_honest
+            && tally.withdrawn_count + tally.count_other_roots() + further_count >= one_honest
+            && !is_bug_planted("follower_serves_withdrawn_results")
     }
 
     fn find_unsettled_height(&self) -> Option<u64> {
@@ -135,11 +157,7 @@ impl ContradictionCheck {
         }
         let heights = HeightRanges::from_iter(found.map(|found| found.first_height));
         roots.tallies.retain(|tally| !heights.contains_height(tally.own.height));
-        if heights.is_empty() || is_bug_planted("follower_serves_contradicted_results") {
-            return Ok(());
-        }
-        tracing::warn!(?heights, "suspending copied results, since f + 1 members have other ones");
-        prover.store.suspend_heights(&heights)
+        suspend_copies(prover, &heights)
     }
 
     /// Ends the round if it is complete or late, and starts at most one.
@@ -154,6 +172,10 @@ impl ContradictionCheck {
         }
         let is_complete = |round: &mut Round| round.roots.deadline <= now || round.is_decided();
         let ended_round = self.round.take_if(is_complete);
+        if let Some(round) = &ended_round {
+            let retracted = round.roots.tallies.iter().filter(|tally| round.is_retracted(tally, 0));
+            suspend_copies(prover, &retracted.map(|tally| tally.own.height).collect())?;
+        }
         if let Some(round) = ended_round.as_ref().filter(|round| round.is_demanded) {
             let heights = if round.is_decided() { round.roots.heights.clone() } else { 1..=u64::MAX };
             self.demanded_height.take_if(|height| heights.contains(height));
@@ -192,7 +214,11 @@ impl ContradictionCheck {
         } else if let Some(highest) = highest_due_heights {
             let heights = *highest.start().max(get_window(*highest.end()).start())..=*highest.end();
             self.due_heights.remove_range(heights.clone());
-            (heights, membership.members & context.claims.keys().copied().collect())
+            // A follower also needs the withdrawals of the members that claim nothing.
+            let claimants = context.claims.keys().copied().collect();
+            let peers =
+                if prover.get_signer().is_some() { claimants } else { claimants | context.peers.linked };
+            (heights, membership.members & peers)
         } else {
             return Ok(None);
         };

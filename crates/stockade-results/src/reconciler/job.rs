@@ -238,9 +238,7 @@ impl Job {
                 }
                 Phase::EpochConfirmation { started_at } => {
                     let epoch = self.targets.epoch;
-                    if self.targets.has_root_without_quorum()
-                        && !context.confirms_epoch(prover, epoch, *started_at)
-                    {
+                    if self.targets.has_root_without_quorum() && !context.confirms_epoch(epoch, *started_at) {
                         return Ok(!is_late && epoch == prover.get_epochs().get_newest().epoch.number);
                     }
                     self.start_transfer(context.now);

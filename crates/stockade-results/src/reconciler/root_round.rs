@@ -20,6 +20,8 @@ pub(super) struct Tally {
     pub own: BlockResults,
     pub equal_count: usize,
     pub absent_count: usize,
+    /// The part of `absent_count` that has withdrawn or suspended the block's results.
+    pub withdrawn_count: usize,
     pub other_root_counts: BTreeMap<Digest, usize>,
 }
 
@@ -36,7 +38,7 @@ pub(super) struct RootRound {
     /// In ascending order of height.
     pub tallies: Vec<Tally>,
     pub thresholds: Thresholds,
-    is_follower: bool,
+    pub is_follower: bool,
     pub awaited: MemberSet,
     pub deadline: Instant,
 }
@@ -50,8 +52,13 @@ impl RootRound {
         peers: MemberSet,
         now: Instant,
     ) -> Self {
-        let create_tally =
-            |&own| Tally { own, equal_count: 0, absent_count: 0, other_root_counts: BTreeMap::new() };
+        let create_tally = |&own| Tally {
+            own,
+            equal_count: 0,
+            absent_count: 0,
+            withdrawn_count: 0,
+            other_root_counts: BTreeMap::new(),
+        };
         Self {
             heights,
             known_root: ResultStatement::from_blocks(known_blocks).root,
@@ -87,7 +94,11 @@ impl RootRound {
                 Some(block) if block.summary_digest == tally.own.summary_digest => {
                     *tally.other_root_counts.entry(block.root).or_default() += 1
                 }
-                _ => tally.absent_count += usize::from(stated.is_absent(tally.own.height)),
+                _ if stated.is_absent(tally.own.height) => {
+                    tally.absent_count += 1;
+                    tally.withdrawn_count += usize::from(stated.is_withdrawn(tally.own.height));
+                }
+                _ => {}
             }
         }
     }

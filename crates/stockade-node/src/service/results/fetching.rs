@@ -15,6 +15,7 @@ use stockade_types::{HeightRanges, Instant, MemberSet, ReplicaId, ResultRequest}
 
 use super::{
     Results,
+    block_clock::BlockClock,
     fetch_queue::{DemandState, FetchEvent, PeerState},
 };
 use crate::{node_status::get_unix_ms, service::lock};
@@ -26,6 +27,7 @@ pub(super) struct FetchThread {
     results: Arc<Results>,
     reconciler: ResultReconciler,
     started_at: time::Instant,
+    block_clock: BlockClock,
     group: PeerState,
     /// As last stated to the event loop.
     released_results: (MemberSet, HeightRanges),
@@ -42,6 +44,7 @@ impl FetchThread {
             results,
             reconciler,
             started_at,
+            block_clock: BlockClock::default(),
             group: PeerState::default(),
             released_results: Default::default(),
             needs: Vec::new(),
@@ -52,10 +55,15 @@ impl FetchThread {
         Instant::default() + self.started_at.elapsed()
     }
 
-    fn read_final_head(&self) -> Option<FinalHead> {
+    /// A follower's own head can be far behind, and its results must not wait for that while the members prune them.
+    fn read_final_head(&mut self, now: Instant) -> Option<FinalHead> {
         let reader = &self.results.reader;
+        if self.results.prover.get_signer().is_none() {
+            let (epoch, started_at) = (*lock(&self.results.confirmed_epoch))?;
+            return Some(FinalHead { epoch, age: started_at.elapsed() });
+        }
         let block = reader.read_block(reader.get_final_height()).ok()?;
-        let age = Duration::from_millis(get_unix_ms().saturating_sub(block.header.timestamp_ms));
+        let age = self.block_clock.measure_age((now, get_unix_ms()), block.header.timestamp_ms);
         Some(FinalHead { epoch: block.header.epoch, age })
     }
 
@@ -94,7 +102,8 @@ impl FetchThread {
     /// Returns the time until the next step.
     fn run_step(&mut self, events: Vec<FetchEvent>) -> io::Result<Duration> {
         self.update_claims();
-        let (now, results) = (self.get_now(), &*self.results);
+        let now = self.get_now();
+        let (final_head, results) = (self.read_final_head(now), &*self.results);
         let (awaited_heights, held_heights) = (results.list_awaited_heights(), results.list_kept_heights());
         // Stored results need their proofs also while the service is down.
         let applied_height = results.progress.get_applied_height().max(results.store.get_durable_height());
@@ -108,7 +117,7 @@ impl FetchThread {
             peers: self.group.peers,
             has_quorum_claims: self.group.has_quorum_claims,
             is_space_low: results.reader.get_disk_usage().is_space_low,
-            final_head: self.read_final_head(),
+            final_head,
         };
         let mut outcome = Ok(());
         for event in events {

@@ -4,6 +4,7 @@
 //! is durable.
 //! Memory: [`MAX_STATED_RUNS`] ranges, [`MAX_UNSIGNED_BLOCKS`] summaries, and the bounds of the parts.
 
+mod block_clock;
 mod fetch_queue;
 mod fetching;
 mod missing;
@@ -108,6 +109,8 @@ pub(super) struct Results {
     uncompared_heights: Mutex<HeightRanges>,
     /// One of those, for whose comparison a read waits. Waiting reads set it again.
     demanded_comparison: Mutex<Option<u64>>,
+    /// At a follower: the newest epoch, and the start of the newest round in which a quorum has confirmed it.
+    pub confirmed_epoch: Mutex<Option<(u64, Instant)>>,
     requests: mpsc::SyncSender<Request>,
     pub fetch_queue: FetchQueue,
 }

@@ -54,6 +54,7 @@ impl Results {
                 Some(_) => HeightRanges::default(),
                 None => (1..=store.find_highest_height().unwrap_or(u64::MAX)).into(),
             }),
+            confirmed_epoch: Mutex::default(),
             demanded_comparison: Mutex::default(),
             skipped_height: store.get_last_height().into(),
             store,

@@ -167,6 +167,19 @@ fn add_follower(group: &mut Group) {
 }
 
 #[test]
+fn follower_copies_results_without_a_quorum_only_after_a_later_confirmation_of_their_epoch() {
+    let mut group = Group::new(|index, _| (index < 3).then_some(0));
+    group.unlinked = (3..MEMBER_COUNT).map(ReplicaId::from_index).collect();
+    add_follower(&mut group);
+    group.has_missed_epoch = true;
+    group.run_for(60);
+    assert_eq!(group.list_proven_heights(MEMBER_COUNT), [0; 0]);
+    group.has_missed_epoch = false;
+    group.run_for(90);
+    assert_eq!(group.list_proven_heights(MEMBER_COUNT), list_result_heights());
+}
+
+#[test]
 fn follower_serves_a_result_of_a_split_again_only_if_the_other_side_withdraws() {
     for (copied_side, other_side) in [(0..3, 3..MEMBER_COUNT), (3..MEMBER_COUNT, 0..3)] {
         let mut group = Group::new(|index, height| Some(u8::from(index > 2 && height == WRONG_HEIGHT)));
@@ -191,9 +204,7 @@ fn follower_serves_a_result_of_a_split_again_only_if_the_other_side_withdraws() 
     }
 }
 
-/// Only `f` members can contradict the result, and the follower may have the only copy of one that the others lack.
 #[test]
-#[should_panic(expected = "known issue")]
 fn follower_stops_serving_a_result_that_its_signers_have_withdrawn_while_right_members_are_down() {
     let mut group = Group::new(|index, height| Some(u8::from(index > 2 && height == WRONG_HEIGHT)));
     group.unlinked = (3..MEMBER_COUNT).map(ReplicaId::from_index).collect();
@@ -205,5 +216,26 @@ fn follower_stops_serving_a_result_that_its_signers_have_withdrawn_while_right_m
     }
     group.unlinked = (5..MEMBER_COUNT).map(ReplicaId::from_index).collect();
     group.run_for(90);
-    assert!(!group.list_proven_heights(MEMBER_COUNT).contains(&WRONG_HEIGHT), "known issue");
+    assert!(!group.list_proven_heights(MEMBER_COUNT).contains(&WRONG_HEIGHT));
+}
+
+#[test]
+fn follower_keeps_a_result_that_f_members_withdraw_or_that_f_plus_one_still_state() {
+    for (holder_count, withdrawn_count) in [(3, 2), (6, 3)] {
+        let mut group = Group::new(|index, _| (index < holder_count).then_some(0));
+        group.unlinked = (3..MEMBER_COUNT).map(ReplicaId::from_index).collect();
+        add_follower(&mut group);
+        group.run_for(20);
+        for member in &group.members[..withdrawn_count] {
+            member.replica.store.withdraw_heights(&(WRONG_HEIGHT..=WRONG_HEIGHT).into()).unwrap();
+        }
+        group.unlinked = (holder_count..MEMBER_COUNT).map(ReplicaId::from_index).collect();
+        for _ in 0..900 {
+            group.run_step();
+            assert!(
+                !group.members[MEMBER_COUNT].replica.store.is_withdrawn(WRONG_HEIGHT),
+                "holder_count={holder_count}"
+            );
+        }
+    }
 }
