@@ -103,6 +103,13 @@ fn list_warnings(node_status: &NodeStatus) -> Vec<String> {
             "other members' services have another state at height {height}, so nothing is pruned"
         ));
     }
+    let missed_heights = &node_status.service.missed_result_heights;
+    if !missed_heights.is_empty() {
+        warnings.push(format!(
+            "the results at heights {missed_heights} were missed and have no proof; reset the services of f + 1 members, \
+             one at a time and archives first, to recompute them. Until then their blocks are pruned only if the disk lacks spare space"
+        ));
+    }
     warnings.extend(node_status.service.snapshot_store.as_ref().and_then(|store| store.get_creation_error()));
     if node_status.status.clock_offset_ms.unsigned_abs() > MAX_SILENT_CLOCK_OFFSET_MS {
         warnings.push(describe_clock_offset(node_status.status.clock_offset_ms));

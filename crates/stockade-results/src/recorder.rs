@@ -3,7 +3,7 @@
 //! Invariant: the results of a block are stored at most once. A later execution of that block is only compared with
 //! them, and rewrites their bytes only if it has the same root and they are damaged.
 
-use std::{io, sync::Arc};
+use std::{fs::File, io, sync::Arc};
 
 use stockade_types::{BlockResults, DeliverySummary, ResultChain, ResultHeads, is_bug_planted};
 
@@ -93,6 +93,25 @@ impl ResultRecorder {
         self.limit_unsynced_blocks(block.height)?;
         self.chain = chain;
         Ok(if root.is_none() && block.message_count > 0 { Recording::NoResults } else { Recording::Accepted })
+    }
+
+    /// Durably stores the results of a block that [`Self::record_block`] has accepted as part of a gap.
+    pub fn insert_block(&self, block: &DeliverySummary, results: &ResultBuffer) -> io::Result<()> {
+        let Some(root) = results.compute_root() else { return Ok(()) };
+        if self.store.is_withdrawn(block.height) || self.store.find_entry(block)?.is_some() {
+            return Ok(());
+        }
+        let chain =
+            ResultChain { height: block.height, end_index: block.get_end_index(), ..ResultChain::default() };
+        let entry = Entry::new(
+            chain,
+            0,
+            BlockResults::new(block, root),
+            block.message_count,
+            results.get_content_bytes(),
+        );
+        let write_body = |file: &File, offset| results.write_body(root, file, offset);
+        self.store.insert_blocks(vec![(entry, write_body)]).map(drop)
     }
 
     /// Returns the state after the newest stored block up to `height`, or the default if that is not of this log.

@@ -31,6 +31,8 @@ pub struct CounterState {
     pub runtime_version: Option<&'static str>,
     pub is_down: bool,
     pub refuses_snapshots: bool,
+    /// It restores no snapshot below its height.
+    pub refuses_earlier_height: bool,
     pub refused_snapshot_count: usize,
     pub restored_height: Option<u64>,
     pub attachment_count: usize,
@@ -101,6 +103,9 @@ impl Application for Counter {
     fn restore_snapshot(&self, height: u64, _: u64, mut snapshot: &mut dyn Read) -> Result<(), ServiceError> {
         let mut state = self.lock_state();
         state.check_snapshot_call()?;
+        if state.refuses_earlier_height && height < state.height {
+            return Err(format!("height {height} is below {}", state.height).into());
+        }
         (state.total, state.height) = (borsh::from_reader(&mut snapshot)?, height);
         state.restored_height = Some(height);
         Ok(())

@@ -62,7 +62,7 @@ impl CounterGroup {
         });
     }
 
-    fn list_result_files(&self, replica: usize, extension: &str) -> Vec<PathBuf> {
+    pub fn list_result_files(&self, replica: usize, extension: &str) -> Vec<PathBuf> {
         let entries =
             self.group.configs[replica].data_directory.join("results").read_dir().into_iter().flatten();
         let paths = entries.map(|entry| entry.unwrap().path());

@@ -4,6 +4,7 @@ mod admission;
 mod artifacts;
 mod contradictions;
 mod counter;
+mod crash_model;
 mod divergence;
 mod embedded;
 mod fetched_results;

@@ -351,17 +351,76 @@ fn response_that_every_member_lost_is_pruned_until_f_plus_one_new_disks_replay_i
 }
 
 #[test]
-#[should_panic(expected = "every member has given up the result")]
 fn result_survives_a_lost_response_at_every_member_of_a_service_that_refuses_an_earlier_height() {
-    let counters = CounterGroup::start(|_| {});
+    let mut counters = CounterGroup::start(|config| {
+        enable_retention(config);
+        config.snapshots.retention_s = (config.replica.to_index() < 3).then_some(0);
+    });
+    counters.group.write_until_pruned(0..3, 0);
+    counters.save_with_result(3..4);
+    counters.wait_for_services();
+    for service in &counters.services {
+        let mut state = service.lock_state();
+        (state.loses_response, state.refuses_earlier_height) = (true, true);
+    }
+    let index = &counters.group.save_message(0, "add")["index"];
+    (0..4).for_each(|replica| assert_eq!(counters.read_error(replica, index)["code"], "pruned"));
+
+    // Without their pins, the members would prune the block: its message has expired, and two snapshots follow.
+    let get_timestamp_ms = || counters.group.get_status(3)["block_timestamp_ms"].as_u64().unwrap();
+    let end_timestamp_ms = get_timestamp_ms() + 5_000;
+    wait_until("the message has expired", || {
+        counters.group.save_message(0, &"x".repeat(10_000));
+        get_timestamp_ms() > end_timestamp_ms
+    });
+    (0..4).for_each(|replica| counters.start_node(replica));
+    (0..2).for_each(|_| counters.wait_for_snapshots_above_results(0..4));
+    for replica in 0..4 {
+        wait_until("the member names the missed results", || {
+            counters.group.get_status(replica).to_string().contains("reset the services of f + 1 members")
+        });
+    }
+
+    (2..4).for_each(|replica| counters.reset_service(replica, 0));
+    wait_until("the archive has the proof", || !counters.has_missed_results(3));
+    assert_eq!(counters.group.wait_for_result(3, index), (index.as_u64().unwrap() + 1).to_string());
+    counters.group.write_until_pruned(0..3, index.as_u64().unwrap());
+    for config in &counters.group.configs {
+        wait_until("the pin is released", || !config.data_directory.join("missed-results").exists());
+    }
+}
+
+#[test]
+fn missed_results_do_not_fill_the_disk() {
+    let counters = CounterGroup::start(|config| {
+        enable_retention(config);
+        config.max_disk_bytes = Some(32 << 20);
+    });
     counters.save_with_result(0..4);
     for service in &counters.services {
         let mut state = service.lock_state();
-        (state.loses_response, state.refuses_snapshots) = (true, true);
+        (state.loses_response, state.refuses_earlier_height) = (true, true);
     }
-    let index = &counters.group.save_message(0, "add")["index"];
-    let is_lost = (0..4).all(|replica| counters.read_error(replica, index)["code"] == "pruned");
-    assert!(!is_lost, "every member has given up the result");
+    let index = counters.group.save_message(0, "add")["index"].as_u64();
+    wait_until("the results are missed", || counters.has_missed_results(0));
+    counters.services.iter().for_each(|service| service.lock_state().result_bytes = MAX_RESULT_BYTES);
+    wait_until("the pin is released", || {
+        counters.group.save_message(0, &"x".repeat(30_000));
+        !counters.has_missed_results(0)
+    });
+    assert!(counters.group.get_status(0)["first_index"].as_u64() > index.map(|index| index - 1));
+}
+
+#[test]
+fn service_without_results_keeps_no_blocks_after_a_lost_response() {
+    let counters = CounterGroup::create(enable_retention);
+    for service in &counters.services {
+        let mut state = service.lock_state();
+        (state.loses_response, state.refuses_earlier_height, state.omits_results) = (true, true, true);
+    }
+    let _nodes =
+        [0, 1, 2, 3].map(|replica| counters.group.start_node(replica, counters.services[replica].clone()));
+    counters.group.write_until_pruned(0..4, 0);
 }
 
 #[test]

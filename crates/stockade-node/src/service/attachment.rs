@@ -21,7 +21,7 @@ use super::{
     Application, ServiceGateway, ServiceHandle, ServiceNotification, ServiceSetupError, ServiceState,
     ServiceStatus, SlotId,
     admission::start_validation,
-    applier::{Applier, LocalSnapshots, ResultHistory},
+    applier::{Applier, LocalSnapshots, ReplayPin, ResultHistory},
     findings::{FINDINGS_FILE, Findings},
     grpc::RemoteApplication,
     lock,
@@ -107,6 +107,8 @@ impl Attachment {
             notifier.send_service_input(ServiceInput::ServiceDiverged { height, refuted_height });
         }
         let progress = Arc::new(Progress::new(&config.service, reader.get_final_height(), findings));
+        let replay_pin = ReplayPin::open(&config.data_directory, &progress)
+            .map_err(|(path, cause)| ServiceSetupError::Findings { path, cause })?;
         // Before its first block, the service needs to know which snapshots are certified, and which are required.
         progress.set_paused(true);
         notifier.send_notification(Notification::Service(ServiceNotification::Attached));
@@ -144,6 +146,7 @@ impl Attachment {
             announced_version: None,
             result_history: ResultHistory::default(),
             local_snapshots: LocalSnapshots::open(&config.data_directory),
+            replay_pin,
             executor: LogExecutor::new(epochs.get_genesis().clone()),
         };
         let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
@@ -172,8 +175,12 @@ impl Attachment {
         let unapplied_height = outage.as_ref().map(|_| self.progress.get_delivered_height());
         let input = ServiceInput::AwaitedResultHeight(unapplied_height.or(awaited_result_height));
         protocol.handle_input(now, Input::Service(input));
+        // A service that has yet to give a result may never give one.
+        let missed_results = lock(&self.progress.health).missed_results.clone();
+        let missed_results = missed_results.filter(|_| !self.results.store.is_empty());
         ServiceStatus {
             awaited_result_height,
+            missed_result_heights: missed_results.map(|missed| missed.heights).unwrap_or_default(),
             held_results: Some(self.results.get_held_results()),
             is_service_current: Some(outage.is_none()),
             service_state: Some(state),

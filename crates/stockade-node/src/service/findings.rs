@@ -41,11 +41,16 @@ impl Findings {
         if *self == Self::default() {
             return fs::remove_file(path);
         }
-        let temporary_path = path.with_extension("new");
-        let mut file = fs::File::create(&temporary_path)?;
-        file.write_all(&serde_json::to_vec(self)?)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)?;
-        fs::File::open(path.with_file_name("."))?.sync_all()
+        write_json(path, self)
     }
+}
+
+/// Replaces the file at `path` durably and atomically.
+pub(super) fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let temporary_path = path.with_extension("new");
+    let mut file = fs::File::create(&temporary_path)?;
+    file.write_all(&serde_json::to_vec(value)?)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    fs::File::open(path.with_file_name("."))?.sync_all()
 }

@@ -10,7 +10,8 @@ use stockade_replica::{
 use stockade_results::serve_request_without_service;
 use stockade_storage::{Reader, Writer};
 use stockade_types::{
-    BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now, ResultRequest, SecretKey,
+    BlockProof, DeliverySummary, Digest, EpochChain, FinalBlock, HistoryReader, Now, ResultRequest,
+    SecretKey, is_bug_planted,
 };
 
 use super::{
@@ -237,6 +238,12 @@ impl ServiceHost {
         let manifests: Vec<_> =
             self.catch_up.certified_snapshots.iter().filter_map(|&id| self.store.get_manifest(id)).collect();
         let height = find_first_needed_height(attachment.progress.get_applied_height(), &manifests, &history);
+        let missed_results = lock(&attachment.progress.health).missed_results.clone();
+        // No replay passes a gap in the log.
+        let pinned_height = missed_results.map(|missed| missed.first_replayed_height).filter(|&height| {
+            has_spare_space && history.first_height <= height && !is_bug_planted("missed_results_are_pruned")
+        });
+        let height = height.min(pinned_height.unwrap_or(u64::MAX));
         protocol.handle_input(now, Input::Service(ServiceInput::FirstNeededHeight(height)));
         attachment.refresh_status(now, protocol, status)
     }

@@ -15,7 +15,7 @@ use std::{
 
 use stockade_replica::{CatchUpStatus, ServiceBacklog, ServiceCapacity, SnapshotSource};
 use stockade_results::Contradiction;
-use stockade_types::{DeliverySummary, ReplicaId};
+use stockade_types::{DeliverySummary, HeightRanges, ReplicaId};
 
 use super::{ServiceConfig, ServiceState, findings::Findings, lock, query_queue::QueryQueue, state::Outage};
 
@@ -25,6 +25,14 @@ const MAX_PENDING_CHECKPOINTS: usize = 2;
 pub(super) const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a failed admission the replica replies busy for this long, and then tries again.
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The results that only a reset of the service can recompute.
+#[derive(Clone, Debug)]
+pub(super) struct MissedResults {
+    pub heights: HeightRanges,
+    /// The reset service replays the blocks from this height.
+    pub first_replayed_height: u64,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Health {
@@ -47,6 +55,7 @@ pub(super) struct Health {
     pub catch_up: CatchUpStatus,
     /// A disputed snapshot of a state that the service has since discarded.
     pub obsolete_snapshot_height: Option<u64>,
+    pub missed_results: Option<MissedResults>,
 }
 
 impl Health {

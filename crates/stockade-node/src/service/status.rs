@@ -21,6 +21,8 @@ pub struct ServiceStatus {
     pub held_results: Option<HeldResults>,
     /// The replica is not ready until it has the results up to this height that its peers can supply.
     pub awaited_result_height: Option<u64>,
+    /// The results of these blocks await a reset of the service, and the blocks that recompute them are not pruned.
+    pub missed_result_heights: stockade_types::HeightRanges,
     /// Of the complete snapshots on this replica's disk.
     pub snapshot_heights: Vec<u64>,
     /// The newest of those that `f + 1` members have signed.

@@ -174,12 +174,22 @@ impl Applier {
         match repeat_write(&self.progress, record_block).map_err(describe_store_failure)? {
             Recording::Accepted if message_count == 0 => {}
             Recording::Accepted => {
+                if self.replay_pin.contains_height(height) {
+                    repeat_write(&self.progress, || self.recorder.insert_block(summary, buffer))
+                        .map_err(describe_store_failure)?;
+                }
                 self.results.queue_signature(summary);
                 if was_empty {
                     self.results.request_sync();
                 }
             }
-            Recording::NoResults => self.results.record_resultless_block(summary),
+            Recording::NoResults => {
+                self.results.record_resultless_block(summary);
+                // A service without results has missed none.
+                if was_empty {
+                    self.replay_pin.release(&self.progress);
+                }
+            }
             Recording::Mismatch => {
                 let skipped_height = self.result_history.base_height.min(height - 1);
                 let find_height = || self.results.prover.find_first_unconfirmed_height(skipped_height);

@@ -2,7 +2,7 @@
 //! that a recovery has replaced.
 //!
 //! Invariant: the service gets no later block until those results are stored, or neither the service, the peers nor a
-//! snapshot can supply them. The store only appends, so a later replay could not add them.
+//! snapshot can supply them. They then wait for a reset of the service; see [`super::ReplayPin`].
 //! Rationale: the three sources are tried in the order of their cost. A replay takes up to a snapshot interval.
 
 use std::{
@@ -36,11 +36,11 @@ impl Applier {
         if let Some(height) = (first_repeated_height..=applied_height).rfind(is_unsupported) {
             first_repeated_height = height + 1;
         }
-        let (mut waiting_since, mut lost_height) = (None, 0);
+        let (mut waiting_since, mut pinned_height) = (None, self.replay_pin.get_last_height());
         loop {
-            let missed_height = self.find_missed_height(applied_height)?;
+            let missed_height = self.find_missed_height(pinned_height, applied_height)?;
             let Some(height) =
-                missed_height.filter(|height| (lost_height + 1..first_repeated_height).contains(height))
+                missed_height.filter(|height| (pinned_height + 1..first_repeated_height).contains(height))
             else {
                 match self.repeat_blocks(first_repeated_height..=applied_height)? {
                     Some(failed_height) => first_repeated_height = failed_height + 1,
@@ -57,15 +57,19 @@ impl Applier {
             }
             let started_at = *waiting_since.get_or_insert_with(Instant::now);
             self.results.wait_for_demand(height);
-            if self.find_missed_height(applied_height)? != Some(height) {
+            if self.find_missed_height(pinned_height, applied_height)? != Some(height) {
                 continue;
             } else if started_at.elapsed() < PEER_TIMEOUT {
                 thread::sleep(RETRY_DELAY);
             } else if self.restore_state_below(height, applied_height)? {
                 return Ok(());
             } else {
-                tracing::warn!(height, "no peer has a block's results, and no snapshot can recompute them");
-                lost_height = height;
+                tracing::warn!(
+                    height,
+                    "no peer has a block's results, and the service cannot go back below it"
+                );
+                self.pin_replay(height, first_repeated_height - 1)?;
+                pinned_height = first_repeated_height - 1;
             }
         }
     }
@@ -92,7 +96,8 @@ impl Applier {
 
     /// Returns the first block above the covered height whose messages directly follow a stored result, or start the log,
     /// and have none. After a recovery they need not follow one, since the new disk may lack every earlier result.
-    fn find_missed_height(&self, applied_height: u64) -> Result<Option<u64>, Outage> {
+    /// The blocks up to `pinned_height` count as stored.
+    fn find_missed_height(&self, pinned_height: u64, applied_height: u64) -> Result<Option<u64>, Outage> {
         // A follower fetches what it has missed, and signs nothing.
         if self.results.prover.get_signer().is_none() {
             return Ok(None);
@@ -104,6 +109,8 @@ impl Applier {
                 .map_or(self.reader.get_first_index(), |block| block.summary.first_index),
             false => 0,
         };
+        let pinned_block = self.reader.read_block(pinned_height);
+        let min_index = min_index.max(pinned_block.map_or(0, |block| block.summary.get_end_index()));
         let stored_indexes = store.list_stored_indexes(1).map_err(describe_store_failure)?;
         let gaps = HeightRanges::from(min_index..=u64::MAX).compute_difference(&stored_indexes);
         let mut first_heights =

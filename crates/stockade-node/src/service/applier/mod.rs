@@ -5,7 +5,7 @@
 //!   above that height if the block is pruned, stays damaged or unconfirmed, or has an earlier `service_version` that the
 //!   service lacks. Without such a snapshot, the unconfirmed records of a log that starts at height 1 are derived by execution.
 //! - A service without state restores a confirmed snapshot if the disk has one, so a restart costs no replay of the whole
-//!   log, and the blocks below that snapshot never run under another release.
+//!   log, and the blocks below that snapshot never run under another release. [`ReplayPin`] can select an earlier one.
 //! - A service whose state is of another group, or above the log, gets nothing.
 //! - A service that has contradicted a stored result gets no further block.
 //! - While the log ends with a recovery, the service passes the height of a required snapshot only once that is stored.
@@ -16,6 +16,7 @@ mod blocks;
 mod local_snapshots;
 mod missed_results;
 mod queries;
+mod replay_pin;
 mod snapshots;
 #[cfg(test)]
 pub(super) mod tests;
@@ -33,7 +34,7 @@ use stockade_results::ResultRecorder;
 use stockade_storage::Reader;
 use stockade_types::{Digest, EpochChain};
 
-pub(super) use self::{local_snapshots::LocalSnapshots, queries::OVERSIZED_ANSWER};
+pub(super) use self::{local_snapshots::LocalSnapshots, queries::OVERSIZED_ANSWER, replay_pin::ReplayPin};
 use super::{
     Application, ServiceState, lock,
     progress::Progress,
@@ -78,6 +79,7 @@ pub(super) struct Applier {
     pub announced_version: Option<u64>,
     pub result_history: ResultHistory,
     pub local_snapshots: LocalSnapshots,
+    pub replay_pin: ReplayPin,
 }
 
 impl Applier {
@@ -205,6 +207,7 @@ impl Applier {
                 self.answer_queries(height - 1);
                 self.update_follower_snapshot(height - 1);
             }
+            self.poll_replay_pin();
             // The required checkpoints are added before the applier is resumed.
             let is_paused = self.progress.is_paused();
             if self.progress.has_required_checkpoint(height - 1) {
@@ -228,6 +231,7 @@ impl Applier {
                         .map(|()| Some(block.summary.timestamp_ms))?,
                     Err(outage) => self.skip_unsupported_blocks(height, outage).map(|()| None)?,
                 },
+                Err(_) if height == 1 && self.restore_pinned_snapshot() => None,
                 Err(error) => self.restore_snapshot(height, error).map(|()| None)?,
             };
             if self.blocked_since.take().is_some() {

@@ -169,6 +169,8 @@ impl Applier {
             && !lock(&self.progress.health).catch_up.has_confirmed_snapshot
         {
             return false;
+        } else if self.needs_pinned_replay() {
+            return self.restore_pinned_snapshot();
         }
         let mut manifests = self.list_certified_snapshots(1);
         manifests.retain(|manifest| !self.skips_disputed_results(manifest));

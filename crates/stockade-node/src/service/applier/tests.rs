@@ -145,6 +145,7 @@ fn create_applier(
     let applier = Applier {
         recorder: ResultRecorder::new(results.store.clone()),
         local_snapshots: LocalSnapshots::open(&results.data_directory),
+        replay_pin: ReplayPin::open(&results.data_directory, &progress).unwrap(),
         results,
         application: service.clone(),
         group_id: Digest::ZERO,

@@ -2,11 +2,14 @@
 //!
 //! Invariant: a result of a kept block is denied only if the member's own service gave none, or by a [`Denial`].
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use stockade_replica::ServiceInput;
-use stockade_results::{Denial, ProvenResults, ResultLookup, SignerGoal, get_window};
+use stockade_results::{Denial, ProvenResults, ResultHolding, ResultLookup, SignerGoal, get_window};
 use stockade_storage::ReadError;
 use stockade_types::{DeliverySummary, MAX_RESULT_BYTES, is_bug_planted};
 
@@ -105,6 +108,11 @@ impl Results {
         })
     }
 
+    /// Blocks on the disk. Returns one element for each of `heights`, which lie in one window.
+    pub fn list_holdings(&self, heights: RangeInclusive<u64>) -> std::io::Result<Vec<ResultHolding>> {
+        self.use_position(|position| self.prover.list_holdings(heights, position))
+    }
+
     /// Blocks on the disk. Returns the kept blocks with messages from the one that delivers `index` to the end of its window.
     pub fn list_block_holdings(&self, index: u64) -> Result<Vec<BlockHolding>, Box<dyn std::error::Error>> {
         let first_height = match self.reader.find_height(index) {
@@ -113,7 +121,7 @@ impl Results {
         };
         let held = self.reader.get_held_ranges().find_range(first_height);
         let heights = first_height..=held.map_or(0, |held| *held.end().min(get_window(first_height).end()));
-        let holdings = self.use_position(|position| self.prover.list_holdings(heights.clone(), position))?;
+        let holdings = self.list_holdings(heights.clone())?;
         let mut blocks = Vec::new();
         for (height, holding) in heights.zip(holdings) {
             let summary = self.reader.read_block(height)?.summary;

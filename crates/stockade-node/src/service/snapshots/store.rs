@@ -259,6 +259,14 @@ impl SnapshotStore {
         Ok(())
     }
 
+    /// Gives the store in `directory` hard links to a snapshot, which outlast its deletion here. The caller syncs that directory.
+    pub fn link_snapshot(&self, id: SnapshotId, directory: &Path) -> io::Result<()> {
+        ["data", "manifest"]
+            .into_iter()
+            .map(|extension| self.get_path(id, extension))
+            .try_for_each(|path| fs::hard_link(&path, directory.join(path.file_name().unwrap_or_default())))
+    }
+
     pub fn delete_snapshot(&self, id: SnapshotId) {
         lock(&self.manifests).remove(&id);
         lock(&self.unreadable).take_if(|unreadable| unreadable.height < id.height);
