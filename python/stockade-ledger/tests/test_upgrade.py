@@ -40,7 +40,7 @@ def run_member_command(group, replica, *arguments):
 def upgrade_service(group, replica, issuer):
     group.kill_process("service", replica)
     group.start_service(replica, issuer)
-    group.wait_for_status(replica, service_state="current", supported_service_versions=[1, 2])
+    group.wait_for_status(replica, service_state="current", supported_service_versions=[1, 2, 3])
 
 
 def test_rolling_upgrade_under_load_refuses_no_message():

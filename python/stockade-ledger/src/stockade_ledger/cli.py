@@ -9,15 +9,33 @@ import tomllib
 from pathlib import Path
 
 from nacl.signing import SigningKey
-from stockade_client import Client, ClientOptions, Group, InvalidQueryError, Message, Profile, StockadeError
+from stockade_client import (
+    Client,
+    ClientOptions,
+    Group,
+    InvalidQueryError,
+    Message,
+    Profile,
+    PrunedError,
+    StockadeError,
+)
 from stockade_service import REJECTION_PREFIX, run_service
 
-from .bridge import EPOCH_PREFIX, SOURCE_EPOCH_QUERY, BridgedLedger, compute_export_account, encode_import
+from .bridge import (
+    EPOCH_PREFIX,
+    INVALID_PROOF,
+    SOURCE_EPOCH_QUERY,
+    BridgedLedger,
+    compute_export_account,
+    encode_balance_import,
+    encode_import,
+)
 from .ledger import (
     ACCEPTED,
     ACCOUNT_BYTES,
     ACTIVATION_RECIPIENT,
     INACTIVE_VERSION,
+    STATEMENT_PREFIX,
     SUPPLY,
     VERSION_1_LEDGER_RESULT,
     VERSION_2_QUERY_SUFFIX,
@@ -79,22 +97,46 @@ def print_export_account(arguments: argparse.Namespace) -> None:
     print(compute_export_account(Group.read_file(arguments.target_group).group_id, arguments.to).hex())
 
 
+def create_transfer_import(source: Client, recipient: bytes, index: int) -> bytes:
+    try:
+        exports = source.read_messages(index, 1, results=True)
+    except PrunedError as error:
+        raise ValueError(f"{error}; omit --index to import the export account's balance") from error
+    if not exports or exports[0].result != ACCEPTED:
+        raise ValueError(f"--index {index} is not an accepted transfer of --source-group")
+    proof = source.wait_for_proven_result(index, needs_quorum=True).encode_proof()
+    return encode_import(recipient, Message(exports[0].payload, exports[0].nonce, exports[0].expires_at_ms), proof)
+
+
+def create_balance_import(source: Client, target_group_id: bytes, recipient: bytes) -> bytes:
+    statement = source.create_message(STATEMENT_PREFIX + compute_export_account(target_group_id, recipient))
+    proven = source.wait_for_proven_result(source.submit_message(statement), needs_quorum=True)
+    if proven.result.startswith(REJECTION_PREFIX):
+        raise ValueError(f"--source-group states no balance: {proven.result.decode()}")
+    return encode_balance_import(recipient, int(proven.result.split()[-1]), statement, proven.encode_proof())
+
+
 def import_transfer(arguments: argparse.Namespace) -> None:
     with create_client(arguments, arguments.source_group) as source, create_client(arguments) as client:
-        exports = source.read_messages(arguments.index, 1, results=True)
-        if not exports or exports[0].result != ACCEPTED:
-            raise ValueError(f"--index {arguments.index} is not an accepted transfer of --source-group")
-        proof = source.wait_for_proven_result(arguments.index, needs_quorum=True).encode_proof()
+        if arguments.index is None:
+            payload = create_balance_import(source, client.group.group_id, arguments.to)
+        else:
+            payload = create_transfer_import(source, arguments.to, arguments.index)
         epoch_proofs = tomllib.loads(arguments.source_group.read_text("utf-8-sig")).get("epochs", [])
         if len(epoch_proofs) < source.group.get_newest_epoch().number:
             raise ValueError(
                 f"--source-group is outdated; run `stockade group update --group {arguments.source_group}`"
             )
-        for entry in epoch_proofs[int(client.query_service(SOURCE_EPOCH_QUERY).result) :]:
-            client.submit_message(EPOCH_PREFIX + bytes.fromhex(entry["proof"]))
-        export = Message(exports[0].payload, exports[0].nonce, exports[0].expires_at_ms)
-        receipt = client.submit_message(encode_import(arguments.to, export, proof))
-        result = client.wait_for_result(receipt)
+
+        def submit_import(known_epoch_count: int) -> bytes:
+            for entry in epoch_proofs[known_epoch_count:]:
+                client.submit_message(EPOCH_PREFIX + bytes.fromhex(entry["proof"]))
+            return client.wait_for_result(client.submit_message(payload))
+
+        result = submit_import(int(client.query_service(SOURCE_EPOCH_QUERY).result))
+        # A recovery may have abandoned any of the epochs that the ledger knows.
+        if result == REJECTION_PREFIX + INVALID_PROOF.encode() and source.group.last_recovery != (0, 0):
+            result = submit_import(0)
     print(result.decode())
     sys.exit(result.startswith(REJECTION_PREFIX))
 
@@ -181,7 +223,11 @@ def create_parser() -> argparse.ArgumentParser:
         help="credit another group's transfer to an export account; exits with 1 if rejected",
     )
     imports.add_argument("--source-group", type=Path, required=True, help="that group's file")
-    imports.add_argument("--index", type=parse_count, required=True, help="of the transfer in that group")
+    imports.add_argument(
+        "--index",
+        type=parse_count,
+        help="of the transfer in that group; default: all exports to --to, if both groups have service_version 3",
+    )
     imports.add_argument("--to", type=parse_account, required=True, help="as for export-account")
     imports.set_defaults(run=import_transfer)
 

@@ -8,6 +8,7 @@ accepted transfer had version 1 therefore rejects version 2 as well, until the i
 The earlier ledger also reports the entry replica, so before the activation only the issuer's version 2 is admitted.
 The issuer's first transfer activates it too, and `create_transfer` signs that only if every member knows version 2.
 From `service_version` 2 on, which the operators activate, transfers of version 2 need no activation by the issuer.
+From `service_version` 3 on, anyone can have an account's balance stated as a result, which has a proof.
 """
 
 import contextlib
@@ -43,6 +44,10 @@ INACTIVE_VERSION = (
 SIGNATURE_BYTES = 64
 SUPPLY = 1_000_000_000
 ACCEPTED = b"accepted"
+STATEMENT_VERSION = 3
+# An account follows. A transfer starts with its sender's public key, and nobody can find the secret of this one.
+STATEMENT_PREFIX = b"stockade-ledger/statement/1".ljust(ACCOUNT_BYTES)
+STATEMENT_RESULT = b"balance %d"
 
 
 class Transfer(NamedTuple):
@@ -126,7 +131,8 @@ class Ledger(Service):
         CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID;
         CREATE VIEW created_by_version_2 AS SELECT 1;
     """
-    supported_versions = (1, 2)
+    supported_versions = (1, 2, 3)
+    version_3_prefixes: tuple[bytes, ...] = (STATEMENT_PREFIX,)
 
     def __init__(self, issuer: bytes, database_path: Path | None = None) -> None:
         """Admission reads the activation from `database_path`, and without it admits version 2 at any time."""
@@ -148,6 +154,12 @@ class Ledger(Service):
         return is_activated
 
     def admit_payload(self, group_id: bytes, payload: bytes) -> None:
+        if payload.startswith(self.version_3_prefixes):
+            if self._service_version < STATEMENT_VERSION:
+                raise RejectionError(
+                    f"this message needs service_version {STATEMENT_VERSION}, but the group has {self._service_version}"
+                )
+            return
         # Balances are not checked here, because only the order of the log decides between two transfers.
         transfer = verify_transfer(group_id, payload)
         is_version_1 = len(payload) == TRANSFER_FORMAT.size + SIGNATURE_BYTES
@@ -165,6 +177,20 @@ class Ledger(Service):
                 raise RejectionError(INACTIVE_VERSION)
 
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
+        if message.payload.startswith(STATEMENT_PREFIX) and message.service_version >= STATEMENT_VERSION:
+            account = message.payload.removeprefix(STATEMENT_PREFIX)
+            if len(account) != ACCOUNT_BYTES:
+                raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the statement has {len(account)}")
+            return STATEMENT_RESULT % read_account(database, account)[0]
+        try:
+            return self._apply_transfer(database, message)
+        except InadmissibleError as error:
+            # A correct member may have admitted it just before the group went back to an earlier version.
+            if message.payload.startswith(self.version_3_prefixes):
+                raise RejectionError(str(error)) from None
+            raise
+
+    def _apply_transfer(self, database: sqlite3.Connection, message: Message) -> bytes:
         # A hostile member bypasses admission, and is then reported. A double spend is not its entry replica's fault.
         sender, recipient, amount, sequence = verify_transfer(message.group_id, message.payload)
         binding = message.payload[TRANSFER_FORMAT.size : -SIGNATURE_BYTES]
