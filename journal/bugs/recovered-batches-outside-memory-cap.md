@@ -16,6 +16,10 @@ batches from disks that did not prepare them, and `171778e` stored batches witho
 **Fix.** A start loads the prepared chain, the own lanes, and the newest 16 MiB of the other batches by their charge, which bounds the decoded size. It still verifies the rest, and keeps
 their locations. Disaster recovery and copies load everything.
 
-**What remains.** A start that cannot read its prepared chain does not know which batches its votes promise, and one that damage sets back needs the reverted ones. Both load everything.
+**After damage.** A start that could not read its prepared chain, or that damage set back, still loaded everything. It now adds only the batches that no readable proposal leads to, with their ancestors,
+and the reverted ones. Loading only the readable part of the chain was tried first, and failed `evicts_no_batch_while_a_proposal_of_the_prepared_chain_is_missing`.
 
-**Tests.** `start_reads_only_the_batches_that_the_declared_memory_counts`, and the expected failure `start_without_its_prepared_chain_reads_only_the_batches_that_the_declared_memory_counts`.
+**What remains.** Those additions are not in the declared memory: one chain per damaged proposal, and 32 MiB of reverted batches, or by calculation 210 MiB if their messages are the smallest.
+
+**Tests.** `start_reads_only_the_batches_that_the_declared_memory_counts`, `start_without_its_prepared_chain_reads_only_the_batches_that_the_declared_memory_counts` and
+`start_reads_the_old_batches_of_a_prepared_chain_whose_first_proposal_is_missing`.

@@ -75,40 +75,67 @@ fn list_newest_tips(chain: &[(Location, Proposal)]) -> impl Iterator<Item = Batc
     tips.map(|tip| (tip.lane, get_batch_key(tip))).collect::<BTreeMap<_, _>>().into_values()
 }
 
-/// Returns the pending batches that the chain of `block` orders, or `None` if part of the chain is unreadable.
+/// Returns the pending batches from `tips` down to a damaged or final one, and whether none is damaged.
+fn list_ancestor_batches(
+    blocks: &BlockStore,
+    manifest: &Manifest,
+    tips: impl Iterator<Item = BatchKey>,
+) -> (BTreeSet<BatchKey>, bool) {
+    let (mut keys, mut is_complete) = (BTreeSet::new(), true);
+    for mut key in tips {
+        while let Some(&location) = manifest.batches.get(&key)
+            && keys.insert(key)
+        {
+            match blocks
+                .read_batch_at(location)
+                .and_then(|(_, encoding)| Batch::decode_header(&encoding).ok())
+            {
+                Some(header) => key = (header.lane, header.sequence.saturating_sub(1), header.parent),
+                None => is_complete = false,
+            }
+        }
+    }
+    (keys, is_complete)
+}
+
+/// Returns the pending batches that the readable part of the chain of `block` orders, and whether that is all of it.
 fn list_chain_batches(
     blocks: &BlockStore,
     manifest: &Manifest,
     block: BlockRef,
-) -> Option<BTreeSet<BatchKey>> {
+) -> (BTreeSet<BatchKey>, bool) {
     let chain = read_chain(blocks, manifest, block);
-    if block.height - chain.len() as u64 > blocks.get_extent().final_height {
-        return None;
-    }
-    let mut keys = BTreeSet::new();
-    for mut key in list_newest_tips(&chain) {
-        while let Some(&location) = manifest.batches.get(&key)
-            && keys.insert(key)
-        {
-            let header = Batch::decode_header(&blocks.read_batch_at(location)?.1).ok()?;
-            key = (header.lane, header.sequence.saturating_sub(1), header.parent);
-        }
-    }
-    Some(keys)
+    let tips = chain.iter().flat_map(|(_, proposal)| &proposal.header.cut).map(get_batch_key);
+    let (keys, is_complete) = list_ancestor_batches(blocks, manifest, tips);
+    (keys, is_complete && block.height - chain.len() as u64 <= blocks.get_extent().final_height)
 }
 
-/// Returns the pending batches of the own lanes and of the chain of `state.prepared`, unless part of that is unreadable.
+/// Returns the pending batches that no readable proposal leads to, with their ancestors.
+fn list_hidden_batches(blocks: &BlockStore, manifest: &Manifest) -> BTreeSet<BatchKey> {
+    let read_proposal = |&(_, location): &(u64, Location)| {
+        borsh::from_slice::<Proposal>(&blocks.segments.read_record(location, RecordKind::Proposal)?).ok()
+    };
+    let tips = manifest.proposals.iter().filter_map(read_proposal).flat_map(|proposal| proposal.header.cut);
+    let ordered_keys = list_ancestor_batches(blocks, manifest, tips.map(|tip| get_batch_key(&tip))).0;
+    let hidden_keys = manifest.batches.keys().copied().filter(|key| !ordered_keys.contains(key));
+    list_ancestor_batches(blocks, manifest, hidden_keys).0
+}
+
+/// Returns the pending batches of the own lanes and of the chain of `state.prepared`. If part of that chain is unreadable, it
+/// adds those that damage may hide. Any other is ordered by a fork too, and is loaded by the peer that supplies that part.
 pub fn list_promised_batches(
     blocks: &BlockStore,
     manifest: &Manifest,
     state: &SigningState,
-) -> Option<BTreeSet<BatchKey>> {
-    let mut keys = match &state.prepared {
-        Some(prepared) => list_chain_batches(blocks, manifest, prepared.block)?,
-        None => BTreeSet::new(),
-    };
+) -> BTreeSet<BatchKey> {
+    let chain_batches =
+        state.prepared.as_ref().map(|prepared| list_chain_batches(blocks, manifest, prepared.block));
+    let (mut keys, is_complete) = chain_batches.unwrap_or((BTreeSet::new(), true));
+    if !is_complete {
+        keys.append(&mut list_hidden_batches(blocks, manifest));
+    }
     keys.extend(manifest.batches.keys().filter(|key| state.lane_tips.iter().any(|tip| tip.lane == key.0)));
-    Some(keys)
+    keys
 }
 
 /// Evicts old batches. `end_position` is the end of the log, and `state` is synced.
@@ -123,8 +150,8 @@ pub fn evict_batches(blocks: &BlockStore, manifest: &mut Manifest, state: &Signi
         return;
     }
     let prepared = state.prepared.as_ref();
-    let Some(exempt_keys) =
-        prepared.and_then(|prepared| list_chain_batches(blocks, manifest, prepared.block))
+    let Some((exempt_keys, true)) =
+        prepared.map(|prepared| list_chain_batches(blocks, manifest, prepared.block))
     else {
         return;
     };

@@ -14,10 +14,10 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use stockade_types::{Digest, HeightRanges};
+use stockade_types::{Digest, HeightRanges, is_bug_planted};
 
 use crate::{
-    ReadError, StorageError,
+    DiskUsage, ReadError, StorageError,
     block_store::BlockStore,
     disk,
     id_run::{IdEntry, Run, RunBuilder, RunCursor, RunError, RunFiles, RunShape},
@@ -256,11 +256,11 @@ impl IdIndex {
         self.replace_runs(&runs[..runs.partition_point(|run| run.shape.heights.end <= first_height)], None);
     }
 
-    /// Indexes uncovered heights and merges runs. Only one thread calls it.
+    /// Indexes uncovered heights and merges runs. Only one thread calls it. `get_usage` is the disk's current state.
     pub fn maintain_runs(
         &self,
         should_stop: &dyn Fn() -> bool,
-        should_stop_merge: &dyn Fn() -> bool,
+        get_usage: &dyn Fn() -> DiskUsage,
     ) -> Result<(), StorageError> {
         let extent = self.blocks.get_extent();
         let table = self.table.lock();
@@ -271,18 +271,33 @@ impl IdIndex {
             while table.shape.heights.end < heights.end && !should_stop() {
                 self.index_next_block(&mut table)?;
                 if table.shape.heights.is_empty() {
-                    self.merge_all_runs(should_stop_merge)?;
+                    self.merge_all_runs(should_stop, get_usage)?;
                 }
             }
             self.write_table(&mut table, heights.end)?;
         }
-        self.merge_all_runs(should_stop_merge)
+        self.merge_all_runs(should_stop, get_usage)
     }
 
-    fn merge_all_runs(&self, should_stop: &dyn Fn() -> bool) -> Result<(), StorageError> {
+    /// A merge writes a copy of its inputs, which must not take the reserve: unmerged runs only slow the lookups. It
+    /// leaves as much again for the log, and stops if space becomes low anyway.
+    fn merge_all_runs(
+        &self,
+        should_stop: &dyn Fn() -> bool,
+        get_usage: &dyn Fn() -> DiskUsage,
+    ) -> Result<(), StorageError> {
+        let should_stop = &|| should_stop() || get_usage().is_space_low;
         while !should_stop() {
-            let runs = self.runs.lock().clone();
-            let Some(inputs) = runs.windows(MERGE_WIDTH).find(|window| is_mergeable(window)) else { break };
+            let (runs, headroom_bytes) = (self.runs.lock().clone(), get_usage().headroom_bytes);
+            let has_space = |inputs: &[Arc<Run>]| {
+                inputs.iter().map(|run| run.file_bytes).sum::<u64>() <= headroom_bytes / 2
+                    || is_bug_planted("merge_takes_the_reserve")
+            };
+            let Some(inputs) =
+                runs.windows(MERGE_WIDTH).find(|inputs| is_mergeable(inputs) && has_space(inputs))
+            else {
+                break;
+            };
             self.merge_runs(inputs, should_stop)?;
             // An input that cannot be opened now waits for the next call.
             if inputs.iter().all(|input| self.is_listed(input)) {

@@ -54,9 +54,7 @@ impl Maintenance {
         })?;
         maintenance.spawn_periodic("storage-merge", shared, MERGE_INTERVAL, move |shared, should_stop| {
             shared.ids.delete_pruned_runs();
-            // A merge needs space for a copy of its inputs, so it waits or stops while space is low.
-            let should_pause = || should_stop() || shared.space.get_usage().is_space_low;
-            if let Err(error) = shared.ids.maintain_runs(should_stop, &should_pause) {
+            if let Err(error) = shared.ids.maintain_runs(should_stop, &|| shared.space.get_usage()) {
                 tracing::warn!(%error, "cannot maintain the message id index");
             }
         })?;

@@ -7,6 +7,7 @@
 //! Cost: a scan of the newest segment and a read of each block to replay, whatever the length of the history.
 
 use std::{
+    collections::BTreeSet,
     io,
     ops::{ControlFlow, RangeInclusive},
     sync::Arc,
@@ -26,6 +27,7 @@ use crate::{
     findings::AwaitedRepairs,
     gaps::RangeStart,
     height_index::HeightEntry,
+    manifest::BatchKey,
     manifest::Manifest,
     record::RecordKind,
     replay_start::{choose_replay_start, has_epoch_proofs, is_certified, read_checkpoint},
@@ -109,6 +111,7 @@ pub fn recover_log_with_snapshots(
 
     let (checkpoint, final_height) = choose_replay_start(blocks, &manifest, read_snapshot)?;
     blocks.disk.find_bad_sector()?;
+    let unordered_keys = BTreeSet::from_iter(manifest.batches.keys().copied());
     if final_height < stored_height {
         tracing::warn!(final_height, stored_height, "damage in the log sets the start back to final_height");
         restore_reverted_records(blocks, &segments, final_height, &mut manifest)?;
@@ -139,10 +142,13 @@ pub fn recover_log_with_snapshots(
         .filter_map(|stored| read_checkpoint(blocks, stored))
         .take(1)
         .collect();
-    let loads_all_batches =
-        config.loads_all_batches || blocks.disk.is_read_only || final_height < stored_height;
-    let limiting_state = signing_state.as_ref().filter(|_| !loads_all_batches);
-    let batches = read_pending_batches(blocks, config, &mut manifest, limiting_state);
+    let mut optional_keys = unordered_keys;
+    if config.loads_all_batches || blocks.disk.is_read_only {
+        optional_keys.clear();
+    } else if let Some(state) = &signing_state {
+        optional_keys = &optional_keys - &eviction::list_promised_batches(blocks, &manifest, state);
+    }
+    let batches = read_pending_batches(blocks, config, &mut manifest, &optional_keys);
     if let Some(path) = blocks.disk.find_bad_sector()? {
         if !signing_state.as_ref().is_some_and(|state| has_promised_records(blocks, &manifest, state)) {
             blocks.disk.check_reads()?;
@@ -361,16 +367,14 @@ fn publish_final_height(blocks: &BlockStore, final_height: u64) {
     });
 }
 
-/// Returns intact pending batches in the order of appending, and removes the damaged ones from `manifest`. Of those that
-/// `limiting_state` does not promise, it returns only the newest. The replica fetches any other if a block orders it.
+/// Returns intact pending batches in the order of appending, and removes the damaged ones from `manifest`. Of those in
+/// `optional_keys`, it returns only the newest. The replica fetches any other if a block orders it.
 fn read_pending_batches(
     blocks: &BlockStore,
     config: &StorageConfig,
     manifest: &mut Manifest,
-    limiting_state: Option<&SigningState>,
+    optional_keys: &BTreeSet<BatchKey>,
 ) -> Vec<Arc<Batch>> {
-    let promised_keys =
-        limiting_state.and_then(|state| eviction::list_promised_batches(blocks, manifest, state));
     let mut pending: Vec<_> = manifest.batches.iter().map(|(&key, &location)| (location, key)).collect();
     pending.sort_unstable();
     let (mut batches, mut unpromised_bytes) = (Vec::new(), 0);
@@ -382,7 +386,7 @@ fn read_pending_batches(
             manifest.batches.remove(&key);
             continue;
         };
-        let is_required = promised_keys.as_ref().is_none_or(|keys| keys.contains(&key));
+        let is_required = !optional_keys.contains(&key);
         unpromised_bytes += if is_required { 0 } else { batch.charge_bytes };
         if is_required || unpromised_bytes <= eviction::MAX_EVICTABLE_BYTES {
             batches.push(Arc::new(batch));

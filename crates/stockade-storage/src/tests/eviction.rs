@@ -151,7 +151,6 @@ fn start_reads_only_the_batches_that_the_declared_memory_counts() {
 }
 
 #[test]
-#[should_panic(expected = "exceeds the batches of two chains")]
 fn start_without_its_prepared_chain_reads_only_the_batches_that_the_declared_memory_counts() {
     let (history, directory) = (History::generate(1, 1), create_directory());
     let config = create_config(directory.path(), &history);
@@ -165,4 +164,21 @@ fn start_without_its_prepared_chain_reads_only_the_batches_that_the_declared_mem
         batch_count <= 2 * forks[0].batches.len(),
         "batch_count {batch_count} exceeds the batches of two chains"
     );
+}
+
+#[test]
+fn start_reads_the_old_batches_of_a_prepared_chain_whose_first_proposal_is_missing() {
+    let (history, directory) = (History::generate(1, 1), create_directory());
+    let config = create_config(directory.path(), &history);
+    let mut forks: Vec<_> = (0..4).map(|view| Fork::new(&history, LaneId(2), view)).collect();
+    let fixture = Fixture::open(&config).unwrap();
+    let first_proposal = forks[0].proposals.remove(0);
+    forks.iter().for_each(|fork| fork.append_to(&fixture));
+    forks[0].proposals.insert(0, first_proposal);
+    forks[0].sync_prepared(&fixture, 5);
+    drop(fixture);
+    let fixture = Fixture::open(&config).unwrap();
+    let batches = &fixture.recovered.batches;
+    assert!(forks[0].batches.iter().all(|batch| batches.contains(batch)));
+    assert!(batches.len() <= 2 * forks[0].batches.len(), "batch_count {}", batches.len());
 }

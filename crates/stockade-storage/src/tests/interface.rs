@@ -56,6 +56,28 @@ fn refuses_a_locked_foreign_or_newer_directory() {
 }
 
 #[test]
+fn merges_no_runs_whose_copy_would_take_the_reserve() {
+    let (history, directory) = (History::generate(9, 800), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let id_directory = directory.path().join("ids");
+    fs::remove_dir_all(&id_directory).unwrap();
+
+    // The maintenance threads of a directory without space leave the runs to this test.
+    let fixture = Fixture::open(&StorageConfig { max_disk_bytes: 1, ..config }).unwrap();
+    fixture.check_all_reads(&history);
+    let run_count = list_paths(&id_directory).len();
+    assert!(run_count >= 25, "run_count {run_count}");
+    let run_bytes =
+        list_paths(&id_directory).iter().map(|path| path.metadata().unwrap().len()).min().unwrap();
+    for (headroom_bytes, is_merged) in [(8 * run_bytes, false), (u64::MAX, true)] {
+        let usage = crate::DiskUsage { headroom_bytes, ..Default::default() };
+        fixture.reader.shared.ids.maintain_runs(&|| false, &|| usage).unwrap();
+        assert_eq!(list_paths(&id_directory).len() < run_count, is_merged, "headroom_bytes {headroom_bytes}");
+    }
+}
+
+#[test]
 fn reads_a_long_history_before_and_after_a_restart() {
     let (history, directory) = (History::generate(9, 800), create_directory());
     let config = create_config(directory.path(), &history);
