@@ -47,6 +47,12 @@ pub struct BlockStream {
 }
 
 impl Client {
+    /// Returns a count that grows while the proof of a block is extended, so that a call which has failed with
+    /// [`FailureKind::Unproven`] is worth repeating.
+    pub fn count_verified_summary_ranges(&self) -> u64 {
+        self.group.get_new_range_count()
+    }
+
     /// Streams the blocks at `heights` from `source`, which is a member or one of [`Self::list_followers`].
     pub async fn subscribe_blocks(
         &self,

@@ -2,25 +2,29 @@
 //!
 //! Invariant: a block has another copy only at a member that has answered, is not draining, states that the block is
 //! intact, and keeps it permanently if the replica does.
-//! If at most `f` members state a copy, each must supply a random sample of those blocks, with their proofs.
+//! If at most `f` members state a copy, each must supply those blocks, with their proofs; see [`CopyCheck`].
 //! A result needs `f + 1` such copies, which can sign it whatever becomes of its stored proofs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, pin::pin, time::Duration};
 
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use stockade_client::{Client, ErrorCode, FailureKind, ReplicaFailure};
 use stockade_node::HeldHistory;
 use stockade_types::{HeightRanges, MemberSet, ReplicaId};
 use tokio::{
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
+
+use crate::output::print_progress;
 
 /// A member that lacks a tenth of the blocks passes with a probability of 0.1%.
 const SAMPLE_BLOCK_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 4;
-/// For all attempts to read one block.
+/// For all attempts to read one block, or to extend its proof.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// A read of more blocks is announced, and outdates what the members have stated before it.
+pub const LONG_READ_BLOCKS: u64 = 1_024;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A further member's statement can make the samples unnecessary.
 const STATEMENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -129,6 +133,54 @@ pub fn get_min_result_copies(client: &Client) -> usize {
     client.get_epochs().get_newest().thresholds.one_honest
 }
 
+/// How the copies that at most `f` members state are checked. It is valid for one command.
+#[derive(Default)]
+pub struct CopyCheck {
+    /// Whether a random sample suffices, because a learner fetches the blocks before their holder leaves. It also suffices
+    /// for a member that does not answer, whose blocks are only assumed, and which no refusal would make readable.
+    pub has_learner: bool,
+    /// The blocks that each member has supplied, apart from the samples.
+    pub supplied_heights: BTreeMap<ReplicaId, HeightRanges>,
+}
+
+impl CopyCheck {
+    pub fn count_supplied_blocks(&self) -> u64 {
+        self.supplied_heights.values().map(HeightRanges::count_heights).sum()
+    }
+}
+
+/// The members' verified blocks.
+trait BlockSource {
+    /// Yields one item per block, until a failure.
+    fn stream_blocks(
+        &self,
+        holder: ReplicaId,
+        heights: RangeInclusive<u64>,
+    ) -> impl Stream<Item = Result<(), ReplicaFailure>>;
+
+    /// See [`Client::count_verified_summary_ranges`].
+    fn count_verified_summary_ranges(&self) -> u64;
+}
+
+impl BlockSource for Client {
+    fn stream_blocks(
+        &self,
+        holder: ReplicaId,
+        heights: RangeInclusive<u64>,
+    ) -> impl Stream<Item = Result<(), ReplicaFailure>> {
+        let receive_blocks = |blocks| {
+            stream::try_unfold(blocks, async |mut blocks: stockade_client::BlockStream| {
+                blocks.receive_block().await.map(|_| Some(((), blocks)))
+            })
+        };
+        self.subscribe_blocks(holder, heights).map_ok(receive_blocks).try_flatten_stream()
+    }
+
+    fn count_verified_summary_ranges(&self) -> u64 {
+        Client::count_verified_summary_ranges(self)
+    }
+}
+
 /// What the other members hold.
 #[derive(Default)]
 pub struct Copies {
@@ -184,26 +236,33 @@ impl Copies {
             .any(|&holder| !self.list_doubtful_heights(holder, members, one_honest).is_empty())
     }
 
-    /// `read_block` fetches and verifies the block at a height from one member.
-    async fn check_statements<F: Future<Output = Result<(), ReplicaFailure>>>(
+    async fn check_statements(
         &mut self,
         members: &[HeldHistory],
         one_honest: usize,
-        read_block: impl Fn(ReplicaId, u64) -> F,
+        check: &mut CopyCheck,
+        source: &impl BlockSource,
     ) {
+        let is_read_completely = |member: &&HeldHistory| {
+            !check.has_learner && member.held_ranges.get_last_height() != Some(u64::MAX)
+        };
+        let answering_members = Vec::from_iter(members.iter().filter(is_read_completely).cloned());
         for holder in Vec::from_iter(self.histories.keys().copied()) {
             let heights = self.list_doubtful_heights(holder, members, one_honest);
             if heights.is_empty() {
                 continue;
             }
+            let required_heights = self.list_doubtful_heights(holder, &answering_members, one_honest);
             self.checked_members.insert(holder);
-            let read_sample = |height| {
-                let read_block = &read_block;
-                retry_read(move || read_block(holder, height)).map_err(move |cause| (height, cause))
-            };
-            let reads =
-                stream::iter(draw_sample(&heights)).map(read_sample).buffer_unordered(MAX_CONCURRENT_READS);
-            if let Err((height, cause)) = reads.try_collect::<()>().await {
+            // The sample comes first, so that a copy with a large gap is refused at once.
+            let supplied_heights = check.supplied_heights.entry(holder).or_default();
+            let sample = draw_sample(&heights.compute_difference(supplied_heights));
+            let reads = stream::iter(sample).map(|height| read_blocks(source, holder, height..=height));
+            let mut outcome = reads.buffer_unordered(MAX_CONCURRENT_READS).try_collect::<()>().await;
+            if outcome.is_ok() {
+                outcome = read_remaining_blocks(source, holder, &required_heights, supplied_heights).await;
+            }
+            if let Err((height, cause)) = outcome {
                 self.failures += &format!(
                     ". Replica {holder} states a copy, but has not supplied block {height}: {cause}"
                 );
@@ -231,14 +290,35 @@ fn draw_sample(heights: &HeightRanges) -> Vec<u64> {
     sample
 }
 
-async fn read_block(client: Client, holder: ReplicaId, height: u64) -> Result<(), ReplicaFailure> {
-    client.subscribe_blocks(holder, height..=height).await?.receive_block().await.map(drop)
+/// Adds to `supplied_heights` until it has all of `heights`. It uses one stream, since a member may allow only one.
+async fn read_remaining_blocks(
+    source: &impl BlockSource,
+    holder: ReplicaId,
+    heights: &HeightRanges,
+    supplied_heights: &mut HeightRanges,
+) -> Result<(), (u64, String)> {
+    let heights = heights.compute_difference(supplied_heights);
+    if heights.count_heights() > LONG_READ_BLOCKS {
+        print_progress(format_args!(
+            "Reading the blocks {heights} from replica {holder}, since at most f members state a copy of them"
+        ));
+    }
+    for range in heights.iter_ranges() {
+        let outcome = read_blocks(source, holder, range.clone()).await;
+        let last_height = outcome.as_ref().map_or_else(|(height, _)| height - 1, |()| *range.end());
+        supplied_heights.insert_range(*range.start()..=last_height);
+        outcome?;
+    }
+    Ok(())
 }
 
-/// Repeats `read` after each failure that says nothing about the holder's disk, for up to [`READ_TIMEOUT`].
-async fn retry_read<F: Future<Output = Result<(), ReplicaFailure>>>(
-    read: impl Fn() -> F,
-) -> Result<(), String> {
+/// Continues after each failure that says nothing about the holder's disk, until no block and no part of a proof has
+/// arrived for [`READ_TIMEOUT`]. An error has the first height that is missing.
+async fn read_blocks(
+    source: &impl BlockSource,
+    holder: ReplicaId,
+    heights: RangeInclusive<u64>,
+) -> Result<(), (u64, String)> {
     let is_transient = |failure: &ReplicaFailure| {
         matches!(
             failure.kind,
@@ -247,23 +327,37 @@ async fn retry_read<F: Future<Output = Result<(), ReplicaFailure>>>(
                 | FailureKind::Timeout
         ) && !stockade_types::is_bug_planted("transient_failure_denies_a_copy")
     };
+    let ((mut height, last_height), mut deadline) = (heights.into_inner(), Instant::now() + READ_TIMEOUT);
     let mut cause = format!("no answer within {READ_TIMEOUT:?}");
-    let attempts = async {
-        loop {
-            match read().await {
-                Err(failure) if is_transient(&failure) => {
-                    cause = format!("{} (retried for {READ_TIMEOUT:?})", failure.detail)
-                }
-                outcome => return outcome.map_err(|failure| failure.detail.to_string()),
+    loop {
+        let range_count = source.count_verified_summary_ranges();
+        let mut blocks = pin!(source.stream_blocks(holder, height..=last_height));
+        let failure = loop {
+            match timeout_at(deadline, blocks.next()).await {
+                Ok(Some(Ok(()))) if height == last_height => return Ok(()),
+                Ok(Some(Ok(()))) => (height, deadline) = (height + 1, Instant::now() + READ_TIMEOUT),
+                Ok(Some(Err(failure))) => break failure,
+                Ok(None) | Err(_) => return Err((height, cause)),
             }
+        };
+        if failure.kind == FailureKind::Unproven && source.count_verified_summary_ranges() > range_count {
+            deadline = Instant::now() + READ_TIMEOUT;
+        } else if is_transient(&failure) && Instant::now() < deadline {
+            cause = format!("{} (retried for {READ_TIMEOUT:?})", failure.detail);
             sleep(RETRY_DELAY).await;
+        } else {
+            return Err((height, failure.detail.to_string()));
         }
-    };
-    timeout(READ_TIMEOUT, attempts).await.unwrap_or(Err(cause))
+    }
 }
 
 /// Asks `replicas` for their histories, and stops once those leave no sole range and no needed result at any of `members`.
-pub async fn fetch_copies(client: &Client, replicas: MemberSet, members: &[HeldHistory]) -> Copies {
+pub async fn fetch_copies(
+    client: &Client,
+    replicas: MemberSet,
+    members: &[HeldHistory],
+    check: &mut CopyCheck,
+) -> Copies {
     let start_fetch = |replica| {
         let fetch = fetch_history(client.clone(), replica);
         async move { Some((replica, fetch.await?)) }
@@ -283,13 +377,7 @@ pub async fn fetch_copies(client: &Client, replicas: MemberSet, members: &[HeldH
         };
         match answer {
             Some(answer) => copies.histories.extend(answer.ok().flatten()),
-            None if is_doubtful => {
-                copies
-                    .check_statements(members, one_honest, |holder, height| {
-                        read_block(client.clone(), holder, height)
-                    })
-                    .await
-            }
+            None if is_doubtful => copies.check_statements(members, one_honest, check, client).await,
             None => return copies,
         }
     }
@@ -385,6 +473,95 @@ mod tests {
         }
     }
 
+    /// Reads one block with its function. Each [`FailureKind::Unproven`] extends a proof, until the count is used up.
+    struct MockSource<F>(F, std::cell::Cell<u64>);
+
+    impl<F: Fn(ReplicaId, u64) -> R, R: Future<Output = Result<(), ReplicaFailure>>> BlockSource
+        for MockSource<F>
+    {
+        fn stream_blocks(
+            &self,
+            holder: ReplicaId,
+            heights: RangeInclusive<u64>,
+        ) -> impl Stream<Item = Result<(), ReplicaFailure>> {
+            stream::iter(heights).then(move |height| (self.0)(holder, height)).inspect_err(|failure| {
+                self.1.update(|count| count.saturating_sub((failure.kind == FailureKind::Unproven).into()))
+            })
+        }
+
+        fn count_verified_summary_ranges(&self) -> u64 {
+            u64::MAX - self.1.get()
+        }
+    }
+
+    /// Like `check_statements` for a change with a learner, which reads only the sample.
+    async fn check_sample<R: Future<Output = Result<(), ReplicaFailure>>>(
+        copies: &mut Copies,
+        members: &[HeldHistory],
+        read_block: impl Fn(ReplicaId, u64) -> R,
+    ) {
+        let mut check = CopyCheck { has_learner: true, ..CopyCheck::default() };
+        copies.check_statements(members, 2, &mut check, &MockSource(read_block, 0.into())).await
+    }
+
+    /// Returns the failures of one holder that states all blocks of `member`.
+    async fn check_holder(member: HeldHistory, check: &mut CopyCheck, source: &impl BlockSource) -> String {
+        let histories = [(ReplicaId::from_index(0), create_history(&json!({})))].into();
+        let mut copies = Copies { histories, ..Copies::default() };
+        copies.check_statements(&[member], 2, check, source).await;
+        copies.failures
+    }
+
+    #[tokio::test]
+    async fn copy_that_lacks_one_block_does_not_release_the_only_archive() {
+        let (missing_height, read_count) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
+        let read_block = |_, height| {
+            read_count.update(|count| count + 1);
+            let failure = create_failure(FailureKind::Refused(ErrorCode::Pruned));
+            std::future::ready(if height == missing_height.get() { Err(failure) } else { Ok(()) })
+        };
+        let (source, member) = (MockSource(read_block, 0.into()), create_history(&json!({})));
+        for height in [2, 777, 1_500, 2_000] {
+            missing_height.set(height);
+            let failures = check_holder(member.clone(), &mut CopyCheck::default(), &source).await;
+            assert!(
+                failures.contains(&format!("has not supplied block {height}:")),
+                "height={height}: {failures}"
+            );
+        }
+
+        let mut check = CopyCheck::default();
+        missing_height.set(0);
+        for (member, expected_count) in [
+            (create_complete_archive(), SAMPLE_BLOCK_COUNT),
+            (member.clone(), SAMPLE_BLOCK_COUNT + 2_000),
+            (member, 0),
+        ] {
+            read_count.set(0);
+            assert_eq!(check_holder(member, &mut check, &source).await, "");
+            assert_eq!(read_count.get(), expected_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn proof_may_exceed_the_timeout_while_it_advances() {
+        const ATTEMPT_COUNT: u64 = 20;
+        for advancing_count in [ATTEMPT_COUNT, ATTEMPT_COUNT - 1] {
+            let attempt_count = std::cell::Cell::new(0);
+            let read_block = |_, height| {
+                attempt_count.update(|count| count + u64::from(height == 1));
+                let is_unproven = height == 1 && attempt_count.get() <= ATTEMPT_COUNT;
+                async move {
+                    sleep(READ_TIMEOUT / 3).await;
+                    if is_unproven { Err(create_failure(FailureKind::Unproven)) } else { Ok(()) }
+                }
+            };
+            let source = MockSource(read_block, advancing_count.into());
+            let failures = check_holder(create_history(&json!({})), &mut CopyCheck::default(), &source).await;
+            assert_eq!(failures.is_empty(), advancing_count == ATTEMPT_COUNT, "{failures}");
+        }
+    }
+
     /// Returns the sole ranges of an archive, and the number of blocks read. Of `others`, only the first can supply blocks
     /// below height 1,900.
     async fn check_copies(others: &[Value]) -> (String, usize) {
@@ -400,7 +577,7 @@ mod tests {
             )
         };
         while copies.has_doubtful_heights(&members, 2) {
-            copies.check_statements(&members, 2, read_block).await;
+            check_sample(&mut copies, &members, read_block).await;
         }
         (list_sole_ranges(&members[0], copies.histories.values()).to_string(), read_count.get())
     }
@@ -423,7 +600,7 @@ mod tests {
             let kind = kinds.get(read_count.replace(read_count.get() + 1));
             std::future::ready(kind.copied().map(create_failure).map_or(Ok(()), Err))
         };
-        copies.check_statements(&members, 2, read_block).await;
+        check_sample(&mut copies, &members, read_block).await;
         assert_eq!((copies.failures.as_str(), read_count.get()), ("", SAMPLE_BLOCK_COUNT + kinds.len()));
         assert!(list_sole_ranges(&members[0], copies.histories.values()).is_empty());
     }

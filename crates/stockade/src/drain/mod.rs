@@ -30,7 +30,7 @@ use crate::{
     client::{TlsOptions, block_on, parse_seconds},
     group_update::read_stored_epochs,
     output::{OutputFormat, format_ids},
-    sole_ranges::{Copies, fetch_copies, list_sole_ranges},
+    sole_ranges::{Copies, CopyCheck, LONG_READ_BLOCKS, fetch_copies, list_sole_ranges},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -58,7 +58,7 @@ pub struct DrainArguments {
     /// f + 1 others have; for an archive, only other archives count
     #[arg(long, conflicts_with = "undo")]
     discard_disk: bool,
-    /// How long to wait
+    /// How long to wait. Reading a copy for --discard-disk can take longer, while its blocks keep arriving
     #[arg(long, value_name = "S", default_value = "30", value_parser = parse_seconds)]
     timeout_s: Duration,
     #[command(flatten)]
@@ -86,6 +86,9 @@ struct DrainResult {
     /// See [`Copies::failures`].
     #[serde(skip)]
     copy_failures: String,
+    /// The members whose copies were read, because at most `f` members state them.
+    #[serde(skip)]
+    read_holders: Vec<ReplicaId>,
     /// See [`check_removed_replica`]. `None` for a member.
     #[serde(skip)]
     dependent_archives: Option<Vec<ReplicaId>>,
@@ -164,7 +167,7 @@ impl DrainCommand {
     async fn query_members(
         &self,
         result: &mut DrainResult,
-        result_check: &mut ResultCheck,
+        (copy_check, result_check): &mut (CopyCheck, ResultCheck),
         is_unlinked: bool,
     ) -> anyhow::Result<()> {
         let epochs = GroupFile::read_from(&self.config.group_file)?.epochs;
@@ -182,8 +185,10 @@ impl DrainCommand {
             let others = membership.epoch.members.iter().filter(|member| member.public_key != public_key);
             let others: MemberSet = others.map(|member| member.replica).collect();
             let Copies { histories, failures, .. } =
-                &fetch_copies(&client, others, std::slice::from_ref(&history)).await;
+                &fetch_copies(&client, others, std::slice::from_ref(&history), copy_check).await;
             result.copy_failures.clone_from(failures);
+            let supplied = copy_check.supplied_heights.iter().filter(|(_, heights)| !heights.is_empty());
+            result.read_holders = supplied.map(|(&holder, _)| holder).collect();
             result.sole_ranges = Some(list_sole_ranges(&history, histories.values()));
             let own_id = (membership.members - others).iter().next();
             let copies = MemberCopies { client: &client, own_id, others, histories };
@@ -205,10 +210,10 @@ impl DrainCommand {
         is_interrupted: &mut dyn FnMut() -> bool,
     ) -> anyhow::Result<DrainResult> {
         let DrainArguments { undo, min_spare_votes, discard_disk, timeout_s, .. } = self.arguments;
-        let deadline = Instant::now() + timeout_s;
+        let mut deadline = Instant::now() + timeout_s;
         self.set_draining(!undo)?;
         let (mut drain_height, mut is_yielding, mut poll_interval) = (None, false, POLL_INTERVAL);
-        let mut result_check = ResultCheck::default();
+        let mut checks = <(CopyCheck, ResultCheck)>::default();
         loop {
             std::thread::sleep(poll_interval);
             let mut report: DrainReport = self.call_replica(AdminRequest::GetDrainReport)?;
@@ -242,13 +247,32 @@ impl DrainCommand {
                 unprovable_results: HeightRanges::default(),
                 answer_count: 0,
                 copy_failures: String::new(),
+                read_holders: Vec::new(),
                 dependent_archives: None,
             };
             if is_unlinked || discard_disk {
-                block_on(self.query_members(&mut result, &mut result_check, is_unlinked))?;
+                let (started_at, supplied_count) = (Instant::now(), checks.0.count_supplied_blocks());
+                // Reading a copy takes as long as its size needs.
+                let wait_for_signal = async {
+                    while !is_interrupted() {
+                        tokio::time::sleep(POLL_INTERVAL).await;
+                    }
+                    bail!("interrupted while the members were asked")
+                };
+                block_on(async {
+                    tokio::select! {
+                        outcome = self.query_members(&mut result, &mut checks, is_unlinked) => outcome,
+                        outcome = wait_for_signal => outcome,
+                    }
+                })?;
+                // The observations from before a long read are outdated.
+                if checks.0.count_supplied_blocks() - supplied_count > LONG_READ_BLOCKS {
+                    deadline += started_at.elapsed();
+                    continue;
+                }
             }
             if !result.report.is_draining {
-                result_check = ResultCheck::default();
+                checks = Default::default();
             }
             poll_interval = if is_unlinked || discard_disk { API_POLL_INTERVAL } else { POLL_INTERVAL };
             result.is_safe_to_stop = result.list_obstacles(min_spare_votes).is_empty();
@@ -300,6 +324,14 @@ impl DrainCommand {
             }
             (None, false) => "",
         };
+        let mut disk_advice = disk_advice.to_owned();
+        disk_advice.extend((!result.read_holders.is_empty()).then(|| {
+            format!(
+                "\nAt most f members keep some of its blocks (replicas {}), and each has supplied them. Keep a backup until \
+                 the new disk has them, unless you trust one of those members",
+                format_ids(&result.read_holders)
+            )
+        }));
         let outcome = match (undo, is_draining) {
             (true, false) => Ok(format!("replica {replica} is no longer draining")),
             (true, true) => Err(format!("replica {replica} is still draining")),

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use crate::{
     output::format_replicas,
     sole_ranges::{
-        Copies, create_complete_archive, fetch_copies, fetch_history, get_min_result_copies,
+        Copies, CopyCheck, create_complete_archive, fetch_copies, fetch_history, get_min_result_copies,
         list_needed_results, list_sole_ranges,
     },
 };
@@ -40,8 +40,13 @@ pub async fn check_history(
     let assume_history =
         |answer: &Option<HeldHistory>| answer.clone().unwrap_or_else(create_complete_archive);
     let histories: Vec<_> = answers.iter().map(|(_, answer)| assume_history(answer)).collect();
-    let Copies { histories: copies, failures, .. } =
-        fetch_copies(client, members - departing, &histories).await;
+    let Copies { histories: copies, failures, .. } = fetch_copies(
+        client,
+        members - departing,
+        &histories,
+        &mut CopyCheck { has_learner, ..CopyCheck::default() },
+    )
+    .await;
 
     let (mut warnings, mut unreachable) = (Vec::new(), Vec::new());
     for ((replica, answer), history) in answers.iter().zip(&histories) {
