@@ -50,7 +50,7 @@ pub use document::replace_file;
 pub use error::UnverifiedPart;
 pub use error::{BackupPart, RecoveryError};
 pub use executor::LogExecutor;
-pub use member::{LocalMember, adopt_key, read_held_ranges};
+pub use member::{LocalMember, adopt_key, list_unreadable_heights, read_held_ranges};
 pub use merge::{merge_backups, merge_with_stateless_backups};
 pub use output_directory::{mark_backup_complete, mark_backup_incomplete};
 pub use plan::{Plan, PlanOptions, create_plan, select_backup};

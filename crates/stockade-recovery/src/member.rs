@@ -62,6 +62,18 @@ pub fn read_held_ranges(storage: &StorageConfig) -> Result<HeightRanges, Recover
     Ok(LockedDisk::open(storage)?.storage.reader.get_held_ranges())
 }
 
+/// Returns those of `heights` whose messages the log of a stopped replica or follower lacks, or has damaged.
+pub fn list_unreadable_heights(
+    storage: &StorageConfig,
+    heights: &HeightRanges,
+) -> Result<HeightRanges, RecoveryError> {
+    let disk = LockedDisk::open(storage)?;
+    let reader = &disk.storage.reader;
+    let held_heights = heights.compute_intersection(&reader.get_held_ranges());
+    let is_intact = |&height: &u64| reader.read_messages(height, 0..usize::MAX, usize::MAX).is_ok();
+    Ok(heights.compute_difference(&held_heights.iter_ranges().flatten().filter(is_intact).collect()))
+}
+
 /// Lets the data directory of the member's former key vote with the key of the newest known epoch. Returns `false` if
 /// the directory already belongs to that key.
 pub fn adopt_key(member: &LocalMember) -> Result<bool, RecoveryError> {

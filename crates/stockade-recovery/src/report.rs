@@ -91,6 +91,13 @@ pub struct BackupReport {
 }
 
 impl BackupReport {
+    /// Returns the held heights that the backup cannot supply: the damaged ones, and the uncertified ones if those have messages.
+    pub fn list_unusable_heights(&self) -> HeightRanges {
+        let uncertified =
+            self.uncertified_ranges.iter_ranges().filter(|_| self.uncertified_message_count > 0);
+        self.damaged_heights.iter().cloned().chain(uncertified).collect()
+    }
+
     /// Returns the heights up to the certified one whose blocks are absent or damaged.
     pub(crate) fn list_missing_heights(&self) -> HeightRanges {
         HeightRanges::from(1..=self.certified_height).compute_difference(&self.verified_ranges)

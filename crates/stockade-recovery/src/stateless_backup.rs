@@ -18,6 +18,18 @@ pub struct StatelessBackup {
 }
 
 impl StatelessBackup {
+    /// Reads every block, and returns the held heights whose messages are unreadable.
+    pub fn list_damaged_heights(&self) -> HeightRanges {
+        let reader = &self.backup.reader;
+        let is_damaged = |&height: &u64| {
+            matches!(
+                reader.read_messages(height, 0..usize::MAX, usize::MAX),
+                Err(stockade_storage::ReadError::Damaged { .. })
+            )
+        };
+        reader.get_held_ranges().iter_ranges().flatten().filter(is_damaged).collect()
+    }
+
     /// See [`Backup::get_directory`].
     pub fn get_directory(&self) -> &Path {
         self.backup.get_directory()

@@ -11,11 +11,11 @@ use serde_json::json;
 use stockade_node::{FollowerSettings, NodeConfig, read_key_file};
 use stockade_recovery::{
     Backup, BackupReport, LocalMember, OpenedBackup, RestoreReport, ResultReport, UnverifiedPolicy,
-    create_backup, create_follower_backup, describe_losses, mark_backup_complete, mark_backup_incomplete,
-    read_held_ranges, restore_stateless_backup, restore_with_policy,
+    create_backup, create_follower_backup, describe_losses, list_unreadable_heights, mark_backup_complete,
+    mark_backup_incomplete, read_held_ranges, restore_stateless_backup, restore_with_policy,
 };
 use stockade_storage::StorageConfig;
-use stockade_types::{EpochChain, GroupFile, PublicKey};
+use stockade_types::{EpochChain, GroupFile, HeightRanges, PublicKey};
 
 use crate::{
     files::lock_output_directory,
@@ -159,18 +159,10 @@ pub fn format_time(timestamp_ms: u64) -> String {
         })
 }
 
-/// Returns `None` for an intact backup.
-pub fn describe_damage(report: &BackupReport) -> Option<String> {
-    let ranges = report
-        .damaged_heights
-        .iter()
-        .map(|heights| format!("blocks {} to {}", heights.start(), heights.end()));
+/// Returns one phrase for each damaged part of a backup, other than its blocks and its results.
+pub fn list_damaged_state(report: &BackupReport) -> Vec<String> {
     let snapshots =
         report.damaged_snapshot_heights.iter().map(|height| format!("the snapshot at height {height}"));
-    let rebuilt = report
-        .rebuilt_heights
-        .iter()
-        .map(|height| format!("the record of block {height} (a restore rebuilds it)"));
     let missing = report.lacks_snapshot.then(|| {
         format!(
             "the service's state (no intact, certified snapshot covers the pruned blocks below height {})",
@@ -186,18 +178,31 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
             report.certified_height
         )
     });
-    let block_count = report.contents.damaged_result_block_count;
     let certificates = (report.unsyncable_block_count > 0).then(|| {
         format!("the certificates of {} blocks (no replica can fetch them)", report.unsyncable_block_count)
     });
+    certificates.into_iter().chain(start).chain(end).chain(snapshots).chain(missing).collect()
+}
+
+pub fn describe_lost_blocks(heights: &HeightRanges) -> Option<String> {
+    (!heights.is_empty()).then(|| format!("an intact, certified copy of the blocks {heights}"))
+}
+
+/// Returns `None` for an intact backup.
+pub fn describe_damage(report: &BackupReport) -> Option<String> {
+    let ranges = report
+        .damaged_heights
+        .iter()
+        .map(|heights| format!("blocks {} to {}", heights.start(), heights.end()));
+    let rebuilt = report
+        .rebuilt_heights
+        .iter()
+        .map(|height| format!("the record of block {height} (a restore rebuilds it)"));
+    let block_count = report.contents.damaged_result_block_count;
     Some(
         ranges
-            .chain(certificates)
-            .chain(start)
-            .chain(end)
             .chain(rebuilt)
-            .chain(snapshots)
-            .chain(missing)
+            .chain(list_damaged_state(report))
             .chain((block_count > 0).then(|| format!("the results of {block_count} blocks")))
             .chain(describe_losses(&report.contents.lost_results, &report.contents.missing_files))
             .collect::<Vec<_>>()
@@ -336,17 +341,20 @@ fn read_target(
     Ok(RestoreTarget { storage, retention_s, known_epochs })
 }
 
+/// Also returns the heights that the backup cannot supply, and its damaged state.
 fn restore_target(
     target: &RestoreTarget,
     directory: &Path,
     allows_pruned: bool,
     policy: UnverifiedPolicy,
-) -> anyhow::Result<RestoreReport> {
+) -> anyhow::Result<(RestoreReport, HeightRanges, Vec<String>)> {
     let opened = OpenedBackup::open(directory, &target.known_epochs);
     let backup = match opened.with_context(|| format!("--backup {}", directory.display()))? {
         OpenedBackup::Usable(backup) => backup,
         OpenedBackup::Stateless(backup) => {
-            return Ok(restore_stateless_backup(backup, &target.storage, target.retention_s, policy)?);
+            let damaged_heights = backup.list_damaged_heights();
+            let restored = restore_stateless_backup(backup, &target.storage, target.retention_s, policy)?;
+            return Ok((restored, damaged_heights, Vec::new()));
         }
     };
     let report = backup.verify()?;
@@ -365,7 +373,8 @@ fn restore_target(
          start the replica on an empty directory while a member with the complete history runs. \
          --allow-pruned accepts the gap"
     );
-    Ok(restore_with_policy(&backup, &target.storage, target.retention_s, policy)?)
+    let restored = restore_with_policy(&backup, &target.storage, target.retention_s, policy)?;
+    Ok((restored, report.list_unusable_heights(), list_damaged_state(&report)))
 }
 
 fn print_restore_report(
@@ -437,9 +446,14 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
         } => {
             let target = read_target(config.as_deref(), data_directory.zip(group))?;
             let policy = select_unverified_policy(allow_unverified_state);
-            let report = restore_target(&target, &backup, allow_pruned, policy)?;
+            let (report, unusable_heights, damaged_state) =
+                restore_target(&target, &backup, allow_pruned, policy)?;
             print_restore_report(&target.storage.directory, &report, format)?;
-            let losses = describe_losses(&report.results.lost_results, &report.missing_files);
+            let lost_heights = list_unreadable_heights(&target.storage, &unusable_heights)?;
+            let mut losses = Vec::from_iter(describe_lost_blocks(&lost_heights));
+            // A directory with a log keeps its own state.
+            losses.extend(damaged_state.into_iter().filter(|_| report.was_empty));
+            losses.extend(describe_losses(&report.results.lost_results, &report.missing_files));
             ensure!(
                 losses.is_empty(),
                 "backup {} lacks {}. The rest is restored, and the replica can start; repeat the restore with another \

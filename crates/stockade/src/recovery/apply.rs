@@ -2,15 +2,17 @@
 
 use std::{fs, path::Path};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_node::ABANDONED_FILE;
-use stockade_recovery::{ApplyOutcome, apply_plan_with_report, describe_losses};
+use stockade_recovery::{ApplyOutcome, apply_plan_with_report, describe_losses, list_unreadable_heights};
 use stockade_types::{EpochChain, HeightRanges};
 
 use super::{PlanFiles, report::describe_loss};
 use crate::{
-    backup::{describe_damage, describe_omitted_results, load_member},
+    backup::{
+        describe_damage, describe_lost_blocks, describe_omitted_results, list_damaged_state, load_member,
+    },
     group_update::store_recovered_epochs,
 };
 
@@ -96,5 +98,18 @@ pub fn run_apply(
     result["held_ranges"] = json!(held_ranges);
     (result["omitted_results"], result["lost_results"]) =
         (json!(results.omitted_results), json!(results.lost_results));
-    files.format.print_result(&result, notes + &text)
+    files.format.print_result(&result, notes + &text)?;
+    let damaged_heights = backup_report.damaged_heights.iter().cloned().collect();
+    let mut losses =
+        Vec::from_iter(describe_lost_blocks(&list_unreadable_heights(&member.storage, &damaged_heights)?));
+    losses.extend(list_damaged_state(&backup_report));
+    losses.extend(describe_losses(&results.lost_results, &backup_report.contents.missing_files));
+    ensure!(
+        losses.is_empty(),
+        "backup {} lacks {}. The rest of the plan is applied, and the replica can start; run `backup restore` with another \
+         copy or backup unless the members have what it lacks",
+        files.backup.display(),
+        losses.join(", ")
+    );
+    Ok(())
 }

@@ -55,6 +55,9 @@ enum RecoveryCommand {
         /// complete one. That plan must have been destroyed
         #[arg(long)]
         force: bool,
+        /// Do not ask the member with this api_address for a later recovery, because it is hostile and cannot be stopped
+        #[arg(long, value_name = "ADDRESS")]
+        ignore_address: Vec<String>,
         #[command(flatten)]
         tls: TlsOptions,
     },
@@ -113,7 +116,9 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
         RecoveryCommand::Show { group, files } => {
             report::print_recovery(&files.resume_recovery(&group.read_epochs()?)?.1, files.format)
         }
-        RecoveryCommand::Sign { config, files, force, tls } => sign::run_sign(&config, &files, force, &tls),
+        RecoveryCommand::Sign { config, files, force, ignore_address, tls } => {
+            sign::run_sign(&config, &files, force, &ignore_address, &tls)
+        }
         RecoveryCommand::Merge { group, files, copies } => {
             sign::run_merge(&group.read_epochs()?, &files, &copies)
         }

@@ -11,13 +11,16 @@ use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use stockade_recovery::{
     Backup, OpenedBackup, PlanOptions, Recovery, RecoveryError, StatelessBackup, UnverifiedPart, create_plan,
-    merge_with_stateless_backups, select_backup,
+    describe_losses, merge_with_stateless_backups, select_backup,
 };
 use stockade_types::{Change, EpochChain, HeightRanges};
 
 use super::report::describe_recovery;
 use crate::{
-    backup::{describe_damage, describe_retired_keys, fill_backup_directory, select_unverified_policy},
+    backup::{
+        describe_damage, describe_lost_blocks, describe_retired_keys, fill_backup_directory,
+        list_damaged_state, select_unverified_policy,
+    },
     member::ChangeOptions,
     options::GroupOption,
     output::{OutputFormat, print_progress},
@@ -138,6 +141,32 @@ fn list_omissions(
     Ok(omissions)
 }
 
+/// Returns one phrase for each part that damage has taken from the inputs, and that the recovery from `kept` lacks.
+/// `action` accepts the loss of blocks and snapshots.
+fn list_losses(
+    backups: &[Backup],
+    stateless_backups: &[StatelessBackup],
+    kept: &Backup,
+    action: Option<DamageAction>,
+) -> Result<Vec<String>, RecoveryError> {
+    let kept_report = kept.verify()?;
+    let mut heights = HeightRanges::default();
+    let mut lost_results = kept_report.contents.lost_results.clone();
+    for backup in backups.iter().chain([kept]) {
+        let report = backup.verify()?;
+        heights.extend(report.damaged_heights);
+        lost_results.add_loss(&stockade_results::ResultLoss {
+            root_files: BTreeSet::new(),
+            ..report.contents.lost_results
+        });
+    }
+    stateless_backups.iter().for_each(|backup| heights.extend(backup.list_damaged_heights().iter_ranges()));
+    lost_results.remove_held_results(&kept_report.contents.result_indexes);
+    let blocks = describe_lost_blocks(&heights.compute_difference(&kept_report.verified_ranges));
+    let unaccepted = blocks.into_iter().chain(list_damaged_state(&kept_report)).filter(|_| action.is_none());
+    Ok(unaccepted.chain(describe_losses(&lost_results, &kept_report.contents.missing_files)).collect())
+}
+
 fn describe_plan(
     recovery: &Recovery,
     backup: &Backup,
@@ -183,12 +212,12 @@ fn describe_plan(
     Ok((result, lines.join("\n")))
 }
 
-/// Writes the plan, and the merged and the truncated backup if it needs them. Returns the command's result.
+/// Writes the plan, and the merged and the truncated backup if it needs them. Returns the command's result, and [`list_losses`].
 fn write_plan(
     arguments: PlanArguments,
     merged_directory: &Path,
     truncated_directory: &Path,
-) -> anyhow::Result<(Value, String)> {
+) -> anyhow::Result<((Value, String), Vec<String>)> {
     let epochs = arguments.group.read_epochs()?;
     let (mut backups, stateless_backups) = open_backups(&arguments.backups, &epochs)?;
     let member_count = backups.len();
@@ -215,16 +244,25 @@ fn write_plan(
     let kept_height = recovery.build_report().kept_height;
     let omissions = list_omissions(options.member_backups, &stateless_backups, backup, kept_height)?;
     let description = describe_plan(&recovery, backup, &omissions)?;
+    let losses = list_losses(options.member_backups, &stateless_backups, backup, arguments.damaged_blocks)?;
     recovery.get_plan().write_to(&arguments.plan)?;
-    Ok(description)
+    Ok((description, losses))
 }
 
 pub fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
-    let (path, format) = (&arguments.plan, arguments.format);
+    let (path, format) = (arguments.plan.clone(), arguments.format);
     ensure!(!path.exists(), "--plan {} already exists, and is not overwritten", path.display());
     let [merged, truncated] = ["backup", "truncated"].map(|extension| path.with_added_extension(extension));
-    let (result, text) = fill_backup_directory(&merged, || {
+    let ((result, text), losses) = fill_backup_directory(&merged, || {
         fill_backup_directory(&truncated, || write_plan(arguments, &merged, &truncated))
     })?;
-    format.print_result(&result, text)
+    format.print_result(&result, text)?;
+    ensure!(
+        losses.is_empty(),
+        "the backups are damaged, and the recovery lacks {}. --plan {} is written and recovers the rest; sign it only if no \
+         other copy or backup has what it lacks",
+        losses.join(", "),
+        path.display()
+    );
+    Ok(())
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use stockade_client::{Client, ClientConfig};
+use stockade_client::{Client, ClientConfig, FailureKind};
 use stockade_node::generate_seed;
 use stockade_recovery::{Plan, Recovery, sign_plan};
 use stockade_types::{Change, Digest, EpochChain, Membership, READ_LEASE_DURATION};
@@ -25,6 +25,7 @@ use crate::{
 
 /// Fails if a reachable member proves a recovery that the planner did not know, or cannot be asked. A signer that has lost
 /// its disk and its updated group file has no other record of the plan that it signed.
+/// Up to `f` members may be silent, like unreachable ones. Any other failure may come from the signer's own TLS options.
 async fn check_running_members(
     epochs: &EpochChain,
     addresses: &[String],
@@ -35,7 +36,7 @@ async fn check_running_members(
     let client_config = tls.to_client_config()?;
     let (members, timeout) = (epochs.get_newest().members, client_config.request_timeout);
     if has_api_tls && client_config.tls.is_none() {
-        return find_listener(addresses.iter(), timeout).await.map_or(Ok(()), |address| {
+        return list_listeners(addresses.iter(), timeout).await.first().map_or(Ok(()), |address| {
             bail!("a member is listening at api_address {address}; stop every replica, or pass --tls-ca-file and any client certificate so that it can be asked for a later recovery")
         });
     }
@@ -54,14 +55,25 @@ async fn check_running_members(
                 .context("a running member has other epochs, which its group file lists")?;
         }
         failures_by_address.extend(
-            failures.iter().map(|failure| (api_addresses[&failure.replica].clone(), failure.detail.clone())),
+            failures.iter().map(|failure| (api_addresses[&failure.replica].clone(), failure.clone())),
         );
     }
     // Normally every replica is stopped, so each call fails and no address accepts a connection.
-    find_listener(failures_by_address.keys(), timeout).await.map_or(Ok(()), |address| {
-        let failure = &failures_by_address[&address];
-        bail!("a member is listening at api_address {address}, but could not be asked for a later recovery ({failure}); stop it, or correct --tls-ca-file, --tls-certificate-file and --tls-key-file")
-    })
+    let listeners = list_listeners(failures_by_address.keys(), timeout).await;
+    let is_silent = |address: &&String| failures_by_address[*address].kind == FailureKind::Timeout;
+    let has_too_many = listeners.len() >= epochs.get_newest().thresholds.one_honest;
+    if let Some(address) = listeners.iter().find(|address| has_too_many || !is_silent(address)) {
+        let failure = &failures_by_address[address].detail;
+        bail!(
+            "a member is listening at api_address {address}, but could not be asked for a later recovery ({failure}); stop it, or correct --tls-ca-file, --tls-certificate-file and --tls-key-file. If it is hostile, pass --ignore-address {address}"
+        )
+    }
+    for address in listeners {
+        print_progress(format_args!(
+            "The member at api_address {address} accepts connections, but does not answer; it counts as stopped"
+        ));
+    }
+    Ok(())
 }
 
 /// Returns each `api_address` that the plan, or the newest epoch of its backup or of `known_epochs`, gives a member.
@@ -81,13 +93,13 @@ fn list_api_addresses(recovery: &Recovery, known_epochs: &EpochChain) -> Vec<Str
     addresses.chain(changed_addresses).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
-/// Returns one of `addresses` that accepts a TCP connection within `timeout`.
-async fn find_listener(addresses: impl Iterator<Item = &String>, timeout: Duration) -> Option<String> {
+/// Returns those of `addresses` that accept a TCP connection within `timeout`.
+async fn list_listeners(addresses: impl Iterator<Item = &String>, timeout: Duration) -> Vec<String> {
     let start_connection = |address: String| {
         tokio::time::timeout(timeout, async move { TcpStream::connect(&address).await.map(|_| address) })
     };
     let connections: JoinSet<_> = addresses.cloned().map(start_connection).collect();
-    connections.join_all().await.into_iter().flatten().flatten().next()
+    connections.join_all().await.into_iter().flatten().flatten().collect()
 }
 
 /// Writes the plan of `recovery`, which has gained a signature.
@@ -108,6 +120,7 @@ pub fn run_sign(
     config_path: &Path,
     files: &PlanFiles,
     is_forced: bool,
+    ignored_addresses: &[String],
     tls: &TlsOptions,
 ) -> anyhow::Result<()> {
     let (config, member) = load_member(config_path)?;
@@ -117,7 +130,11 @@ pub fn run_sign(
         check_epoch_limits(&config, current, &Membership::new(current.group_id, next.clone())?)?;
     }
     if !is_forced && recovery.get_round().is_some() {
-        let addresses = list_api_addresses(&recovery, &member.known_epochs);
+        let mut addresses = list_api_addresses(&recovery, &member.known_epochs);
+        if let Some(address) = ignored_addresses.iter().find(|address| !addresses.contains(address)) {
+            bail!("--ignore-address {address} is not the api_address of a member");
+        }
+        addresses.retain(|address| !ignored_addresses.contains(address));
         let has_api_tls = config.api.tls.is_some();
         block_on(check_running_members(
             backup.get_epochs(),

@@ -10,7 +10,8 @@ use stockade_types::*;
 
 use crate::{
     disaster::{
-        PLAN_OPTIONS, back_up_replica, check_receipt, complete_recovery, delete_data, format_step, stop_all,
+        PLAN_OPTIONS, back_up_replica, check_receipt, complete_recovery, delete_data, format_step,
+        run_with_lost_blocks, stop_all,
     },
     harness::*,
     recovery::damage_pattern,
@@ -168,7 +169,7 @@ fn plan_refuses_an_unverified_checkpoint_unless_it_is_allowed() {
     );
     assert_command_fails(&path, &format_plan("damaged"), "--allow-unverified-state");
     assert!(!path.join("recovery.plan").exists());
-    let plan_output = run_command(&path, &format_plan("damaged --allow-unverified-state"));
+    let plan_output = run_with_lost_blocks(&group, &format_plan("damaged --allow-unverified-state"));
     for output in [plan_output, run_command(&path, &format_step("sign", 0, "damaged"))] {
         assert!(output.contains("Unverified: the checkpoint"), "{output}");
     }
@@ -213,8 +214,9 @@ fn edited_backup_does_not_block_a_plan() {
     });
     (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
 
-    let report =
-        run_json_command(&path, "recovery plan --group group.toml --plan short.plan --backup edited short");
+    let arguments = "recovery plan --group group.toml --plan short.plan --backup edited short --json";
+    let report: Value = serde_json::from_str(&run_with_lost_blocks(&group, arguments)).unwrap();
+    assert!(path.join("short.plan").exists());
     assert_eq!((&report["end_index"], &report["unverified_parts"]), (&json!(2), &json!([])), "{report}");
     let report = run_json_command(&path, &format_plan("edited short complete"));
     complete_recovery(&group, report["backup"].as_str().unwrap());

@@ -33,12 +33,27 @@ pub fn format_step(step: &str, replica: usize, backup: &str) -> String {
     format!("recovery {step} --config replica-{replica}/config.toml {PLAN_OPTIONS} {backup}")
 }
 
-/// Signs both rounds with replicas 0 to 2, applies the plan to all replicas, and returns the last report.
-pub fn complete_recovery(group: &Group, backup: &str) -> Value {
+/// Returns the output of a command that completes its work, and then fails because its input lacks intact blocks.
+#[track_caller]
+pub fn run_with_lost_blocks(group: &Group, arguments: &str) -> String {
+    let output = create_command(group.get_path(), arguments).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    let names_blocks = message.contains("lacks an intact, certified copy of the blocks");
+    assert!(output.status.code() == Some(1) && names_blocks, "{arguments}: {}: {message}", output.status);
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Signs both rounds with replicas 0 to 2.
+fn sign_recovery(group: &Group, backup: &str) {
     for replica in [0, 1, 2, 0, 1, 2] {
         assert_command_fails(group.get_path(), &format_step("apply", 3, backup), "sign it first");
         run_command(group.get_path(), &format_step("sign", replica, backup));
     }
+}
+
+/// Signs the plan, applies it to all replicas, and returns the first report.
+pub fn complete_recovery(group: &Group, backup: &str) -> Value {
+    sign_recovery(group, backup);
     let apply_plan = |replica| run_json_command(group.get_path(), &format_step("apply", replica, backup));
     (0..REPLICA_COUNT).map(apply_plan).collect::<Vec<_>>().remove(0)
 }
@@ -500,11 +515,13 @@ fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
     (1..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
     let arguments = "backup create --config replica-0/config.toml --output-directory damaged";
     assert_command_fails(group.get_path(), arguments, "usable except for damage");
-    run_command(
-        group.get_path(),
+    run_with_lost_blocks(
+        &group,
         &format!("recovery plan --group group.toml {PLAN_OPTIONS} damaged --allow-unverified-state"),
     );
-    complete_recovery(&group, "damaged");
+    sign_recovery(&group, "damaged");
+    (0..REPLICA_COUNT)
+        .for_each(|replica| _ = run_with_lost_blocks(&group, &format_step("apply", replica, "damaged")));
     delete_data(&group, 3);
     (0..REPLICA_COUNT).for_each(|replica| group.start_replica(replica));
 
@@ -1053,4 +1070,50 @@ fn no_command_succeeds_with_a_backup_that_has_lost_a_file() {
         &name,
     );
     assert_command_fails(&path, "backup verify --group group.toml --backup second", &name);
+}
+
+#[test]
+fn one_silent_member_does_not_block_recovery_sign() {
+    let mut group = Group::start("");
+    wait_until("a message is saved", || group.post_message(0, &create_request(b"saved")).0 == 200);
+    stop_all(&mut group);
+    back_up_replica(&group, 0, "backup");
+    run_command(group.get_path(), &format!("recovery plan --group group.toml {PLAN_OPTIONS} backup"));
+    let bind_port = |replica| std::net::TcpListener::bind(("127.0.0.1", group.base_port + replica)).unwrap();
+    let _silent_member = bind_port(3);
+    run_command(group.get_path(), &format_step("sign", 0, "backup"));
+
+    let _second_member = bind_port(2);
+    let arguments = format_step("sign", 1, "backup");
+    assert_command_fails(group.get_path(), &arguments, "could not be asked for a later recovery");
+    assert_command_fails(
+        group.get_path(),
+        &format!("{arguments} --ignore-address other:1"),
+        "not the api_address",
+    );
+    run_command(group.get_path(), &format!("{arguments} --ignore-address 127.0.0.1:{}", group.base_port + 2));
+}
+
+#[test]
+fn restore_fails_while_the_directory_lacks_a_block_that_is_damaged_in_the_backup() {
+    let (mut group, payload) =
+        (Group::start("--parameter block_interval_ms=10"), b"payload of the lost batch");
+    let height = group.save_message(0, &create_request(payload))["height"].as_u64().unwrap();
+    let get_height = |replica| group.get(replica, "/v1/status").1["height"].as_u64();
+    wait_until("the blocks are synced", || (0..2).all(|replica| get_height(replica) > Some(height + 1)));
+    stop_all(&mut group);
+    assert!(damage_pattern(&group, 0, payload) > 0);
+    let arguments = "backup create --config replica-0/config.toml --output-directory damaged";
+    assert_command_fails(group.get_path(), arguments, "usable except for damage");
+    back_up_replica(&group, 1, "intact");
+    delete_data(&group, 3);
+
+    let format_restore = |backup| {
+        format!("backup restore --config replica-3/config.toml --allow-unverified-state --backup {backup}")
+    };
+    assert!(run_with_lost_blocks(&group, &format_restore("damaged")).contains("Restored"));
+    assert!(run_with_lost_blocks(&group, &format_restore("damaged")).contains("already had a log"));
+    for backup in ["intact", "damaged"] {
+        run_command(group.get_path(), &format_restore(backup));
+    }
 }
